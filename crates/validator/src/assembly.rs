@@ -48,7 +48,7 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// How many threads may check signatures at once.
     pub workers: usize,
-    /// How much one line may ask for free.
+    /// How much one IP prefix may ask for free.
     pub rate_limits: RateLimits,
 }
 

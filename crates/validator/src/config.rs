@@ -46,7 +46,7 @@ pub struct Config {
     pub genesis_snapshot: Option<PathBuf>,
     /// How many threads may check signatures at once. By default, one for each core.
     pub workers: Option<NonZeroUsize>,
-    /// How much one line may ask for free.
+    /// How much one IP prefix may ask for free.
     #[serde(default, alias = "allowance")]
     pub rate_limits: RateLimits,
     /// The pace of the log.
@@ -197,11 +197,12 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             host: host.clone(),
             interceptor,
         };
-        let application = hooks.application.into_iter().fold(application, |it, wrap| wrap(it));
+        let application =
+            hooks.application.into_iter().fold(application, |inner, wrap| wrap(inner));
         Ok(tollgate_engine::start(engine, config.peers, &engine_folder, application)?)
     };
     let validator = Validator::start(setup, || config.genesis(&network), launch)?;
-    let routes = hooks.api.into_iter().fold(server::routes(&validator), |it, wrap| wrap(it));
+    let routes = hooks.api.into_iter().fold(server::routes(&validator), |inner, wrap| wrap(inner));
     validator.context.spawn(server::serve(
         listener,
         tls,

@@ -1,4 +1,4 @@
-//! Opens other validators' letters, and sends those that are due.
+//! Opens other validators' messages, and sends those that are due.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,17 +1,18 @@
 //! A validator: the node between the engine, which orders, and the ledger, which decides.
 //!
-//! ```text
-//!  server ─▶ intake ─▶ spread ══ batches ══▶ every validator's store
-//!    ▲      (lanes)      │ digests
-//!    │                   ▼
-//!    │                 engine ─▶ executor ─▶ ledger
-//!    │                              ├─▶ certifier ─┐   proofs of outcomes
-//!    │                              ├─▶ archive  ──┤   settled epochs, for ever
-//!    │                              ├─▶ draws      │
-//!    │                              ├─◀ register   │   old notes' nullifiers, on disk
-//!    │                              └─▶ snapshots  │   and pruning behind them
-//!    └─────────────────────────────────────────────┘
-//! ```
+//! A transaction's way is `api`, `admission`, `mempool`, the engine, `execution`, `signing`. Each
+//! module imports only from those below it here.
+//!
+//! | Module | What it does |
+//! | --- | --- |
+//! | `api` | The public port: nodes' RPC, the JSON API and the explorer |
+//! | `execution` | Runs final blocks through the ledger |
+//! | `admission` | Charges for a transaction, queues it fairly, verifies it and batches it |
+//! | `mempool` | Disseminates batches, Narwhal-style, so that consensus orders only digests |
+//! | `signing` | Threshold signatures: checkpoints, notes, the directory |
+//! | `sync` | State sync: fetches and repairs batches, epochs, nullifiers and snapshots |
+//! | `storage` | The formats of those files |
+//! | [`wire`] | Messages between validators |
 //!
 //! Nothing that it says has to be believed: every answer of the RPC rests on a quorum's
 //! certificate. And nothing on its disk has to be there: whatever is lost, old or garbled is

@@ -41,7 +41,7 @@ metrics! {
     settled_epochs: Gauge = "How many epochs have settled",
     channels: Gauge = "Channels in the ledger",
     accounts: Gauge = "Accounts in the ledger",
-    nullifiers: Gauge = "Marks of notes issued and spent that are in memory",
+    nullifiers: Gauge = "Nullifiers of notes issued and spent that are in memory",
     flushed_nullifiers: Gauge = "Those that are on disk",
     transactions: Counter = "Transactions executed",
     queued: Gauge = "Transactions that wait to be checked",

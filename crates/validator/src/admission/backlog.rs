@@ -226,10 +226,10 @@ mod tests {
     /// When an epoch of 10,000 relays drains, if these are executed every 100 ms and no queue is slow.
     fn drained_ms(claimants: impl Fn(u32) -> std::ops::Range<u32>) -> u32 {
         let mut backlog = closing();
-        let relay = |it| RelayId(Digest::of("relay", &it).0);
+        let relay = |number| RelayId(Digest::of("relay", &number).0);
         let drained = (0..250).find(|&tick| {
             let now = ms(100) * tick;
-            let claimants: Vec<_> = claimants(tick).map(|it| (relay(it), false)).collect();
+            let claimants: Vec<_> = claimants(tick).map(|number| (relay(number), false)).collect();
             backlog.saw_claims(&claimants, 10_000, now);
             backlog.drained(1, now).is_some()
         });

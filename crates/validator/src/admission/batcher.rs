@@ -1,4 +1,4 @@
-//! Checking a lane's next transactions together, and sealing those that pass into a batch.
+//! Checking a queue's next transactions together, and sealing those that pass into a batch.
 
 use tollgate_protocol::{
     Body, Checked, Digest, Network, Refusal, Transaction, ValidatorId, Verified,
@@ -24,7 +24,7 @@ pub struct Offence {
     pub refusal: Option<Refusal>,
 }
 
-/// A `wary` validator expects unproven senders to be forged, and keeps them from spoiling the batch.
+/// A `strict` validator expects unproven senders to be forged, and keeps them from spoiling the batch.
 pub fn seal(
     network: &Network,
     origin: ValidatorId,
@@ -107,8 +107,11 @@ mod tests {
         let forged = Receipt { total: ByteCount(2), ..good };
         let waiting = |signed_for, receipts| {
             let claims = Claims { receipts, close: Vec::new() };
-            let it = Transaction::Claims(Signed::new(signed_for, &relay, claims));
-            Waiting { unproven: true, ..Waiting::new(&it, codec::encode(&it), it.digest(), sender) }
+            let claims = Transaction::Claims(Signed::new(signed_for, &relay, claims));
+            Waiting {
+                unproven: true,
+                ..Waiting::new(&claims, codec::encode(&claims), claims.digest(), sender)
+            }
         };
         for strict in [false, true] {
             let taken = vec![
@@ -122,13 +125,16 @@ mod tests {
                 seal(network, ValidatorId([0; 32]), 0, taken, strict);
             assert_eq!(batch.contents(), passing);
             assert_eq!(check(network, &batch).unwrap().len(), 2);
-            let verdicts: Vec<_> =
-                offences.iter().map(|it| (it.culprit, it.refusal.is_some())).collect();
+            let verdicts: Vec<_> = offences
+                .iter()
+                .map(|offence| (offence.culprit, offence.refusal.is_some()))
+                .collect();
             assert_eq!(verdicts, [(None, true), (Some(sender), true), (Some(sender), false)]);
         }
 
-        let made_of =
-            |it: Waiting, count| Batch::new(ValidatorId([0; 32]), 0, &vec![it.encoded; count]);
+        let made_of = |waiting: Waiting, count| {
+            Batch::new(ValidatorId([0; 32]), 0, &vec![waiting.encoded; count])
+        };
         assert!(check(network, &made_of(waiting(NetworkId([0; 32]), vec![good]), 1)).is_none());
         assert!(check(network, &made_of(waiting(network.id(), vec![good; 1024]), 4)).is_none());
     }

@@ -1,6 +1,6 @@
 //! A bounded queue that shares both its room and its turns fairly among senders.
 //!
-//! Turns go by cost (self-clocked fair queueing), so a sender with little to say is served next
+//! Turns go by cost (self-clocked fair queueing: Golestani, INFOCOM 1994), so a sender with little to say is served next
 //! however much another has waiting. A sender may hold no more than is still free, so one takes at
 //! most half the room, and `k` of them always leave a `k + 1`th for a newcomer.
 

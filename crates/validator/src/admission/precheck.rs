@@ -30,7 +30,7 @@ pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusa
             let needed = match &order.unverified().action {
                 Action::Unbond(_) | Action::Collect => return Err(Refusal::NotBonded),
                 Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotInCommittee),
-                Action::Withdraw(notes) => notes.iter().map(|it| it.denomination.value()).sum(),
+                Action::Withdraw(notes) => notes.iter().map(|note| note.denomination.value()).sum(),
                 Action::Transfer { amount: needed, .. }
                 | Action::Relay { stake: needed, .. }
                 | Action::Prober { stake: needed, .. }

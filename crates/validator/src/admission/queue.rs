@@ -1,8 +1,8 @@
-//! The lanes in which transactions wait to be checked. It does no I/O.
+//! The queues in which transactions wait to be checked. It does no I/O.
 //!
-//! Each lane has its own room and its own threads, and is fair among its senders. Lanes never share
-//! a batch, so a forgery slows the batch verification of its own lane only, and not for long: its
-//! sender soon moves to the slow lane.
+//! Each queue has its own room and its own threads, and is fair among its senders. Queues never share
+//! a batch, so a forgery slows the batch verification of its own queue only, and not for long: its
+//! sender soon moves to the slow queue.
 
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ pub enum Class {
 pub enum Sender {
     Validator,
     Staked(PublicKey),
-    /// Many people share a line, or a relay that forwards for them. Counting each kind of
+    /// Many people share an IP prefix, or a relay that forwards for them. Counting each kind of
     /// transaction apart keeps one's flood of claims from holding up another's new channel.
     Unauthenticated(IpPrefix, Kind),
 }
@@ -54,7 +54,7 @@ pub struct Waiting {
     pub cost_us: u64,
     pub sender: Sender,
     pub ticket: Option<Ticket>,
-    /// Its sender had nothing else in the lane.
+    /// Its sender had nothing else in the queue.
     pub first: bool,
     /// It names a bonded sender, whose signature has not been checked.
     pub unproven: bool,
@@ -118,7 +118,10 @@ impl Waiting {
         sender: Sender,
     ) -> Self {
         let cost_us = cost_us(transaction);
-        let (ticket, first, unproven, was_parked) = Default::default();
+        let ticket = Default::default();
+        let first = Default::default();
+        let unproven = Default::default();
+        let was_parked = Default::default();
         Self { encoded, digest, cost_us, sender, ticket, first, unproven, was_parked }
     }
 }
@@ -167,7 +170,8 @@ impl Queue {
             let own_cost = waiting.cost_us;
             self.cost_us -= own_cost;
             if let Some(waiting) = sift(waiting) {
-                (bytes, cost) = (bytes + Batch::room_for(waiting.encoded.len()), cost + own_cost);
+                bytes += Batch::room_for(waiting.encoded.len());
+                cost += own_cost;
                 taken.push(waiting);
             }
         }

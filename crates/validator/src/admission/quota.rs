@@ -1,7 +1,7 @@
-//! A fixed amount of something, such as connections or memory, shared among lines.
+//! A fixed amount of something, such as connections or memory, shared among IP prefixes.
 //!
-//! A line may hold no more than is still free. So there is no fixed cap for a carrier's NAT to run
-//! into while the validator is idle, and yet `k` greedy lines always leave a `k + 1`th to others.
+//! An IP prefix may hold no more than is still free. So there is no fixed cap for a carrier's NAT to run
+//! into while the validator is idle, and yet `k` greedy IP prefixes always leave a `k + 1`th to others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ impl Quota {
 }
 
 impl Grant {
-    /// Takes more, unless the line has had its share.
+    /// Takes more, unless the IP prefix has had its share.
     pub fn grow(&mut self, more: usize) -> bool {
         let mut accounts = self.quota.0.lock();
         let held = accounts.held.get(&self.prefix).copied().unwrap_or(0);
@@ -82,7 +82,7 @@ mod tests {
         let quota = Quota::new(1000);
         let prefix = |last: u8| IpPrefix::of([10, 0, 0, last].into());
         let grants: Vec<_> =
-            (0..9000).filter_map(|it| quota.take(prefix((it % 9) as u8), 1)).collect();
+            (0..9000).filter_map(|number| quota.take(prefix((number % 9) as u8), 1)).collect();
         assert!(quota.is_tight() && quota.take(prefix(0), 1).is_none());
         assert!(quota.take(prefix(9), 40).is_some());
         drop(grants);

@@ -8,7 +8,7 @@ use tollgate_protocol::{IpPrefix, Transaction};
 
 use crate::admission::quota::Quota;
 
-/// How much one line may ask for without paying. Of rows and lookups, all lines together get
+/// How much one IP prefix may ask for without paying. Of rows and lookups, all IP prefixes together get
 /// three times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -20,11 +20,11 @@ pub struct RateLimits {
     /// Microseconds of requests that no fee pays for, beyond which each needs a proof of work. Reads
     /// and withdrawals, failed payments, and passes shown to the directory each have this much.
     pub work_us_per_s: NonZeroU32,
-    /// The same, for all lines together.
+    /// The same, for all IP prefixes together.
     pub all_work_us_per_s: NonZeroU32,
     /// Microseconds of serving its connections, whatever they say, beyond which each needs a proof of work.
     pub port_us_per_s: NonZeroU32,
-    /// The same, for all lines together.
+    /// The same, for all IP prefixes together.
     pub all_port_us_per_s: NonZeroU32,
 }
 

@@ -1,8 +1,8 @@
 //! From a submitted transaction to a sealed batch, and back to its sender with a proof.
 //!
-//! The cheapest tests come first: its shape, what the ledger already knows, who pays, and room in its lane.
+//! The cheapest tests come first: its shape, what the ledger already knows, who pays, and room in its queue.
 //! Only then are its signatures checked, and only what passes is spread. So a forgery costs one
-//! validator a bounded share of one lane, and the log nothing.
+//! validator a bounded share of one queue, and the log nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::mempool::dissemination::Mempool;
 use crate::signing::checkpoints::{Answer, Certifier, Reply};
 
-/// How long a forger stays in the slow lane after its last forgery.
+/// How long a forger stays in the slow queue after its last forgery.
 const PENALTY: Duration = Duration::from_secs(60);
 const STRICT_FOR: Duration = Duration::from_secs(3600);
 const MAX_PENALISED: usize = 1 << 16;
@@ -51,7 +51,7 @@ struct State {
     parked: Vec<(Class, Waiting)>,
     /// Until when.
     penalised: BTreeMap<Sender, Duration>,
-    /// A stranger may be a relay or a NAT that speaks for many, who should not all pay for a few
+    /// An unauthenticated peer may be a relay or a NAT that speaks for many, who should not all pay for a few
     /// forgeries. One costs about 20 ms, so this much forgiveness costs a fifth of a core.
     forgiven: Limit<Sender>,
     /// Checking who sent claims, singly and on arrival, costs as much as ten receipts in a batch,
@@ -77,7 +77,11 @@ impl Admission {
         charges: Charges,
         workers: usize,
     ) -> Arc<Self> {
-        let (open, parked, penalised, strict_until, backlog) = Default::default();
+        let open = Default::default();
+        let parked = Default::default();
+        let penalised = Default::default();
+        let strict_until = Default::default();
+        let backlog = Default::default();
         let queues = Class::ALL.map(Queue::new);
         let forgiven = Limit::new(1, 10);
         let state =
@@ -210,7 +214,7 @@ impl Admission {
     }
 
     /// A relay cannot check what it forwards, so its users may share an address with a forger. The
-    /// surcharge keeps the forger from filling the slow lane, where they all have to wait.
+    /// surcharge keeps the forger from filling the slow queue, where they all have to wait.
     fn collect(&self, transaction: &Transaction, from: Requester) -> Result<Payment, RpcError> {
         let sender = Sender::Unauthenticated(from.address, Kind::of(transaction));
         let is_penalised = self.state.lock().is_penalised(sender, self.context.now());
@@ -249,7 +253,9 @@ impl Admission {
             state.backlog.saw_news(now);
         }
         if !state.queues[class as usize].push(waiting) {
-            ticket.into_iter().for_each(|ticket| state.backlog.leave(ticket));
+            if let Some(ticket) = ticket {
+                state.backlog.leave(ticket);
+            }
             return Err(RpcError::Busy);
         }
         let (reply, answer) = oneshot::channel();
@@ -290,7 +296,7 @@ impl Admission {
         }
     }
 
-    /// Checks transactions, and spreads those that somebody really sent.
+    /// Checks transactions, and disseminates those that somebody really sent.
     async fn seal(&self, taken: Vec<Waiting>) {
         let network = self.context.network.clone();
         let me = self.context.me;
@@ -337,7 +343,7 @@ impl State {
             }
             // It is gone if it went through another validator meanwhile.
             let on_credit = open.get(&waiting.digest)?.payment.is_none();
-            // Otherwise a bond would buy a whole lane's worth before its first charge.
+            // Otherwise a bond would buy a whole queue's worth before its first charge.
             let in_debt =
                 on_credit && matches!(waiting.sender, Sender::Staked(key) if !has_credit(key));
             // What a forger queued before it was found out would poison one batch after another.
@@ -356,7 +362,9 @@ impl State {
 
     fn close(&mut self, digest: Digest) -> Option<Reply> {
         let Open { reply, ticket, .. } = self.open.remove(&digest)?;
-        ticket.into_iter().for_each(|ticket| self.backlog.leave(ticket));
+        if let Some(ticket) = ticket {
+            self.backlog.leave(ticket);
+        }
         Some(reply)
     }
 
@@ -369,7 +377,7 @@ impl State {
             return;
         }
         if self.penalised.len() >= MAX_PENALISED {
-            // Strangers sort last, and their suspicion matters least.
+            // Unauthenticated peers sort last, and their penalty matters least.
             self.penalised.pop_last();
         }
         self.penalised.insert(sender, now + PENALTY);

@@ -11,7 +11,7 @@ use tollgate_protocol::rpc::RpcError;
 
 use crate::validator::Validator;
 
-/// Several blocks across the widest network, and less than a script's usual patience.
+/// Several blocks across the widest network, and less than a script's usual timeout.
 const PATIENCE: Duration = Duration::from_millis(2500);
 
 impl Validator {
@@ -34,7 +34,8 @@ impl Validator {
         let status = self.status();
         if !status.caught_up || status.settled_epoch < Some(epoch) {
             self.freshen().await?;
-            if self.context.ledger.read().await.checkpoint().and_then(|it| it.settled) < Some(epoch)
+            if self.context.ledger.read().await.checkpoint().and_then(|tip| tip.settled)
+                < Some(epoch)
             {
                 return Err(RpcError::NotFound);
             }

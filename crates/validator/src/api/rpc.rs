@@ -15,7 +15,7 @@ use crate::storage::epoch::{Listed, Settled};
 use crate::validator::Validator;
 
 impl Validator {
-    /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
+    /// Answers a request that came from this IP prefix, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: IpPrefix) -> Reply {
         self.answer_from(request, Requester { address: from, proof: None }).await
     }
@@ -40,13 +40,19 @@ impl Validator {
         reply
     }
 
-    /// Charges a line for so many rows of a table.
+    /// Charges an IP prefix for so many rows of a table.
     pub(crate) fn charge_rows(&self, from: IpPrefix, rows: usize) -> Result<(), RpcError> {
-        self.limits.rows.allows(from, rows, self.context.now()).then_some(()).ok_or(RpcError::Busy)
+        if !self.limits.rows.allows(from, rows, self.context.now()) {
+            return Err(RpcError::Busy);
+        }
+        Ok(())
     }
 
     fn charge_lookup(&self, from: IpPrefix) -> Result<(), RpcError> {
-        self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
+        if !self.limits.lookups.allows(from, 1, self.context.now()) {
+            return Err(RpcError::Busy);
+        }
+        Ok(())
     }
 
     async fn open(&self, sealed: Sealed, from: Requester) -> Reply {

@@ -7,8 +7,8 @@
 //! An answer is charged until its body has left. One with no body, or for which there was no room, gives
 //! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
 //!
-//! The time that a connection takes comes out of its line's allowance at a [`CpuLimit`]. Beyond
-//! that it is dropped, and the line's next ones are not read unless they bring a proof of work.
+//! The time that a connection takes comes out of its IP prefix's allowance at a [`CpuLimit`]. Beyond
+//! that it is dropped, and the IP prefix's next ones are not read unless they bring a proof of work.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -270,7 +270,9 @@ async fn exchange(
         let request = timeout(SLOW, read(&api, from, body)).await;
         let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
-        account.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
+        if !account.charge(work_elsewhere(&request)) {
+            return Err(RpcError::Busy);
+        }
         api.validator.answer_from(request, Requester { address: from, proof }).await
     };
     let reply: Reply = reply.await;

@@ -141,13 +141,17 @@ impl Cursor<'_> {
     /// A peer's snapshot for a validator that has none, even though the whole log is still to be had.
     async fn shortcut(&mut self) -> Option<(Manifest, Loaded)> {
         let Executor { context, snapshots, .. } = self.executor;
-        (context.tip().height == 0).then_some(())?;
+        if context.tip().height > 0 {
+            return None;
+        }
         tokio::select! {
             biased;
             first = self.log.next() => first.ok()?,
             fetched = rescue(self.executor) => return Some(fetched),
         };
-        (context.engine.status().finalized > LONG_LOG).then_some(())?;
+        if context.engine.status().finalized <= LONG_LOG {
+            return None;
+        }
         context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0, 1)).await?
     }
 
@@ -170,7 +174,8 @@ impl Cursor<'_> {
         let network = context.network.clone();
         let charges = admission.charges.clone();
         let execute = move || {
-            let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
+            let transactions: Vec<_> =
+                batches.iter().flat_map(|batch| batch.iter()).cloned().collect();
             let executed =
                 apply(&mut ledger, &engine_state, &block, &payload, &transactions, recalled);
             charges.settle(network.params(), &ledger, &transactions, &executed);
@@ -238,7 +243,7 @@ impl Cursor<'_> {
         self.resume().await;
     }
 
-    /// Brings everything into line with a ledger that was loaded instead of executed.
+    /// Brings everything into IP prefix with a ledger that was loaded instead of executed.
     async fn resume(&self) {
         let Executor { context, archive, .. } = self.executor;
         let ledger = context.ledger.read().await;
@@ -278,7 +283,8 @@ impl Cursor<'_> {
 async fn recall(executor: &Executor, batches: &[Transactions]) -> LookupResults {
     let params = executor.context.network.params();
     let epoch = executor.context.tip().epoch;
-    let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();
+    let lookups: Vec<_> =
+        batches.iter().flat_map(|batch| Lookup::all(params, epoch, batch)).collect();
     let found = executor.nullifiers.look_up(&lookups).await;
     lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
 }
@@ -293,7 +299,12 @@ fn bonded_claimants(ledger: &Ledger, batches: &[Transactions]) -> Vec<(RelayId, 
             .map(|_| (*sender, receipts.len() == Transaction::MAX_ITEMS)),
         _ => None,
     };
-    batches.iter().flat_map(|it| it.iter()).flat_map(|it| &it.body).filter_map(claimant).collect()
+    batches
+        .iter()
+        .flat_map(|batch| batch.iter())
+        .flat_map(|checked| &checked.body)
+        .filter_map(claimant)
+        .collect()
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.

@@ -33,7 +33,7 @@ use crate::wire::message::PeerMessage;
 const ARRIVAL_WAIT: Duration = Duration::from_millis(50);
 /// How long an origin's batches are ignored after one that no honest validator would have made.
 const BAN_FOR: Duration = Duration::from_secs(60);
-/// The work that a lying leader can cause with one block, before the first unsound batch ends it.
+/// The work that a lying leader can cause with one block, before the first invalid batch ends it.
 const UNSOLICITED_AT_ONCE: usize = 8;
 const MAX_UNSOLICITED: usize = 64;
 /// From one origin: more than all of Driftway's receipts.
@@ -41,7 +41,7 @@ const BUFFERED_BYTES_PER_S: u32 = 8 << 20;
 
 /// A batch's transactions, ready for the ledger.
 pub type Transactions = Arc<Vec<Verified<Checked>>>;
-/// Filled by whoever needs it first. `None` is an unsound batch.
+/// Filled by whoever needs it first. `None` is an invalid batch.
 type Checks = Arc<OnceCell<Option<Transactions>>>;
 
 pub struct Mempool {
@@ -50,7 +50,7 @@ pub struct Mempool {
     store: Arc<BatchStore>,
     nullifiers: Arc<NullifierStore>,
     pool: Mutex<Pool<Checks>>,
-    /// Batches that a block named before their origin's letter came.
+    /// Batches that a block named before their origin's message came.
     unsolicited: Mutex<BTreeMap<Digest, Checks>>,
     /// The engine admits only so many peers, so this is bounded.
     origins: Mutex<BTreeMap<ValidatorId, Author>>,
@@ -65,7 +65,7 @@ pub struct Mempool {
 #[derive(Clone, Copy)]
 enum Trust {
     Unverified,
-    /// A final block names it, so honest validators found it sound.
+    /// A final block names it, so honest validators found it valid.
     Final,
 }
 
@@ -119,7 +119,7 @@ impl Mempool {
         self.pool.lock().carries(transaction, &committee, now)
     }
 
-    /// Spreads this validator's own batch.
+    /// Disseminates this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         self.nullifiers.read_ahead(&checked).await;
         let committee = self.context.committee();
@@ -179,7 +179,9 @@ impl Mempool {
     pub fn held(&self, from: ValidatorId, digests: &[Digest]) {
         if self.context.committee().contains(from) {
             let mut pool = self.pool.lock();
-            digests.iter().take(Payload::MAX_BATCHES).for_each(|it| pool.mark_held(from, *it));
+            for digest in digests.iter().take(Payload::MAX_BATCHES) {
+                pool.mark_held(from, *digest);
+            }
             drop(pool);
             self.room.notify_waiters();
             self.context.engine.wake();
@@ -243,7 +245,8 @@ impl Mempool {
     /// The batches for a block that follows these.
     pub fn select(&self, ancestors: &[Block]) -> Vec<Entry> {
         let payloads = ancestors.iter().filter_map(|block| Payload::decode(&block.payload));
-        let named: BTreeSet<_> = payloads.flat_map(|it| it.batches).map(|it| it.digest).collect();
+        let named: BTreeSet<_> =
+            payloads.flat_map(|payload| payload.batches).map(|entry| entry.digest).collect();
         let parent = ancestors.last().map_or(self.context.tip().height, |block| block.height);
         let committee = self.context.committee();
         self.pool.lock().select(parent + 1, &named, &committee)
@@ -314,7 +317,9 @@ impl Mempool {
     fn buffer(&self, batch: Batch) {
         let status = self.context.engine.status();
         let size = batch.bytes.len();
-        let waiting = self.unwritten.read(|it| it.iter().map(|it| it.bytes.len()).sum::<usize>());
+        let waiting = self
+            .unwritten
+            .read(|batches| batches.iter().map(|batch| batch.bytes.len()).sum::<usize>());
         if self.context.is_behind()
             && Batch::is_live(batch.expires, status.finalized)
             && waiting < Payload::MAX_BYTES
@@ -339,7 +344,7 @@ impl Mempool {
         with(self.origins.lock().entry(id).or_insert_with(new))
     }
 
-    /// A batch that a block names, once it is durable, unless it is unsound.
+    /// A batch that a block names, once it is durable, unless it is invalid.
     async fn open(
         &self,
         digest: Digest,
@@ -390,7 +395,7 @@ impl Mempool {
     }
 
     async fn obtain(&self, digest: Digest, proposer: ValidatorId) -> Batch {
-        // No letter is on its way with an old block's batches.
+        // No message is on its way with an old block's batches.
         let mut wait = !self.context.is_behind();
         loop {
             if std::mem::replace(&mut wait, true) {

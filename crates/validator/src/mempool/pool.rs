@@ -75,7 +75,10 @@ struct Holdings {
 
 impl<T> Pool<T> {
     pub fn new(me: ValidatorId) -> Self {
-        let (pending, loads, holdings, carriers) = Default::default();
+        let pending = Default::default();
+        let loads = Default::default();
+        let holdings = Default::default();
+        let carriers = Default::default();
         Self { me, pending, loads, holdings, carriers, arrivals: 0 }
     }
 
@@ -106,7 +109,8 @@ impl<T> Pool<T> {
         let size = batch.entry().size;
         let expires = batch.expires;
         let load = self.loads.entry(origin).or_default();
-        (load.bytes, load.batches) = (load.bytes + size as usize, load.batches + 1);
+        load.bytes += size as usize;
+        load.batches += 1;
         self.arrivals += 1;
         let eager = eager && size as usize <= EAGER_BYTES;
         let arrival = self.arrivals;
@@ -139,9 +143,9 @@ impl<T> Pool<T> {
     /// the log is so busy that the transaction would be waiting anyway.
     pub fn carries(&self, transaction: Digest, committee: &Committee, now: Duration) -> bool {
         self.carriers.get(&transaction).is_some_and(|batch| {
-            let it = &self.pending[batch];
-            (it.is_ready() && (it.eager || self.is_available(*batch, committee)))
-                || (now < it.arrived + AVAILABLE_WITHIN && self.bytes() >= BUSY_BYTES)
+            let pending = &self.pending[batch];
+            (pending.is_ready() && (pending.eager || self.is_available(*batch, committee)))
+                || (now < pending.arrived + AVAILABLE_WITHIN && self.bytes() >= BUSY_BYTES)
         })
     }
 
@@ -153,7 +157,7 @@ impl<T> Pool<T> {
         self.pending.get(&digest).is_some_and(|pending| !pending.durable)
     }
 
-    /// Whether the batch is durable and sound here, if it is in the pool.
+    /// Whether the batch is durable and valid here, if it is in the pool.
     pub fn is_ready(&self, digest: Digest) -> Option<bool> {
         self.pending.get(&digest).map(Pending::is_ready)
     }
@@ -191,11 +195,11 @@ impl<T> Pool<T> {
         committee: &Committee,
     ) -> Vec<Entry> {
         let mut ready: Vec<_> = (self.pending.iter())
-            .filter(|(digest, it)| it.is_ready() && !named.contains(digest))
-            .filter(|(_, it)| Batch::is_live(it.expires, height))
-            .filter(|(digest, it)| it.eager || self.is_available(**digest, committee))
-            .map(|(digest, it)| {
-                (0, it.arrival, it.origin, Entry { digest: *digest, size: it.size })
+            .filter(|(digest, pending)| pending.is_ready() && !named.contains(digest))
+            .filter(|(_, pending)| Batch::is_live(pending.expires, height))
+            .filter(|(digest, pending)| pending.eager || self.is_available(**digest, committee))
+            .map(|(digest, pending)| {
+                (0, pending.arrival, pending.origin, Entry { digest: *digest, size: pending.size })
             })
             .collect();
         ready.sort_unstable_by_key(|(_, arrival, ..)| *arrival);
@@ -208,7 +212,7 @@ impl<T> Pool<T> {
         ready.sort_by_key(|(turn, ..)| *turn);
         let mut room = Payload::MAX_BYTES;
         let fits =
-            |entry: &Entry| room.checked_sub(entry.size as usize).map(|it| room = it).is_some();
+            |entry: &Entry| room.checked_sub(entry.size as usize).map(|left| room = left).is_some();
         ready
             .into_iter()
             .map(|(.., entry)| entry)
@@ -217,12 +221,15 @@ impl<T> Pool<T> {
             .collect()
     }
 
-    /// This validator's batches that have waited so long that a letter may have been lost.
+    /// This validator's batches that have waited so long that a message may have been lost.
     pub fn overdue(&mut self, now: Duration) -> Vec<Digest> {
-        let own = self.pending.iter_mut().filter(|(_, it)| it.origin == self.me && it.durable);
-        own.filter(|(_, it)| now >= it.offered + OFFER_EVERY)
-            .map(|(digest, it)| {
-                it.offered = now;
+        let own = self
+            .pending
+            .iter_mut()
+            .filter(|(_, pending)| pending.origin == self.me && pending.durable);
+        own.filter(|(_, pending)| now >= pending.offered + OFFER_EVERY)
+            .map(|(digest, pending)| {
+                pending.offered = now;
                 *digest
             })
             .collect()
@@ -236,7 +243,8 @@ impl<T> Pool<T> {
             }
         }
         let load = self.loads.get_mut(&origin).expect("an origin with a batch has a load");
-        (load.bytes, load.batches) = (load.bytes - size as usize, load.batches - 1);
+        load.bytes -= size as usize;
+        load.batches -= 1;
         if load.batches == 0 {
             self.loads.remove(&origin);
         }
@@ -245,7 +253,7 @@ impl<T> Pool<T> {
 
     /// Drops what no block above this height can name.
     pub fn expire(&mut self, height: u64) -> Vec<T> {
-        let dead = self.pending.iter().filter(|(_, it)| it.expires <= height);
+        let dead = self.pending.iter().filter(|(_, pending)| pending.expires <= height);
         let dead: Vec<_> = dead.map(|(digest, _)| *digest).collect();
         dead.into_iter().filter_map(|digest| self.remove(digest)).collect()
     }
@@ -264,9 +272,10 @@ impl<T> Pool<T> {
     }
 
     fn unavailable_bytes(&self, committee: &Committee) -> usize {
-        let own = self.pending.iter().filter(|(_, it)| it.origin == self.me && !it.eager);
+        let own =
+            self.pending.iter().filter(|(_, pending)| pending.origin == self.me && !pending.eager);
         own.filter(|(digest, _)| !self.is_available(**digest, committee))
-            .map(|(_, it)| it.size as usize)
+            .map(|(_, pending)| pending.size as usize)
             .sum()
     }
 
@@ -306,7 +315,9 @@ mod tests {
         fn add(&mut self, origin: usize, size: usize, eager: bool, holders: &[usize]) -> Digest {
             let serial = self.pool.arrivals.to_le_bytes().to_vec();
             let batch = Batch::new(self.ids[origin], 0, &[serial, vec![0; size]]);
-            holders.iter().for_each(|peer| self.pool.mark_held(self.ids[*peer], batch.digest));
+            for peer in holders {
+                self.pool.mark_held(self.ids[*peer], batch.digest);
+            }
             self.pool.insert(&batch, eager, Duration::ZERO, ());
             self.pool.mark(batch.digest, Step::Durable);
             self.pool.mark(batch.digest, Step::Checked);
@@ -347,7 +358,8 @@ mod tests {
         let mut table = Table::new();
         let bait = table.add(3, 100_000, false, &[3]);
         let transaction = table.pool.pending[&bait].contents[0];
-        let carried = |it: &Table| it.pool.carries(transaction, &it.committee, Duration::ZERO);
+        let carried =
+            |table: &Table| table.pool.carries(transaction, &table.committee, Duration::ZERO);
         assert!(!carried(&table));
         table.pool.mark_held(table.ids[1], bait);
         assert!(carried(&table));

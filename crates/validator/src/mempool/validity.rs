@@ -28,7 +28,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
     const SIGNATURE: usize = 7;
     const NOTE: usize = 200;
     const ITEM: usize = 4;
-    /// A few reads of the register.
+    /// A few reads of the nullifier store.
     const MARK: usize = 30;
     const PAIRING: usize = 1200;
     let cost = match transaction {

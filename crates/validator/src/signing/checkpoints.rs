@@ -68,7 +68,9 @@ impl Answer {
 
 impl Certifier {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (recent, newest, saved) = Default::default();
+        let recent = Default::default();
+        let newest = Default::default();
+        let saved = Default::default();
         Arc::new(Self { context, recent, newest, saved })
     }
 
@@ -82,7 +84,7 @@ impl Certifier {
         tree: Tree,
         replies: Vec<(usize, Reply)>,
     ) {
-        let beat = |it: &Checkpoint| (it.time.0 / HEARTBEAT_MS, it.epoch, it.settled);
+        let beat = |tip: &Checkpoint| (tip.time.0 / HEARTBEAT_MS, tip.epoch, tip.settled);
         if outcomes.is_empty() && beat(before) == beat(&checkpoint) {
             return;
         }
@@ -106,7 +108,8 @@ impl Certifier {
                 return;
             };
             this.newest.update(|newest| {
-                if newest.as_ref().is_none_or(|it| it.unverified().height < checkpoint.height) {
+                if newest.as_ref().is_none_or(|known| known.unverified().height < checkpoint.height)
+                {
                     *newest = Some(certified.clone());
                 }
             });
@@ -139,7 +142,7 @@ impl Certifier {
     pub async fn endorses(&self, checkpoint: Checkpoint) -> bool {
         self.context.reach(checkpoint.height).await;
         let recent = self.recent.lock();
-        let place = recent.binary_search_by_key(&checkpoint.height, |it| it.height);
+        let place = recent.binary_search_by_key(&checkpoint.height, |known| known.height);
         place.is_ok_and(|place| recent[place] == checkpoint)
     }
 

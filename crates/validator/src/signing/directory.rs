@@ -1,7 +1,7 @@
-//! Relays' addresses: certificates for their lines, and the directory.
+//! Relays' addresses: certificates for their IP prefixes, and the directory.
 //!
-//! A validator signs a line only when a request reaches it from that line, and never on a peer's
-//! word. So a relay asks all of them, and no liar can have other people's lines signed in order to
+//! A validator signs an IP prefix only when a request reaches it from that IP prefix, and never on a peer's
+//! word. So a relay asks all of them, and no liar can have other people's IP prefixes signed in order to
 //! learn whose tag is whose.
 
 use std::collections::BTreeMap;
@@ -125,7 +125,8 @@ impl DirectoryService {
         let settled = self.standings.lock().clone();
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
-            let standing = settled.as_ref().and_then(|it| it.payouts.prove(relay, &it.summary));
+            let standing =
+                settled.as_ref().and_then(|settled| settled.payouts.prove(relay, &settled.summary));
             Listing { descriptor, payout: standing }
         };
         Ok(picked.into_iter().map(listing).collect())

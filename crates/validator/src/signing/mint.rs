@@ -41,13 +41,15 @@ impl Mint {
     /// What was paid for each of these notes, as far as the ledger here knows.
     pub async fn paid(&self, notes: &[(Generation, BlindedMessage)]) -> Vec<Option<NoteRequest>> {
         let ledger = self.context.ledger.read().await;
-        let recent: Vec<_> =
-            notes.iter().map(|(generation, it)| ledger.issued_note(*generation, it)).collect();
+        let recent: Vec<_> = notes
+            .iter()
+            .map(|(generation, blinded)| ledger.issued_note(*generation, blinded))
+            .collect();
         drop(ledger);
         // In this order, a nullifier that is being filed is in one place or the other.
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
         let lookups: Vec<_> =
-            others.map(|((generation, it), _)| Lookup::issued(*generation, it)).collect();
+            others.map(|((generation, blinded), _)| Lookup::issued(*generation, blinded)).collect();
         let mut filed = self.nullifiers.look_up(&lookups).await.into_iter();
         let paid = |(&(_, blinded), recent): (_, Option<_>)| {
             let denomination = recent.or_else(|| Some(filed.next()??.1))?;
@@ -122,7 +124,7 @@ impl Mint {
         let Ok((height, generations)) = evidence else { return false };
         self.context.reach(height).await;
         let asked: Vec<_> =
-            generations.into_iter().zip(notes.iter().map(|it| it.blinded)).collect();
+            generations.into_iter().zip(notes.iter().map(|note| note.blinded)).collect();
         self.paid(&asked).await.into_iter().eq(notes.iter().copied().map(Some))
     }
 

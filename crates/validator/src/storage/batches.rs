@@ -50,7 +50,7 @@ impl BatchStore {
     pub fn open(disk: Arc<dyn Disk>) -> Self {
         let mut index = BTreeMap::new();
         let mut tail = Tail::default();
-        let mut segments: Vec<u64> = disk.list(DIR).iter().flat_map(|it| it.parse()).collect();
+        let mut segments: Vec<u64> = disk.list(DIR).iter().flat_map(|name| name.parse()).collect();
         segments.sort_unstable();
         for segment in segments {
             let content = disk.read(&name(segment), 0, usize::MAX).unwrap_or_default();
@@ -105,10 +105,10 @@ impl BatchStore {
         let content = self.disk.read(&name(stored.segment), stored.offset, limit);
         let content = content.unwrap_or_default();
         let left = limit - content.len();
-        let mut run: Vec<_> = records(content.into()).map(|(_, it)| it).collect();
+        let mut run: Vec<_> = records(content.into()).map(|(_, batch)| batch).collect();
         if run.first().is_some_and(|first| first.digest == digest) {
             let more = (left > 0).then(|| self.disk.read(&name(stored.segment + 1), 0, left));
-            run.extend(records(more.flatten().unwrap_or_default().into()).map(|(_, it)| it));
+            run.extend(records(more.flatten().unwrap_or_default().into()).map(|(_, batch)| batch));
             return run;
         }
         tracing::warn!(segment = stored.segment, "a stored batch is damaged");
@@ -131,7 +131,8 @@ impl BatchStore {
 
 impl Tail {
     fn roll(&mut self) {
-        (self.segment, self.length) = (self.segment + 1, 0);
+        self.segment += 1;
+        self.length = 0;
     }
 
     fn note(&mut self, segment: u64, offset: u64, batch: &Batch) -> Stored {
@@ -160,7 +161,9 @@ fn records(mut content: Bytes) -> impl Iterator<Item = (u64, Batch)> {
         let mut digest = Digest::ZERO;
         content.try_copy_to_slice(&mut digest.0).ok()?;
         let bytes = (size <= content.len()).then(|| content.split_to(size))?;
-        Some(Batch::parse(bytes).filter(|batch| batch.digest == digest).map(|it| (offset, it)))
+        Some(
+            Batch::parse(bytes).filter(|batch| batch.digest == digest).map(|batch| (offset, batch)),
+        )
     };
     std::iter::from_fn(next).flatten()
 }
@@ -188,8 +191,9 @@ mod tests {
         disk.write(&name(0), &content);
 
         let store = BatchStore::open(disk.clone());
-        let kept =
-            |store: &BatchStore| batches.each_ref().map(|it| !store.read(it.digest, 0).is_empty());
+        let kept = |store: &BatchStore| {
+            batches.each_ref().map(|batch| !store.read(batch.digest, 0).is_empty())
+        };
         assert_eq!(kept(&store), [true, false, true, false]);
         store.put(&batches);
         assert_eq!(kept(&BatchStore::open(disk)), [true; 4]);
@@ -204,8 +208,8 @@ mod tests {
         store.put(&batches[2..]);
         let run = store.read(batches[1].digest, 2 * (PREFIX_BYTES + batches[0].bytes.len()));
         assert_eq!(
-            Vec::from_iter(run.iter().map(|it| it.digest)),
-            [1, 2].map(|it| batches[it].digest)
+            Vec::from_iter(run.iter().map(|batch| batch.digest)),
+            [1, 2].map(|place| batches[place].digest)
         );
     }
 

@@ -10,7 +10,7 @@ use crate::storage::disk::Disk;
 use crate::storage::segment::{Damaged, Segment, Source};
 use crate::wire::message::Span;
 
-/// The volumes that hold every nullifier from before an epoch.
+/// The segments that hold every nullifier from before an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Catalogue {
     pub filed: Epoch,
@@ -43,7 +43,7 @@ impl Catalogue {
         Ok(None)
     }
 
-    /// Writes the volumes that a later catalogue has and this one has not.
+    /// Writes the segments that a later catalogue has and this one has not.
     pub fn extend(
         &self,
         params: &Params,
@@ -57,7 +57,9 @@ impl Catalogue {
             *nullifiers += count;
             sources.push(source);
         };
-        self.segments.iter().for_each(|it| add(it.span.start, it.nullifiers, it.source(disk)));
+        self.segments
+            .iter()
+            .for_each(|segment| add(segment.span.start, segment.nullifiers, segment.source(disk)));
         for (epoch, mut nullifiers) in nullifiers.split_off(&self.filed) {
             nullifiers.sort_unstable();
             add(epoch, nullifiers.len() as u64, Box::new(nullifiers.into_iter().map(Ok)));
@@ -65,7 +67,7 @@ impl Catalogue {
         let wanted = spans.into_iter().filter(|(span, _)| span.is_wanted(params, filed));
         let segments = wanted.map(|(span, (nullifiers, sources))| {
             let kept = self.segments.iter().find(|segment| segment.span == span);
-            kept.map_or_else(|| Segment::write(disk, span, nullifiers, sources), |it| Ok(*it))
+            kept.map_or_else(|| Segment::write(disk, span, nullifiers, sources), |kept| Ok(*kept))
         });
         Ok(Self { filed, segments: segments.collect::<Result<_, _>>()? })
     }
@@ -80,8 +82,10 @@ mod tests {
 
     fn nullifiers(epoch: u64) -> Vec<Nullifier> {
         let denomination = Denomination::all().nth(epoch as usize % 7).unwrap();
-        let nullifier =
-            |it| Nullifier { fingerprint: Fingerprint([3 * epoch as u8 + it; 15]), denomination };
+        let nullifier = |number| Nullifier {
+            fingerprint: Fingerprint([3 * epoch as u8 + number; 15]),
+            denomination,
+        };
         (0..epoch as u8 % 3).map(nullifier).collect()
     }
 
@@ -95,8 +99,9 @@ mod tests {
             for before in (0..last).step_by(step).chain([last]).map(Epoch) {
                 // A ledger that is slow to forget hands some over again.
                 let epochs = (before.0.saturating_sub(step as u64 + 1)..before.0).map(Epoch);
-                let nullifiers =
-                    epochs.map(|it| (it, nullifiers(it.0))).filter(|it| !it.1.is_empty());
+                let nullifiers = epochs
+                    .map(|epoch| (epoch, nullifiers(epoch.0)))
+                    .filter(|pair| !pair.1.is_empty());
                 let filing = FlushedNullifiers { before, nullifiers: nullifiers.collect() };
                 catalogue = catalogue.extend(&params, &disk, filing).unwrap();
             }
@@ -106,9 +111,9 @@ mod tests {
             let (disk, catalogue) = file_every(1, last);
             assert!([2, 5, 40].into_iter().all(|step| file_every(step, last).1 == catalogue));
             for (epoch, nullifier) in
-                (0..40).flat_map(|it| nullifiers(it).into_iter().map(move |m| (it, m)))
+                (0..40).flat_map(|epoch| nullifiers(epoch).into_iter().map(move |m| (epoch, m)))
             {
-                let [made, now] = [epoch, last].map(|it| params.generation(Epoch(it)));
+                let [made, now] = [epoch, last].map(|epoch| params.generation(Epoch(epoch)));
                 let kept = epoch < last && made.is_redeemable_in(now, &params);
                 let find = |first| {
                     let made_in = first..=Generation(u64::MAX);

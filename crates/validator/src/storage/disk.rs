@@ -21,7 +21,7 @@ pub const NOTES_DIR: &str = "notes";
 /// Small syncs along the way keep one huge one from stalling the log's own.
 pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 
-/// Files named `shelf/name`. Every method may block.
+/// Files named `directory/name`. Every method may block.
 pub trait Disk: Send + Sync + 'static {
     /// Adds to a file, making it if need be. The bytes are durable on return.
     fn append(&self, name: &str, bytes: &[u8]);
@@ -32,10 +32,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `limit` bytes from `offset` on, unless the file is missing or unreadable.
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>>;
 
-    /// The names on a shelf, without the shelf's own, in any order.
+    /// The names on a directory, without the directory's own, in any order.
     fn list(&self, dir: &str) -> Vec<String>;
 
-    /// Puts a file in the place of another on the same shelf, durably and all at once.
+    /// Puts a file in the place of another on the same directory, durably and all at once.
     fn rename(&self, from: &str, to: &str);
 
     /// Deletes a file if it is there. A power cut may bring it back.
@@ -70,7 +70,7 @@ impl Folder {
         folder
     }
 
-    /// Where a shelf or a file is.
+    /// Where a directory or a file is.
     pub(crate) fn path(&self, name: &str) -> PathBuf {
         let is_history = name.starts_with(EPOCHS_DIR) || name.starts_with(NOTES_DIR);
         if is_history { self.history.join(name) } else { self.log.join(name) }

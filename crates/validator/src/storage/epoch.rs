@@ -181,10 +181,11 @@ mod tests {
     #[test]
     fn a_search_finds_exactly_the_relays_whose_id_starts_so() {
         let row: Payout = BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
-        let table =
-            Table::new((0..=255).map(|it| Payout { relay: RelayId([it; 32]), ..row }).collect());
+        let table = Table::new(
+            (0..=255).map(|byte| Payout { relay: RelayId([byte; 32]), ..row }).collect(),
+        );
         let found = ["", "a", " AB ", "aba", "abb", "xyz", &"0".repeat(65)]
-            .map(|it| table.search(it).len());
+            .map(|prefix| table.search(prefix).len());
         assert_eq!(found, [256, 16, 1, 1, 0, 0, 0]);
     }
 

@@ -24,7 +24,7 @@ const NULLIFIER_BYTES: usize = 16;
 const MARKS_AT_MOST: usize = 253;
 const MARKS_PLANNED: u64 = 220;
 
-/// What a snapshot says of a volume. It is the same on every validator.
+/// What a snapshot says of a segment. It is the same on every validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     pub span: Span,
@@ -34,7 +34,7 @@ pub struct Segment {
     pub digest: Digest,
 }
 
-/// This volume's file is missing, cut short or garbled.
+/// This segment's file is missing, cut short or garbled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Damaged(pub Segment);
 
@@ -58,7 +58,7 @@ impl Span {
         Self { start, end: start.plus(1 << bit) }
     }
 
-    /// Whether a register filed this far has any use for it, now or later.
+    /// Whether a nullifier store filed this far has any use for it, now or later.
     pub(crate) fn is_wanted(self, params: &Params, filed: Epoch) -> bool {
         self.end > filed
             || (self == Self::of(params, self.start, filed)
@@ -73,7 +73,7 @@ impl Span {
         format!("{NOTES_DIR}/{}-{}", self.start.0, self.end.0)
     }
 
-    /// The span of a name on the shelf.
+    /// The span of a name on the directory.
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let (start, end) = name.split_once('-')?;
         let start = Epoch(start.parse().ok()?);
@@ -91,7 +91,9 @@ impl Segment {
         sources: Vec<Source>,
     ) -> Result<Self, Damaged> {
         let segment = Self { span, nullifiers, pages: 0, digest: Digest::ZERO };
-        let (page, unsynced, hasher) = Default::default();
+        let page = Default::default();
+        let unsynced = Default::default();
+        let hasher = Default::default();
         let mut writer = Writer { disk, segment, page, unsynced, hasher };
         disk.remove(&span.file());
         let mut heads = Vec::new();
@@ -249,7 +251,10 @@ mod tests {
             bytes[..8].fill(0x40);
         }
         let denomination = Denomination::all().nth(number as usize % 7).unwrap();
-        Nullifier { fingerprint: Fingerprint(std::array::from_fn(|it| bytes[it])), denomination }
+        Nullifier {
+            fingerprint: Fingerprint(std::array::from_fn(|place| bytes[place])),
+            denomination,
+        }
     }
 
     fn write(disk: &MemoryDisk, span: Span, mut nullifiers: Vec<Nullifier>) -> Segment {
@@ -263,7 +268,7 @@ mod tests {
         for (count, ground) in [(1, false), (253, false), (254, true), (9000, false), (9000, true)]
         {
             let disk = MemoryDisk::default();
-            let nullifiers = (0..2 * count).map(|it| nullifier(it, ground));
+            let nullifiers = (0..2 * count).map(|number| nullifier(number, ground));
             let segment = write(&disk, SPAN, nullifiers.clone().step_by(2).collect());
             for (number, nullifier) in nullifiers.enumerate() {
                 let expected = (number % 2 == 0).then_some(nullifier);
@@ -276,7 +281,7 @@ mod tests {
     fn a_merge_gives_the_same_file_as_writing_everything_at_once() {
         let disk = MemoryDisk::default();
         let nullifiers =
-            |range: Range<u32>| range.map(|it| nullifier(it, false)).collect::<Vec<_>>();
+            |range: Range<u32>| range.map(|number| nullifier(number, false)).collect::<Vec<_>>();
         let both = Span { start: Epoch(0), end: Epoch(2) };
         let at_once = write(&disk, both, nullifiers(0..20_000));
         let first = write(&disk, SPAN, nullifiers(0..19_000));
@@ -289,7 +294,7 @@ mod tests {
     #[test]
     fn a_page_that_is_garbled_misplaced_or_gone_is_never_taken_for_an_answer() {
         let disk = MemoryDisk::default();
-        let nullifiers = Vec::from_iter((0..900).map(|it| nullifier(it, false)));
+        let nullifiers = Vec::from_iter((0..900).map(|number| nullifier(number, false)));
         let segment = write(&disk, SPAN, nullifiers.clone());
         let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
         let harms: [fn(&mut Vec<u8>); 4] = [
@@ -302,8 +307,10 @@ mod tests {
             let mut file = sound.clone();
             harm(&mut file);
             disk.write(&SPAN.file(), &file);
-            let found: Vec<_> =
-                nullifiers.iter().map(|it| segment.find(&disk, it.fingerprint)).collect();
+            let found: Vec<_> = nullifiers
+                .iter()
+                .map(|nullifier| segment.find(&disk, nullifier.fingerprint))
+                .collect();
             assert!(found.contains(&Err(Damaged(segment))) && !found.contains(&Ok(None)));
             assert!(
                 !segment.is_whole(&disk)
@@ -315,9 +322,10 @@ mod tests {
     #[test]
     fn spans_cover_every_filed_epoch_once_and_only_ever_merge() {
         let params = Params { generation_epochs: 21, ..Params::for_epoch_ms(1000) };
-        for (epoch, filed) in (0..70).flat_map(|filed| (0..filed).map(move |it| (it, filed))) {
+        for (epoch, filed) in (0..70).flat_map(|filed| (0..filed).map(move |epoch| (epoch, filed)))
+        {
             let [now, next] =
-                [filed, filed + 1].map(|it| Span::of(&params, Epoch(epoch), Epoch(it)));
+                [filed, filed + 1].map(|filed| Span::of(&params, Epoch(epoch), Epoch(filed)));
             assert!(now.start.0 <= epoch && epoch < now.end.0 && now.end.0 <= filed);
             assert_eq!(now, Span::of(&params, now.start, Epoch(filed)));
             assert!(next.start <= now.start && now.end <= next.end);

@@ -96,7 +96,8 @@ pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
     heights.dedup();
     let finished = |height| {
         let bytes = disk.read(&manifest_name(height), 0, usize::MAX).unwrap_or_default();
-        let manifest = Manifest::check(network, &bytes).filter(|it| it.height() == height);
+        let manifest =
+            Manifest::check(network, &bytes).filter(|manifest| manifest.height() == height);
         if manifest.is_none() {
             delete(disk, height);
         }

@@ -88,7 +88,9 @@ impl BatchFetcher {
         let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(
-                untried.next().map(|peer| self.peers.ask(peer, want).map(move |it| (peer, it))),
+                untried
+                    .next()
+                    .map(|peer| self.peers.ask(peer, want).map(move |answer| (peer, answer))),
             );
             let Some(answer) = self.context.host.within(hedge, asked.next()).await else {
                 continue;
@@ -132,7 +134,7 @@ impl Lookahead {
 
     /// Returns the first batch of a peer's answer, if it is the one wanted, and keeps the others.
     fn add(&mut self, peer: ValidatorId, wanted: Digest, answer: Option<Vec<u8>>) -> Option<Batch> {
-        let run: Vec<Vec<u8>> = answer.and_then(|it| codec::decode(&it, it.len()).ok())?;
+        let run: Vec<Vec<u8>> = answer.and_then(|bytes| codec::decode(&bytes, bytes.len()).ok())?;
         let mut run = run.into_iter().filter_map(|bytes| Batch::parse(bytes.into()));
         let first = run.next().filter(|batch| batch.digest == wanted)?;
         for batch in run {
@@ -158,10 +160,11 @@ mod tests {
     #[test]
     fn a_peers_store_is_read_on_only_as_fast_as_its_batches_are_used() {
         let peer = ValidatorId([1; 32]);
-        let store: Vec<_> = (0..200).map(|it| Batch::new(peer, it, &[vec![0; 500_000]])).collect();
+        let store: Vec<_> =
+            (0..200).map(|height| Batch::new(peer, height, &[vec![0; 500_000]])).collect();
         let answer = |first: Digest| {
-            let run = store.iter().skip_while(|it| it.digest != first).take(6);
-            Some(codec::encode(&Vec::from_iter(run.map(|it| &*it.bytes))))
+            let run = store.iter().skip_while(|batch| batch.digest != first).take(6);
+            Some(codec::encode(&Vec::from_iter(run.map(|batch| &*batch.bytes))))
         };
         let mut lookahead = Lookahead::default();
         assert!(lookahead.add(peer, store[1].digest, answer(store[0].digest)).is_none());

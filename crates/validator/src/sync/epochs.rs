@@ -50,7 +50,9 @@ struct State {
 
 impl Archive {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
-        let (state, older, last_read) = Default::default();
+        let state = Default::default();
+        let older = Default::default();
+        let last_read = Default::default();
         let archive = Arc::new(Self { context, peers, state, older, last_read });
         archive.context.spawn(archive.clone().repair());
         archive.context.spawn(archive.clone().scrub());
@@ -109,7 +111,8 @@ impl Archive {
     /// The same with its rows, once it is this one or a later.
     pub async fn newest_from(&self, least: Epoch) -> Arc<Settled> {
         loop {
-            let newest = self.state.find(|state| state.newest().filter(|it| *it >= least)).await;
+            let newest =
+                self.state.find(|state| state.newest().filter(|newest| *newest >= least)).await;
             if let Ok(settled) = self.get(newest).await {
                 return settled;
             }
@@ -123,7 +126,9 @@ impl Archive {
     /// Waits until this epoch and all before it are on disk.
     pub async fn durable_through(&self, settled: Option<Epoch>) {
         let later = |epoch: Option<&Epoch>| epoch.is_none_or(|epoch| Some(*epoch) > settled);
-        self.state.until(|it| later(it.missing.first()) && later(it.pending.keys().next())).await;
+        self.state
+            .until(|state| later(state.missing.first()) && later(state.pending.keys().next()))
+            .await;
     }
 
     /// An epoch with its rows. It waits for one that is not certified yet.
@@ -182,7 +187,8 @@ impl Archive {
             true => Some(Err(RpcError::CatchingUp)),
             false => state.can_show(epoch).then(|| Ok(state.recent.get(&epoch).cloned())),
         });
-        let older = || self.last_read.lock().iter().find(|it| it.epoch() == epoch).cloned();
+        let older =
+            || self.last_read.lock().iter().find(|settled| settled.epoch() == epoch).cloned();
         Ok(recent.await?.or_else(older))
     }
 
@@ -247,7 +253,8 @@ impl Archive {
         self.state.until(|state| state.next > Epoch(0)).await;
         loop {
             for epoch in (0..self.state.read(|state| state.next.0)).rev().map(Epoch) {
-                let stored = |it: &State| !it.pending.contains_key(&epoch) && it.can_show(epoch);
+                let stored =
+                    |state: &State| !state.pending.contains_key(&epoch) && state.can_show(epoch);
                 let disk = self.context.disk.clone();
                 let read = move || disk.read(&name(epoch), 0, Settled::MAX_BYTES);
                 let whole = move || read().is_some_and(|file| Settled::is_whole(&file));

@@ -1,11 +1,11 @@
-//! The nullifiers of notes that the ledger has filed: on disk, in a few sorted [volumes](crate::storage::segment).
+//! The nullifiers of notes that the ledger has filed: on disk, in a few sorted [segments](crate::storage::segment).
 //!
-//! Each snapshot files the epochs before its own, and lists the volumes that then hold everything. Which
-//! those are follows from the epoch alone, so the list is certified with the snapshot, and a volume
-//! from a peer is checked against it. The ledger forgets nullifiers only once their volume is durable here,
+//! Each snapshot files the epochs before its own, and lists the segments that then hold everything. Which
+//! those are follows from the epoch alone, so the list is certified with the snapshot, and a segment
+//! from a peer is checked against it. The ledger forgets nullifiers only once their segment is durable here,
 //! whenever that is, so no block ever waits for one to be written.
 //!
-//! A damaged volume is fetched again, and until then whatever needs it waits. If peers have merged it
+//! A damaged segment is fetched again, and until then whatever needs it waits. If peers have merged it
 //! away, the executor is seen to be stuck, and goes on from their next snapshot.
 
 use std::collections::HashMap;
@@ -59,7 +59,8 @@ type WriteGuard = Arc<OwnedMutexGuard<()>>;
 impl NullifierStore {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>, catalogue: Catalogue) -> Arc<Self> {
         let kept = Mutex::new(catalogue.filed);
-        let (current, write_lock) = Default::default();
+        let current = Default::default();
+        let write_lock = Default::default();
         let nullifiers = Arc::new(Self { context, peers, current, kept, write_lock });
         nullifiers.adopt(catalogue);
         nullifiers.context.spawn(nullifiers.clone().scrub());
@@ -86,12 +87,12 @@ impl NullifierStore {
     /// the disk, and whoever sends costly lookups uses up their own share of the checking.
     pub async fn read_ahead(&self, batch: &[Verified<Checked>]) {
         let lookups = Lookup::all(self.context.network.params(), self.context.tip().epoch, batch);
-        // Damage is for the executor to find, which must wait for it to be mended.
+        // Damage is for the executor to find, which must wait for it to be repaired.
         self.search(&lookups).await.ok();
     }
 
     /// Writes what a snapshot has given up, and returns the catalogue for it. There is none if that
-    /// takes a damaged volume, or a peer's snapshot has overtaken it.
+    /// takes a damaged segment, or a peer's snapshot has overtaken it.
     pub async fn file(&self, filing: FlushedNullifiers) -> Option<Catalogue> {
         let write_lock = self.write_lock.clone().lock_owned().await;
         let context = self.context.clone();
@@ -115,16 +116,16 @@ impl NullifierStore {
         }
     }
 
-    /// Gets the volumes of a peer's snapshot that are not here. It is safe to cancel.
+    /// Gets the segments of a peer's snapshot that are not here. It is safe to cancel.
     pub async fn fetch(&self, catalogue: &Catalogue) -> Option<()> {
         let own = self.current();
-        for segment in catalogue.segments.iter().filter(|it| !own.segments.contains(it)) {
+        for segment in catalogue.segments.iter().filter(|segment| !own.segments.contains(segment)) {
             self.obtain(*segment).await?;
         }
         Some(())
     }
 
-    /// Goes by a catalogue whose volumes are durable here, unless it has a later one.
+    /// Goes by a catalogue whose segments are durable here, unless it has a later one.
     pub fn adopt(&self, catalogue: Catalogue) {
         let mut current = self.current.lock();
         if catalogue.filed >= current.catalogue.filed {
@@ -187,7 +188,7 @@ impl NullifierStore {
         Ok(found)
     }
 
-    /// Makes one try, unless the volume was only deleted under its reader.
+    /// Makes one try, unless the segment was only deleted under its reader.
     async fn repair(&self, segment: Segment) {
         if self.current().segments.contains(&segment) {
             tracing::warn!(

@@ -79,7 +79,8 @@ impl Peers {
 
     /// Attempts at a file that should take so long.
     pub fn attempts(&self, length: Duration) -> Attempts<'_> {
-        let (tried, again) = Default::default();
+        let tried = Default::default();
+        let again = Default::default();
         Attempts { peers: self, tried, again, length, doublings: 0, last: None }
     }
 

@@ -49,7 +49,7 @@ pub struct Snapshots {
 /// Whether a snapshot follows the block that led from `before` to `after`, with so many bytes of
 /// batches executed since the last.
 pub fn is_due(params: &Params, before: &Checkpoint, after: &Checkpoint, bytes: u64) -> bool {
-    let is_late = |it: &Checkpoint| it.epoch_ends.ms_since(it.time) <= params.epoch_ms / 2;
+    let is_late = |tip: &Checkpoint| tip.epoch_ends.ms_since(tip.time) <= params.epoch_ms / 2;
     let crossed = is_late(after) && !(is_late(before) && before.epoch == after.epoch);
     (crossed && after.epoch.0.is_multiple_of(LEAST_GAP_MS.div_ceil(params.epoch_ms)))
         || (bytes >= REPLAY_BYTES && after.closing().is_none())
@@ -249,7 +249,11 @@ impl Snapshots {
             (dropped, (kept.len() == KEPT).then(|| kept[0].height()))
         };
         let disk = self.context.disk.clone();
-        let delete = move || dropped.into_iter().for_each(|it| snapshot::delete(&*disk, it));
+        let delete = move || {
+            for height in dropped {
+                snapshot::delete(&*disk, height);
+            }
+        };
         self.context.host.compute(delete).await;
         self.nullifiers.prune(filed).await;
         oldest

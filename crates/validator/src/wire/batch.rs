@@ -1,6 +1,6 @@
 //! Batches of transactions, and the payload by which a block names them.
 //!
-//! Every validator spreads the transactions that it admitted, and leaders order only digests. A
+//! Every validator disseminates the transactions that it admitted, and leaders order only digests. A
 //! batch can be named by blocks up to its `expires`, so whoever voted for such a block knows how
 //! long to keep it without remembering the vote.
 
@@ -59,7 +59,9 @@ impl Batch {
     pub fn new(origin: ValidatorId, height: u64, transactions: &[impl AsRef<[u8]>]) -> Self {
         let expires = height + Self::LIFE_BLOCKS;
         let mut bytes = codec::encode(&(VERSION, origin, expires));
-        bytes.reserve_exact(transactions.iter().map(|it| Self::room_for(it.as_ref().len())).sum());
+        bytes.reserve_exact(
+            transactions.iter().map(|encoded| Self::room_for(encoded.as_ref().len())).sum(),
+        );
         for encoded in transactions {
             bytes.put_u32_le(encoded.as_ref().len() as u32);
             bytes.put_slice(encoded.as_ref());

@@ -1,4 +1,4 @@
-//! What validators say to each other outside consensus. Any letter may be lost, or be a lie.
+//! What validators say to each other outside consensus. Any message may be lost, or be a lie.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

@@ -22,7 +22,9 @@ async fn exhausted() -> (Rig, SecretKey) {
         all_work_us_per_s: least,
         ..RateLimits::default()
     });
-    (0..4).for_each(|validator| rig.start(validator));
+    for validator in 0..4 {
+        rig.start(validator);
+    }
     // An uplink pays when it is asked to, so an honest user notices nothing.
     rig.bond_relay().await;
     let channel = rig.open_channel().await;

@@ -36,7 +36,9 @@ async fn what_was_saved_is_still_saved_after_every_validator_restarts() {
     }
     rig.start(0);
     assert_eq!(rig.http(0, &format!("GET {payouts}"), &[]).await.0, 503);
-    (1..4).for_each(|validator| rig.start(validator));
+    for validator in 1..4 {
+        rig.start(validator);
+    }
     for validator in 0..4 {
         assert_eq!(rig.saved(validator, &channel).await, Some(200));
         assert_eq!(rig.get(validator, &payouts).await, before);
@@ -116,10 +118,10 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
     let (key, _) = rig.buy(Purpose::Pass).await;
     let filed = async |rig: &Rig, validator| {
         let forgotten = rig.metric(validator, "nullifiers").await == 0;
-        (forgotten && rig.metric(validator, "filed_marks").await == 3).then_some(())
+        (forgotten && rig.metric(validator, "flushed_nullifiers").await == 3).then_some(())
     };
     for validator in 0..4 {
-        eventually("the marks to be filed", async || filed(&rig, validator).await).await;
+        eventually("the nullifiers to be flushed", async || filed(&rig, validator).await).await;
     }
     let snapshots = rig.metric(0, "snapshots_total").await;
     rig.stop(3).await;
@@ -172,7 +174,9 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     for validator in 0..4 {
         rig.stop(validator).await;
     }
-    (0..4).for_each(|validator| rig.start(validator));
+    for validator in 0..4 {
+        rig.start(validator);
+    }
     let request = Request::Discover(Signed::new(id, &owner, Discover { pass: pass.proof }));
     let listings =
         eventually("a listing", async || rig.through(0).listings(&request).await.ok()).await;
@@ -226,7 +230,9 @@ async fn lose_epochs_beside_a_slow_liar() -> Rig {
     let mut rig = Rig::new(1_000, 0);
     let interceptor = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
     rig.start_with(0, Hooks { interceptor, ..Hooks::default() });
-    (1..4).for_each(|validator| rig.start(validator));
+    for validator in 1..4 {
+        rig.start(validator);
+    }
     let long_run = async || (rig.metric(3, "snapshots_total").await >= 3).then_some(());
     eventually("many epochs to be behind a snapshot", long_run).await;
     rig.stop(3).await;
@@ -293,7 +299,9 @@ async fn a_leader_that_censors_everything_keeps_no_receipt_out() {
     let mut rig = Rig::new(2_000, 0);
     let obstruct = Box::new(|honest| Arc::new(Obstructive(honest)) as _);
     rig.start_with(0, Hooks { application: Some(obstruct), ..Hooks::default() });
-    (1..4).for_each(|validator| rig.start(validator));
+    for validator in 1..4 {
+        rig.start(validator);
+    }
     rig.bond_relay().await;
     let epoch = rig.save(&rig.open_channel().await, 100).await;
     let payout = async || rig.uplink.payout(Epoch(epoch), rig.relay.id()).await.ok();
@@ -304,7 +312,9 @@ async fn a_leader_that_censors_everything_keeps_no_receipt_out() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
     let mut rig = Rig::new(2_000, 1);
-    (0..5).for_each(|validator| rig.start(validator));
+    for validator in 0..5 {
+        rig.start(validator);
+    }
     rig.bond_relay().await;
     let channel = rig.open_channel().await;
     let stake = rig.network.params().validator_stake;
@@ -333,7 +343,9 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn relays_are_told_of_no_nominee_and_an_evicted_founder_is_shut_out() {
     let mut rig = Rig::new(2_000, 1);
-    (0..4).for_each(|validator| rig.start(validator));
+    for validator in 0..4 {
+        rig.start(validator);
+    }
     let stake = rig.network.params().validator_stake;
     let endpoint = rig.endpoints[4].clone();
     rig.order(&rig.keys[4], Action::Validator { stake, endpoint }).await;

@@ -37,7 +37,9 @@ async fn started(port_us_per_s: NonZeroU32) -> Rig {
         ..RateLimits::default()
     });
     rig.set_workers(2);
-    (0..4).for_each(|validator| rig.start(validator));
+    for validator in 0..4 {
+        rig.start(validator);
+    }
     rig.bond_relay().await;
     rig
 }

@@ -70,8 +70,8 @@ impl Rig {
             predecessors: Vec::new(),
         };
         let configs: Vec<_> = (0..keys.len())
-            .map(|it| {
-                Config::new(&folder.path().join(it.to_string()), spare_address(), spare_address())
+            .map(|key| {
+                Config::new(&folder.path().join(key.to_string()), spare_address(), spare_address())
             })
             .collect();
         let endpoint = |(key, config): (&SecretKey, &Config)| Endpoint {
@@ -96,7 +96,9 @@ impl Rig {
     /// Four running validators, with the relay bonded.
     pub async fn started(epoch_ms: u64) -> Self {
         let mut rig = Self::new(epoch_ms, 0);
-        (0..4).for_each(|validator| rig.start(validator));
+        for validator in 0..4 {
+            rig.start(validator);
+        }
         rig.bond_relay().await;
         rig
     }
@@ -210,7 +212,7 @@ impl Rig {
         stream.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
         let mut answer = Vec::new();
         stream.read_to_end(&mut answer).await.unwrap();
-        let body = answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4;
+        let body = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
         (str::from_utf8(&answer[9..12]).unwrap().parse().unwrap(), answer[body..].to_vec())
     }
 

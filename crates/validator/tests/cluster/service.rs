@@ -29,7 +29,8 @@ async fn a_receipt_becomes_the_same_certified_payout_on_every_validator() {
         let rows = rig.get(validator, &format!("/v1/epochs/{epoch}/payouts")).await.unwrap();
         assert_eq!(rows[0]["signed_bytes"], 5_000);
         let supply = rig.get(validator, "/v1/supply").await.unwrap();
-        let parts = supply["where"].as_object().unwrap().values().map(|it| it.as_u64().unwrap());
+        let parts =
+            supply["where"].as_object().unwrap().values().map(|part| part.as_u64().unwrap());
         assert_eq!(supply["issued"], parts.sum::<u64>());
     }
     let relay = rig.relay.public();

@@ -31,7 +31,8 @@ struct Channel {
 
 impl<'a> Customers<'a> {
     pub fn new(town: &'a Town) -> Self {
-        let (last_epoch, acknowledgements) = Default::default();
+        let last_epoch = Default::default();
+        let acknowledgements = Default::default();
         Self {
             town,
             channels: RefCell::default(),
@@ -119,8 +120,9 @@ impl<'a> Customers<'a> {
     /// Promises 1 and 2: what was acknowledged is still saved, and no more than was signed.
     pub async fn check_channels(&self) -> u64 {
         let before = self.channels.borrow().clone();
-        let (result, _) =
-            self.query(Query::Channels(before.iter().map(|it| it.key.id()).collect())).await;
+        let (result, _) = self
+            .query(Query::Channels(before.iter().map(|channel| channel.key.id()).collect()))
+            .await;
         let saved = |(before, after): (&Channel, &Channel)| {
             let saved = result.channel(before.key.id()).expect("a channel was lost").saved.0;
             assert!(
@@ -150,7 +152,9 @@ impl<'a> Customers<'a> {
         );
         let (first, _) = epochs.values().next().unwrap();
         assert_eq!(shown.0.supply.total(), first.supply.total(), "money was not conserved");
-        if let Some((previous, _)) = epoch.0.checked_sub(1).and_then(|it| epochs.get(&Epoch(it))) {
+        if let Some((previous, _)) =
+            epoch.0.checked_sub(1).and_then(|previous| epochs.get(&Epoch(previous)))
+        {
             assert_eq!(shown.0.previous, previous.root());
         }
         Some(shown.1.iter().map(|row| row.signed_bytes.0).sum())

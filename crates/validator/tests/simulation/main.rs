@@ -42,7 +42,9 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
     let changes_committee = seed % 5 < 2;
     let mut town = Town::new(&simulation, founders);
     let machines = (0..founders + usize::from(changes_committee)).chain(has_liar.then_some(0));
-    machines.for_each(|number| town.add(number, has_liar && number == 0));
+    for number in machines {
+        town.add(number, has_liar && number == 0);
+    }
     let customers = Customers::new(&town);
     let params = town.network.params();
     soon(&simulation, "a first channel", async {

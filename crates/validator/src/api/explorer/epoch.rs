@@ -23,7 +23,8 @@ pub async fn payouts(
     let validator = &api.validator;
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await;
     let is_newest = validator.archive.newest() == Some(epoch);
-    let body = |it: &Settled| html! { (heading(it, is_newest)) (rows(it, &selection)) };
+    let body =
+        |settled: &Settled| html! { (heading(settled, is_newest)) (rows(settled, &selection)) };
     frame_or_excuse(validator, settled.map(|settled| body(&settled)))
 }
 
@@ -35,7 +36,7 @@ pub async fn relay(api: State<ApiState>, Path((epoch, relay)): Path<(Epoch, Rela
         let id = relay.to_string();
 let paid = settled.payouts.search(&id).first();
 let probed = settled.probes.search(&id).first();
-        (paid.is_some() || probed.is_some()).then_some(()).ok_or(RpcError::NotFound)?;
+if paid.is_none() && probed.is_none() { return Err(RpcError::NotFound); }
         Ok(html! {
             section {
                 h2 { "Relay " (page::id(relay)) " in " a href=(format!("/epochs/{epoch}")) { "epoch " (epoch) } }
@@ -89,15 +90,15 @@ fn rows(settled: &Settled, Selection { relay, offset, .. }: &Selection) -> Marku
     let found = settled.payouts.search(relay);
     let start = found.len().min(*offset);
     let end = found.len().min(start + PAGE_ROWS);
-    let row = |it: &Payout| {
+    let row = |row: &Payout| {
         [
-            html! { a href=(format!("/epochs/{epoch}/relays/{}", it.relay)) { (page::id(it.relay)) } },
-            score(it.capacity_bps),
-            bytes("signed_bytes", it.signed_bytes),
-            bytes("probe_bytes", it.probe_bytes),
-            bytes("paid_bytes", it.paid_bytes),
-            bytes("held_bytes", it.held_bytes),
-            money("amount", it.amount),
+            html! { a href=(format!("/epochs/{epoch}/relays/{}", row.relay)) { (page::id(row.relay)) } },
+            score(row.capacity_bps),
+            bytes("signed_bytes", row.signed_bytes),
+            bytes("probe_bytes", row.probe_bytes),
+            bytes("paid_bytes", row.paid_bytes),
+            bytes("held_bytes", row.held_bytes),
+            money("amount", row.amount),
         ]
     };
     let headings = ["Relay", "Score", "Signed", "Probes", "Paid", "Held", "Earned"];
@@ -119,39 +120,39 @@ fn rows(settled: &Settled, Selection { relay, offset, .. }: &Selection) -> Marku
     section("Payouts", "Open a relay to see its statement and its committee's reports.", body)
 }
 
-fn statement(it: &Payout) -> Markup {
-    let accounted = it.probe_bytes + it.paid_bytes + it.burned_bytes + it.held_bytes;
+fn statement(row: &Payout) -> Markup {
+    let accounted = row.probe_bytes + row.paid_bytes + row.burned_bytes + row.held_bytes;
     let lines = [
         (
             "held_before_bytes",
             "Held from earlier epochs",
-            accounted.saturating_sub(it.signed_bytes).0,
+            accounted.saturating_sub(row.signed_bytes).0,
         ),
-        ("signed_bytes", "+ Newly signed", it.signed_bytes.0),
-        ("probe_bytes", "− Probes", it.probe_bytes.0),
-        ("burned_bytes", "− Held too long", it.burned_bytes.0),
-        ("held_bytes", "− Still held", it.held_bytes.0),
-        ("paid_bytes", "= Paid", it.paid_bytes.0),
-        ("fee", "− The network's fee", it.fee.0),
-        ("amount", "= Earned", it.amount.0),
-        ("returned_bytes", "Earlier bytes taken back as probes", it.returned_bytes.0),
+        ("signed_bytes", "+ Newly signed", row.signed_bytes.0),
+        ("probe_bytes", "− Probes", row.probe_bytes.0),
+        ("burned_bytes", "− Held too long", row.burned_bytes.0),
+        ("held_bytes", "− Still held", row.held_bytes.0),
+        ("paid_bytes", "= Paid", row.paid_bytes.0),
+        ("fee", "− The network's fee", row.fee.0),
+        ("amount", "= Earned", row.amount.0),
+        ("returned_bytes", "Earlier bytes taken back as probes", row.returned_bytes.0),
     ];
     let lines = lines.map(|(name, label, value)| [text(label), exact(name, value)]);
-    let hint = format!("One byte earns one unit. {} of cap is left over.", it.spare_cap_bytes);
+    let hint = format!("One byte earns one unit. {} of cap is left over.", row.spare_cap_bytes);
     section("Statement", &hint, table(["", "Bytes"], lines, ""))
 }
 
-fn committee(it: &Measurement) -> Markup {
-    let report = |prober: &ProberId| it.reports.iter().find(|report| report.prober == *prober);
-    let labels: Vec<_> = it.committee.iter().map(|prober| format!("prober {prober:.8}")).collect();
+fn committee(row: &Measurement) -> Markup {
+    let report = |prober: &ProberId| row.reports.iter().find(|report| report.prober == *prober);
+    let labels: Vec<_> = row.committee.iter().map(|prober| format!("prober {prober:.8}")).collect();
     let series = [
         Series::bars(
             "report",
-            it.committee.iter().map(|prober| report(prober).map_or(0, |it| it.bps.0)),
+            row.committee.iter().map(|prober| report(prober).map_or(0, |report| report.bps.0)),
         ),
-        Series::line("score", it.committee.iter().map(|_| it.capacity_bps.map(|it| it.0))),
+        Series::line("score", row.committee.iter().map(|_| row.capacity_bps.map(|score| score.0))),
     ];
-    let row = |prober: &ProberId| match report(prober) {
+    let prober_row = |prober: &ProberId| match report(prober) {
         None => [page::id(prober), text(""), text(""), text("no report")],
         Some(report) => [
             page::id(prober),
@@ -164,13 +165,13 @@ fn committee(it: &Measurement) -> Markup {
             }),
         ],
     };
-    let tone = if it.capacity_bps.is_some() { Tone::Good } else { Tone::Warning };
+    let tone = if row.capacity_bps.is_some() { Tone::Good } else { Tone::Warning };
     let body = html! {
-        p { "Score " (score(it.capacity_bps)) ", of a claim of " (speed("claim_bps", it.claim_bps)) "." }
-        p { "Its last long pulls sustained " (speed("sustained_bps", it.sustained_bps)) "." }
-        (page::notice(tone, it.explanation(), it.remedy()))
+        p { "Score " (score(row.capacity_bps)) ", of a claim of " (speed("claim_bps", row.claim_bps)) "." }
+        p { "Its last long pulls sustained " (speed("sustained_bps", row.sustained_bps)) "." }
+        (page::notice(tone, row.explanation(), row.remedy()))
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
-        (table(["Prober", "Short probe", "Long pull", "Remark"], it.committee.iter().map(row), "No prober was drawn."))
+        (table(["Prober", "Short probe", "Long pull", "Remark"], row.committee.iter().map(prober_row), "No prober was drawn."))
     };
     section("Committee", "Each prober measured the whole link, at a time that only it knew.", body)
 }

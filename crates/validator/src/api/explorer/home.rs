@@ -61,11 +61,11 @@ fn charts(epochs: &[(Epoch, Totals)]) -> Markup {
     let labels: Vec<_> = epochs.iter().map(|(epoch, _)| format!("epoch {epoch}")).collect();
     let each = |part: fn(&Totals) -> u64| epochs.iter().map(move |(_, totals)| part(totals));
     let traffic = [
-        Series::bars("paid", each(|it| it.paid.0)),
-        Series::bars("probes", each(|it| it.probes.0)),
-        Series::line("held", each(|it| it.held.0).map(Some)),
+        Series::bars("paid", each(|totals| totals.paid.0)),
+        Series::bars("probes", each(|totals| totals.probes.0)),
+        Series::line("held", each(|totals| totals.held.0).map(Some)),
     ];
-    let capacity = [Series::line("sum of scores", each(|it| it.capacity.0).map(Some))];
+    let capacity = [Series::line("sum of scores", each(|totals| totals.capacity.0).map(Some))];
     let body = html! {
         (chart(&labels, &traffic, |count| ByteCount(count).to_string()))
         (chart(&labels, &capacity, |rate| Rate(rate).to_string()))
@@ -104,13 +104,15 @@ fn supply(issued: Amount, supply: Supply) -> Markup {
         ("burned", "Burned", burned),
         ("issued", "Issued", issued),
     ];
-    let rows = parts.map(|(name, label, it)| [text(label), text(it), exact(name, it.0)]);
+    let rows =
+        parts.map(|(name, label, amount)| [text(label), text(amount), exact(name, amount.0)]);
     let hint = "One unit buys one byte. The parts add up to what was issued, after every block.";
     section("Supply", hint, table(["Where", "Credit", "Units"], rows, ""))
 }
 
 fn validators(status: &Status, candidates: &[Candidate]) -> Markup {
-    let others = candidates.iter().map(|it| it.id).filter(|id| !status.committee.contains(id));
+    let others =
+        candidates.iter().map(|candidate| candidate.id).filter(|id| !status.committee.contains(id));
     let row = |id: ValidatorId| {
         let candidate = candidates.iter().find(|candidate| candidate.id == id);
         let membership = candidate.map_or(Membership::Member, |candidate| candidate.membership);
@@ -124,7 +126,7 @@ fn validators(status: &Status, candidates: &[Candidate]) -> Markup {
             true => badge(Tone::Good, "in touch"),
             false => badge(Tone::Bad, "silent"),
         };
-        let stake = html! { @if let Some(it) = candidate { (money("stake", it.stake)) } };
+        let stake = html! { @if let Some(totals) = candidate { (money("stake", totals.stake)) } };
         [page::id(id), text(membership.name()), text(votes), stake, health]
     };
     let rows = status.committee.iter().copied().chain(others).map(row);
