@@ -30,6 +30,11 @@ pub fn save<T: Serialize>(path: &Path, config: &T) -> Result<(), FileError> {
     files::write(path, toml::to_string(config).map_err(invalid(path))?.as_bytes())
 }
 
+/// Writes a file that holds no secret, so that other users of the machine can read it.
+pub fn save_public<T: Serialize>(path: &Path, content: &T) -> Result<(), FileError> {
+    files::write_public(path, toml::to_string(content).map_err(invalid(path))?.as_bytes())
+}
+
 /// Writes the settings that differ from the defaults, with dotted keys and no tables, so that any
 /// other setting can be added at the end of the file.
 pub fn save_changes<T: Serialize + Default>(path: &Path, config: &T) -> Result<(), FileError> {

@@ -5,8 +5,6 @@
 //! file on that machine gets that list instead: other nodes, commands, and a node that has lost its
 //! data folder.
 
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -78,18 +76,9 @@ impl LocalNetwork {
     /// Writes a newer list beside the network file. Several processes may do so at once.
     pub fn save_endpoints(&self, epoch: Epoch, endpoints: &[Endpoint]) -> Result<(), FileError> {
         let update = Update { replaces: self.digest, epoch, endpoints: endpoints.to_vec() };
-        let write = |path: &Path| {
-            let folder = std::path::absolute(path)?.with_file_name("");
-            let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-            draft.write_all(toml::to_string(&update).map_err(std::io::Error::other)?.as_bytes())?;
-            draft.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
-            tollgate_runtime::sync(draft.as_file())?;
-            draft.persist(path)?;
-            Ok::<_, std::io::Error>(())
-        };
-        let beside = write(&self.update_path).map_err(FileError::at(&self.update_path));
+        let beside = crate::save_public(&self.update_path, &update);
         match (beside, &self.fallback_path) {
-            (Err(_), Some(fallback)) => write(fallback).map_err(FileError::at(fallback)),
+            (Err(_), Some(fallback)) => crate::save_public(fallback, &update),
             (Ok(()), Some(fallback)) => {
                 // An older list there would hide the one that was just written.
                 std::fs::remove_file(fallback).ok();

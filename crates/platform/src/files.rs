@@ -1,12 +1,13 @@
 //! Files that are whole or absent, never half written, and that only their owner can read.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Digest, SecretKey, codec};
+
+use crate::os;
 
 /// What went wrong with which file.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +29,7 @@ pub enum Problem {
     Damaged,
     #[error("the file is in format {found}, and this program reads format {expected}")]
     Format { found: u32, expected: u32 },
-    #[error("other users can read this key; run `chmod 600` on it")]
+    #[error("other users can read this key; {}", os::HOW_TO_HIDE)]
     Exposed,
     #[error("another Tollgate process is using this folder")]
     InUse,
@@ -50,22 +51,41 @@ impl FileError {
 
 /// Replaces a file. When this returns, the new content survives a power cut; until then, the old does.
 pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    write_with(path, |file| file.write_all(content))
-}
-
-/// Like [`write()`], for content that is produced piece by piece.
-fn write_with<T>(
-    path: &Path,
-    produce: impl FnOnce(&mut File) -> io::Result<T>,
-) -> Result<T, FileError> {
     let draft = path.with_added_extension("draft");
     let attempt = || {
-        let mut file = private_file().truncate(true).open(&draft)?;
-        let produced = produce(&mut file)?;
+        let mut file =
+            os::open_private(&draft, File::options().write(true).create(true).truncate(true))?;
+        file.write_all(content)?;
         tollgate_runtime::sync(&file)?;
+        drop(file);
         fs::rename(&draft, path)?;
-        sync_parent(path)?;
-        Ok::<_, io::Error>(produced)
+        sync_parent(path)
+    };
+    attempt().map_err(FileError::at(path))
+}
+
+/// Like [`write()`], for a file that anyone may read, and that several processes may write at once.
+pub fn write_public(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    let attempt = || {
+        let folder = std::path::absolute(path)?.with_file_name("");
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(content)?;
+        os::make_public(draft.as_file())?;
+        tollgate_runtime::sync(draft.as_file())?;
+        draft.persist(path)?;
+        sync_parent(path)
+    };
+    attempt().map_err(FileError::at(path))
+}
+
+/// Adds to the end of a private file, durably. Another process that appends at the same time does
+/// not undo it.
+pub fn append(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    let attempt = || {
+        let mut file = os::open_private(path, File::options().append(true).create(true))?;
+        file.write_all(content)?;
+        tollgate_runtime::sync(&file)?;
+        sync_parent(path)
     };
     attempt().map_err(FileError::at(path))
 }
@@ -73,7 +93,7 @@ fn write_with<T>(
 /// Makes a folder and any that are missing above it, durably.
 pub fn create_folder(path: &Path) -> Result<(), FileError> {
     let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let made = os::create_private_folder(path);
     made.and_then(|()| missing.into_iter().try_for_each(sync_parent)).map_err(FileError::at(path))
 }
 
@@ -103,9 +123,11 @@ pub fn load<T: BorshDeserialize>(path: &Path, format: u32) -> Result<Option<T>, 
 
 /// Reads a text file that must be its owner's alone.
 pub fn read_secret(path: &Path) -> Result<String, FileError> {
-    let read = || match fs::metadata(path)?.permissions().mode() & 0o077 {
-        0 => Ok(fs::read_to_string(path)?),
-        _ => Err(Problem::Exposed),
+    let read = || {
+        if !os::is_private(path)? {
+            return Err(Problem::Exposed);
+        }
+        Ok(fs::read_to_string(path)?)
     };
     read().map_err(FileError::at(path))
 }
@@ -144,7 +166,9 @@ impl FolderLock {
     /// Makes the folder if need be, and takes it.
     pub fn take(folder: &Path) -> Result<Self, FileError> {
         create_folder(folder)?;
-        let file = private_file().open(folder.join("lock")).map_err(FileError::at(folder))?;
+        let file =
+            File::options().write(true).create(true).truncate(false).open(folder.join("lock"));
+        let file = file.map_err(FileError::at(folder))?;
         match file.try_lock() {
             Ok(()) => Ok(Self { _file: file }),
             Err(TryLockError::WouldBlock) => Err(FileError::at(folder)(Problem::InUse)),
@@ -153,16 +177,10 @@ impl FolderLock {
     }
 }
 
-fn private_file() -> OpenOptions {
-    let mut options = OpenOptions::new();
-    options.write(true).create(true).mode(0o600);
-    options
-}
-
 /// A new name is only durable once the folder that lists it is.
 fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    tollgate_runtime::sync(&File::open(parent.unwrap_or(Path::new(".")))?)
+    tollgate_runtime::sync(&os::open_folder_to_sync(parent.unwrap_or(Path::new(".")))?)
 }
 
 fn checksum(content: &[u8]) -> Digest {
@@ -200,7 +218,8 @@ mod tests {
         let path = folder.path().join("key");
         let key = read_or_create_key(&path).unwrap();
         assert_eq!(read_or_create_key(&path).unwrap().public(), key.public());
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        fs::remove_file(&path).unwrap();
+        write_public(&path, hex::encode(key.seed()).as_bytes()).unwrap();
         assert!(matches!(read_or_create_key(&path).unwrap_err().problem, Problem::Exposed));
     }
 

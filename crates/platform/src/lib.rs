@@ -3,5 +3,8 @@
 
 pub mod clock;
 pub mod files;
+#[cfg_attr(unix, path = "unix.rs")]
+#[cfg_attr(windows, path = "windows.rs")]
+mod os;
 pub mod process;
 pub mod testing;

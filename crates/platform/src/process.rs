@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
 
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// Logs to standard error, as text or as one JSON object a line. `TOLLGATE_LOG` sets the levels.
@@ -36,14 +35,8 @@ pub fn halt(reason: impl Display) -> ! {
     std::process::exit(1)
 }
 
-/// Starts catching SIGINT and SIGTERM at once, and resolves when one comes.
+/// Starts catching SIGINT and SIGTERM (on Windows, Ctrl-C and a closing console) at once, and
+/// resolves when one comes.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
+    crate::os::stop_signal()
 }

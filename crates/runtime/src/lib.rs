@@ -19,7 +19,6 @@ use std::time::{Duration, SystemTime};
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::distr::{Distribution, StandardUniform};
 use rand::{Rng as _, RngExt, TryRng};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 /// The monotonic clock. Unlike the standard library's, it follows a test's paused time.
 pub use tokio::time::Instant;
@@ -34,7 +33,7 @@ pub fn thread_cpu_time() -> Duration {
     if host::is_simulated() {
         return Duration::ZERO;
     }
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    cpu_time::ThreadTime::now().as_duration()
 }
 
 /// The source of a node's random choices.

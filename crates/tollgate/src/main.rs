@@ -1,12 +1,15 @@
 //! The `tollgate` program: every kind of node, and the commands that people run beside them.
 
 mod client;
+#[cfg(feature = "validator")]
 mod devnet;
+#[cfg(feature = "validator")]
 mod found;
 mod output;
 mod prober;
 mod relay;
 mod sweep;
+#[cfg(feature = "validator")]
 mod validator;
 mod verify;
 mod wallet;
@@ -19,6 +22,7 @@ use tollgate_platform::process;
 use crate::output::Output;
 
 /// Under a validator's load the system's allocator is slower, and keeps what was freed.
+#[cfg(target_os = "linux")]
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -48,9 +52,12 @@ enum Command {
     Wallet(wallet::Arguments),
     Relay(relay::Arguments),
     Prober(prober::Arguments),
+    #[cfg(feature = "validator")]
     Validator(validator::Arguments),
+    #[cfg(feature = "validator")]
     Found(found::Arguments),
     Verify(verify::Arguments),
+    #[cfg(feature = "validator")]
     Devnet(devnet::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
@@ -84,9 +91,12 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Wallet(arguments) => runtime()?.block_on(wallet::run(arguments, output)),
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
+        #[cfg(feature = "validator")]
         Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments, output)),
+        #[cfg(feature = "validator")]
         Command::Found(arguments) => found::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
+        #[cfg(feature = "validator")]
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
