@@ -9,6 +9,7 @@ use tollgate_protocol::{Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_transport::TunnelOptions;
+use tollgate_uplink::Uplink;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
 
 use crate::config::{Config, Hooks};
@@ -16,12 +17,12 @@ use crate::connection::Connection;
 use crate::dial::{Dialer, EarlyData};
 use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
-use crate::relays::access::Access;
+use crate::proxy;
+use crate::relays::access::{Access, introduce};
 use crate::relays::directory::Directory;
 use crate::status::Status;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-use crate::{proxy, web};
 
 /// A running client. Dropping it ends its tasks at once; [`Client::stop`] says goodbye first.
 pub struct Client {
@@ -38,8 +39,6 @@ pub struct Addresses {
     pub socks: Option<SocketAddr>,
     /// The HTTP proxy.
     pub http: Option<SocketAddr>,
-    /// The page, metrics and JSON.
-    pub api: Option<SocketAddr>,
 }
 
 impl Client {
@@ -68,9 +67,8 @@ impl Client {
         let listen = |address: Option<SocketAddr>| address.map(tollgate_web::listen).transpose();
         let socks = listen(config.socks)?;
         let http = listen(config.http)?;
-        let api = listen(config.api)?;
         let local = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
-        let addresses = Addresses { socks: local(&socks), http: local(&http), api: local(&api) };
+        let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
         let access = Arc::new(Access::find(&config, network, hooks.route.clone()).await?);
         let wallet = Wallet::open_with_account_uplink(
@@ -101,10 +99,6 @@ impl Client {
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());
-        if let Some(listener) = api {
-            let routes = web::routes(paths.clone(), wallet.clone());
-            tasks.serve(tollgate_web::serve(listener, routes, tasks.stopping.clone()));
-        }
         let is_optimistic = config.optimistic;
         let dialer = Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic });
         if let Some(listener) = socks {
@@ -145,6 +139,18 @@ impl Client {
     /// An invitation, with no gift, to some of the relays that it knows.
     pub fn invitation(&self) -> Option<Invitation> {
         self.access.invitation()
+    }
+
+    /// Learns of an invitation's relays, as a start with that invitation would. It leaves any gift.
+    pub fn introduce(&self, invitation: &Invitation) -> Result<(), StartError> {
+        introduce(&mut self.access.roster.lock(), self.wallet().network(), invitation)?;
+        self.dialer.paths.wake();
+        Ok(())
+    }
+
+    /// The way to the ledger for whatever names this wallet's account.
+    pub fn account_uplink(&self) -> &Uplink {
+        self.access.bank()
     }
 
     /// Pays what is owed and hangs up. Its channels stay open, so the next start needs no ledger.

@@ -29,7 +29,7 @@ pub struct Config {
     pub socks: Option<SocketAddr>,
     /// Where the HTTP proxy listens, likewise.
     pub http: Option<SocketAddr>,
-    /// Where the page, metrics and JSON are served.
+    /// Where the `tollgate` program serves the page, metrics and JSON. The library serves none.
     pub api: Option<SocketAddr>,
     /// The address to connect from, on a machine that has several.
     pub source: Option<IpAddr>,

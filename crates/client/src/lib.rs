@@ -21,7 +21,6 @@ mod session;
 mod status;
 mod tasks;
 mod treasury;
-mod web;
 
 pub use client::{Addresses, Client};
 pub use config::{Config, FailureHook, Hooks, RouteHook};

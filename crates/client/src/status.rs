@@ -18,6 +18,8 @@ pub struct Status {
     pub ready: bool,
     /// What last went wrong, unless something has gone right since.
     pub trouble: Option<String>,
+    /// Whether that was an empty wallet.
+    pub is_out_of_credit: bool,
     /// Its credit.
     pub balance: Balance,
     /// Its paths, the one that a new site would get first.

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use tollgate_app::output::{Output, spinner};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::process;
 use tollgate_uplink::Uplink;
@@ -22,7 +23,6 @@ use tollgate_uplink::Uplink;
 use self::layout::Layout;
 use self::ports::Ports;
 use self::processes::{Node, Processes};
-use crate::output::{Output, spinner};
 
 /// Run a whole network on this machine, until interrupted.
 #[derive(clap::Args)]

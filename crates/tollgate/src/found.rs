@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
+use tollgate_app::output::Output;
 use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, Founding};
 use tollgate_platform::files;
@@ -17,8 +18,6 @@ use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId,
 };
 use tollgate_validator::Handover;
-
-use crate::output::Output;
 
 /// Found a network together with its other first validators.
 ///
@@ -94,7 +93,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Some(plan) = plan else {
         if !output.json {
             // Standard output has the id alone, for scripts.
-            crate::output::error_line(format_args!(
+            tollgate_app::output::error_line(format_args!(
                 "This key's account: {}",
                 me.account().to_bech32m()
             ));

@@ -1,25 +1,20 @@
 //! The `tollgate` program: every kind of node, and the commands that people run beside them.
 
-mod client;
 #[cfg(feature = "validator")]
 mod devnet;
 #[cfg(feature = "validator")]
 mod found;
-mod output;
 mod prober;
 mod relay;
-mod sweep;
 #[cfg(feature = "validator")]
 mod validator;
 mod verify;
-mod wallet;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tollgate_platform::process;
-
-use crate::output::Output;
+use tollgate_app::output::Output;
+use tollgate_app::{client, output, wallet};
 
 /// Under a validator's load the system's allocator is slower, and keeps what was freed.
 #[cfg(target_os = "linux")]
@@ -69,26 +64,14 @@ enum Command {
 
 fn main() -> ExitCode {
     let Arguments { command, json } = Arguments::parse();
-    process::start_logging(json);
-    process::stop_on_panic();
-    match run(command, Output { json }) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            output::error_line(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
-    }
+    tollgate_app::run_command(json, |output| run(command, output))
 }
 
 fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new;
     match command {
-        Command::Client(arguments) => {
-            // One thread outruns any user's link, and hands nothing between threads on the way.
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(client::run(arguments, output))
-        }
-        Command::Wallet(arguments) => runtime()?.block_on(wallet::run(arguments, output)),
+        Command::Client(arguments) => client::run(arguments, output),
+        Command::Wallet(arguments) => wallet::run(arguments, output),
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
         #[cfg(feature = "validator")]

@@ -5,14 +5,13 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use serde_json::json;
+use tollgate_app::output::Output;
+use tollgate_app::sweep::sweep_notes;
 use tollgate_platform::files;
 use tollgate_platform::process;
 use tollgate_prober::{Config, Hooks, Host, HostConfig, MeasurerConfig, host_key};
 use tollgate_protocol::ProberId;
 use tollgate_uplink::Uplink;
-
-use crate::output::Output;
-use crate::sweep::sweep_notes;
 
 /// Measure relays, for a share of the network's fees.
 #[derive(Args)]

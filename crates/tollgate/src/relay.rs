@@ -8,10 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use tollgate_app::output::Output;
 use tollgate_platform::process;
 use tollgate_relay::Config;
-
-use crate::output::Output;
 
 /// Carry users' traffic, and be paid for it.
 #[derive(Args)]

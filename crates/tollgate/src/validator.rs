@@ -5,12 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde_json::json;
+use tollgate_app::output::Output;
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::{Uplink, find_validators};
 use tollgate_validator::{Config, Hooks};
-
-use crate::output::Output;
 
 /// Keep the settlement log, together with the network's other validators.
 #[derive(clap::Args)]

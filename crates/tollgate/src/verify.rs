@@ -7,12 +7,12 @@ use std::path::PathBuf;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use serde::Serialize;
+use tollgate_app::output::Output;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
 use tollgate_uplink::Uplink;
 
 use self::audit::Audit;
-use crate::output::Output;
 
 /// Check the settled epochs, trusting no validator.
 ///

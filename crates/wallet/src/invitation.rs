@@ -37,6 +37,35 @@ impl Invitation {
     const PREFIX: &str = "tollgate:";
 }
 
+/// Either kind of link.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant is named for its type")]
+pub enum Link {
+    Invitation(Invitation),
+    Gift(Gift),
+}
+
+impl Link {
+    /// The credit in it, if any.
+    pub fn gift(&self) -> Option<Gift> {
+        match self {
+            Self::Invitation(invitation) => invitation.gift,
+            Self::Gift(gift) => Some(*gift),
+        }
+    }
+}
+
+impl FromStr for Link {
+    type Err = BadLink;
+
+    fn from_str(text: &str) -> Result<Self, BadLink> {
+        match text.parse() {
+            Err(BadLink::Prefix(_)) => text.parse().map(Self::Invitation),
+            gift => gift.map(Self::Gift),
+        }
+    }
+}
+
 impl fmt::Display for Invitation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&link::encode(Self::PREFIX, self))
@@ -93,6 +122,27 @@ mod tests {
         assert!(link.len() < 500, "{} characters", link.len());
         link.insert_str(72, "\r\n  ");
         assert_eq!(link.parse(), Ok(invitation));
+    }
+
+    #[test]
+    fn a_link_is_found_whatever_a_messenger_put_around_it() {
+        let link = invitation().to_string();
+        let (start, end) = link.split_at(60);
+        for message in [
+            format!("\u{200f}\u{202a}{link}\u{202c}"),
+            link.replacen('t', "T", 1),
+            format!("{link}."),
+            format!("Here is Tollgate: open \"{link}\" and enjoy"),
+            format!("سلام {link}، موفق باشی"),
+            format!("> {start}\n> {end}\nSent from my phone"),
+            format!("{start}\u{200b}\u{ad}{end}"),
+        ] {
+            assert_eq!(
+                message.parse::<Invitation>().map(|found| found.to_string()),
+                Ok(link.clone()),
+                "{message}"
+            );
+        }
     }
 
     #[test]

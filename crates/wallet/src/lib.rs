@@ -37,7 +37,7 @@ mod withdraw;
 
 pub use self::error::WalletError;
 pub use self::gift::Gift;
-pub use self::invitation::{Introduction, Invitation};
+pub use self::invitation::{Introduction, Invitation, Link};
 pub use self::link::BadLink;
 pub use self::phrase::{BadPhrase, key_of, phrase_of};
 pub use self::record::{Balance, ChangeTo};

@@ -1,8 +1,6 @@
-//! Values as text that survives being pasted in a chat: a prefix, then a version, the value and a
-//! checksum in URL-safe Base64.
+//! Values as text that survives a messenger: a prefix, then a version, the value and a checksum in
+//! Base58, which has no character that is taken for markup or punctuation.
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Digest, codec};
 
@@ -21,23 +19,41 @@ pub enum BadLink {
 pub(crate) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {
     let mut bytes = codec::encode(&(VERSION, value));
     bytes.extend(checksum(&bytes));
-    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
+    format!("{prefix}{}", bs58::encode(bytes).into_string())
 }
 
+/// Finds a link anywhere in a message, whatever was put around it or inside it: line breaks, quote
+/// marks, direction marks, or a capital letter at its start.
 pub(crate) fn decode<T: BorshDeserialize>(prefix: &'static str, text: &str) -> Result<T, BadLink> {
-    // Chat programs and mail wrap long lines.
-    let text: String = text.split_whitespace().flat_map(str::chars).take(LONGEST).collect();
-    let text = text.strip_prefix(prefix).ok_or(BadLink::Prefix(prefix))?;
-    let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| BadLink::Damaged)?;
-    let whole = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
-    match whole.and_then(|(body, _)| body.split_first()).ok_or(BadLink::Damaged)? {
-        (&VERSION, value) => codec::decode(value, LONGEST).map_err(|_| BadLink::Damaged),
-        (&version, _) => Err(BadLink::Version(version)),
+    let text: String = text.chars().filter(char::is_ascii).take(LONGEST).collect();
+    let lowercase = text.to_ascii_lowercase();
+    let mut failure = BadLink::Prefix(prefix);
+    for (start, _) in lowercase.match_indices(prefix).take(MAX_PREFIXES) {
+        failure = BadLink::Damaged;
+        let pieces = text[start + prefix.len()..].split(|c: char| !c.is_ascii_alphanumeric());
+        // Nothing marks the link's end, so its pieces are joined until the checksum holds.
+        let mut digits = String::new();
+        for piece in pieces.filter(|piece| !piece.is_empty()).take(MAX_PIECES) {
+            digits.push_str(piece);
+            let Ok(bytes) = bs58::decode(&digits).into_vec() else { break };
+            let whole = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+            match whole.and_then(|(body, _)| body.split_first()) {
+                Some((&VERSION, value)) => {
+                    return codec::decode(value, LONGEST).map_err(|_| BadLink::Damaged);
+                }
+                Some((&version, _)) => return Err(BadLink::Version(version)),
+                None => {}
+            }
+        }
     }
+    Err(failure)
 }
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Decoding Base58 takes time in the square of the length, so the search is bounded three ways.
 const LONGEST: usize = 4096;
+const MAX_PREFIXES: usize = 3;
+const MAX_PIECES: usize = 64;
 
 fn checksum(bytes: &[u8]) -> [u8; 4] {
     Digest::of("tollgate/link/1", bytes).prefix()

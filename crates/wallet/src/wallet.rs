@@ -270,6 +270,12 @@ impl Wallet {
         channels.into_iter().map(describe).collect()
     }
 
+    /// Whether there is less than 100 MB left, or less than was spent in the recent epochs.
+    pub fn is_running_low(&self) -> bool {
+        let lately: ByteCount = self.spending().into_values().sum();
+        self.balance().total() < lately.price().max(Amount(100_000_000))
+    }
+
     /// What was signed in each recent epoch.
     pub fn spending(&self) -> BTreeMap<Epoch, ByteCount> {
         self.core.state.lock().record.spending.clone()

@@ -46,7 +46,7 @@ pub fn chart(labels: &[String], series: &[Series], unit: impl Fn(u64) -> String)
     let left = |column: usize| (columns - labels.len() + column) as f64;
     let names: Vec<_> = series.iter().map(|series| series.name.as_str()).collect();
     html! {
-        figure.chart {
+        figure.chart dir="ltr" {
             div.scale { span { (unit(top)) } span { (unit(top / 2)) } span { "0" } }
             svg viewBox=(format!("0 0 {columns} 100")) preserveAspectRatio="none"
                 role="img" aria-label=(names.join(", ")) {
@@ -76,7 +76,7 @@ pub fn chart(labels: &[String], series: &[Series], unit: impl Fn(u64) -> String)
                     span class=(format!("key series{index}")) { (name) }
                 }
                 @if let (Some(first), Some(last)) = (labels.first(), labels.last()) {
-                    span.range { (first) " to " (last) }
+                    span.range { (first) " – " (last) }
                 }
             }
         }

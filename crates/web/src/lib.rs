@@ -93,7 +93,7 @@ pub fn guard(routes: Router, audience: Audience) -> Router {
 /// Serves guarded routes to the node's operator until `stop`.
 pub async fn serve(listener: TcpListener, routes: Router, stop: CancellationToken) {
     let routes = guard(routes, Audience::Operator);
-    let crowd = ConnectionCap::new(MAX_CONNECTIONS);
+    let cap = ConnectionCap::new(MAX_CONNECTIONS);
     let mut server = http1::Builder::new();
     // With a timer, it hangs up on whoever asks nothing for 30 s.
     server.timer(TokioTimer::new()).max_buf_size(64 << 10);
@@ -105,7 +105,7 @@ pub async fn serve(listener: TcpListener, routes: Router, stop: CancellationToke
         };
         let service = TowerToHyperService::new(routes.clone());
         let connection = server.serve_connection(TokioIo::new(stream), service);
-        let connection = crowd.enter(from.ip()).during(connection);
+        let connection = cap.enter(from.ip()).during(connection);
         tokio::spawn(stop.clone().run_until_cancelled_owned(connection));
     }
 }
@@ -120,6 +120,7 @@ async fn screen(State(audience): State<Audience>, request: Request, next: Next) 
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, policy),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "same-origin"),
         (header::CACHE_CONTROL, "no-store"),
     ] {
         response.headers_mut().insert(name, HeaderValue::from_static(value));

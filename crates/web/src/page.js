@@ -6,10 +6,12 @@ async function refresh() {
   try {
     const answer = await fetch(location.href);
     const fresh = new DOMParser().parseFromString(await answer.text(), "text/html");
+    localise(fresh);
     status.innerHTML = fresh.getElementById("status").innerHTML;
     update(document.querySelector("main"), fresh.querySelector("main"));
   } catch {
-    status.innerHTML = '<span class="badge bad">not answering</span>';
+    status.innerHTML = '<span class="badge bad"></span>';
+    status.firstChild.textContent = status.dataset.offline;
   }
 }
 
@@ -24,9 +26,34 @@ function update(shown, fresh) {
   });
 }
 
-(function schedule() {
+// Dates go in the page's language and calendar, and the reader's time zone.
+function localise(page) {
+  const style = { dateStyle: "medium", timeStyle: "short" };
+  for (const time of page.querySelectorAll("time")) {
+    time.textContent = new Date(time.dateTime).toLocaleString(document.documentElement.lang, style);
+  }
+}
+
+function schedule() {
   setTimeout(async () => {
     if (!document.hidden && getSelection().isCollapsed) await refresh();
     schedule();
   }, EVERY_MS);
-})();
+}
+
+document.addEventListener("click", async ({ target: button }) => {
+  const source = button.dataset.copy && document.getElementById(button.dataset.copy);
+  if (!source) return;
+  try {
+    await navigator.clipboard.writeText(source.textContent);
+    button.textContent = button.dataset.done;
+  } catch {
+    getSelection().selectAllChildren(source);
+  }
+});
+
+// A second click must not give a second gift.
+document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("disabled", ""));
+
+localise(document);
+if (document.getElementById("status")) schedule();

@@ -1,7 +1,7 @@
 //! The parts that every node's page is built from.
 //!
 //! Pages are rendered by the node, so they show the same figures as its API by construction, and
-//! work without scripts. The one script only fetches the page again every few seconds.
+//! work without scripts. The one script keeps a page current, and works its copy buttons.
 
 use std::fmt::Display;
 
@@ -29,34 +29,74 @@ impl Tone {
     }
 }
 
-/// A whole page. `status` is a [`badge`] for the header.
-pub fn page(role: &str, network: &Network, status: Markup, body: Markup) -> Html<String> {
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "Tollgate " (role) }
-                link rel="icon" href="data:,";
-                link rel="stylesheet" href="/page.css";
-                script defer src="/page.js" {}
-            }
-            body {
-                header {
-                    h1 { a href="/" { "Tollgate " span { (role) } } }
-                    span.network { (network.genesis().name) }
-                    span #status { (status) }
+/// What surrounds a page's content.
+pub struct Frame<'a> {
+    /// The kind of node.
+    pub role: &'a str,
+    /// The network's name.
+    pub network: &'a str,
+    /// A BCP 47 tag.
+    pub language: &'a str,
+    /// Whether that language is written from right to left.
+    pub is_right_to_left: bool,
+    /// Where the title leads.
+    pub home: &'a str,
+    /// A [`badge`] for the header. A page that has one is fetched again every few seconds.
+    pub status: Option<Markup>,
+    /// Replaces the status while the node does not answer.
+    pub offline: &'a str,
+    /// Comes between the header and the content.
+    pub menu: Markup,
+}
+
+impl Frame<'_> {
+    /// The whole page.
+    pub fn around(self, body: Markup) -> Html<String> {
+        let page = html! {
+            (DOCTYPE)
+            html lang=(self.language) dir=[self.is_right_to_left.then_some("rtl")] {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    title { "Tollgate " (self.role) }
+                    link rel="icon" href="data:,";
+                    link rel="stylesheet" href="/page.css";
+                    script defer src="/page.js" {}
                 }
-                main { (body) }
+                body {
+                    header {
+                        h1 { a href=(self.home) { "Tollgate " span { (self.role) } } }
+                        span.network { (self.network) }
+                        @if let Some(status) = self.status {
+                            span #status data-offline=(self.offline) { (status) }
+                        }
+                    }
+                    (self.menu)
+                    main { (body) }
+                }
             }
-        }
+        };
+        Html(page.into_string())
+    }
+}
+
+/// A whole page in English. `status` is a [`badge`] for the header.
+pub fn page(role: &str, network: &Network, status: Markup, body: Markup) -> Html<String> {
+    let frame = Frame {
+        role,
+        network: &network.genesis().name,
+        language: "en",
+        is_right_to_left: false,
+        home: "/",
+        status: Some(status),
+        offline: "not answering",
+        menu: html! {},
     };
-    Html(page.into_string())
+    frame.around(body)
 }
 
 /// The few figures that matter most: a label, the figure, and a remark under it.
-pub fn tiles<'a>(tiles: impl IntoIterator<Item = (&'a str, Markup, Markup)>) -> Markup {
+pub fn tiles(tiles: impl IntoIterator<Item = (impl Display, Markup, Markup)>) -> Markup {
     html! {
         div.tiles {
             @for (label, figure, remark) in tiles {
@@ -71,9 +111,10 @@ pub fn section(title: &str, explanation: &str, body: Markup) -> Markup {
     html! { section { h2 { (title) } p.hint { (explanation) } (body) } }
 }
 
-/// A table that scrolls sideways on a narrow screen. `empty` is shown when there are no rows.
+/// A table. On a narrow screen, each row of a wide one becomes a block of labelled cells. `empty`
+/// is shown when there are no rows.
 pub fn table<const N: usize>(
-    headings: [&str; N],
+    headings: [impl Display; N],
     rows: impl IntoIterator<Item = [Markup; N]>,
     empty: &str,
 ) -> Markup {
@@ -82,9 +123,17 @@ pub fn table<const N: usize>(
         @if rows.peek().is_none() {
             p.empty { (empty) }
         } @else {
-            div.scroll { table {
-                thead { tr { @for heading in headings { th { (heading) } } } }
-                tbody { @for row in rows { tr { @for cell in row { td { (cell) } } } } }
+            div.scroll { table.wide[N > 3] {
+                thead { tr { @for heading in &headings { th { (heading) } } } }
+                tbody {
+                    @for row in rows {
+                        tr {
+                            @for (heading, cell) in headings.iter().zip(row) {
+                                td data-label=(heading) { (cell) }
+                            }
+                        }
+                    }
+                }
             } }
         }
     }

@@ -259,6 +259,7 @@ impl Paths {
             epoch,
             ready: state.pool.has_path(None, &[]),
             trouble: state.trouble.as_ref().map(ToString::to_string),
+            is_out_of_credit: state.trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
             balance,
             paths,
             known_relays: relays.len(),

@@ -87,12 +87,7 @@ impl Access {
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
         let mut roster = RelayTable::new(known.unwrap_or_default());
         if let Some(invitation) = &config.invite {
-            let invited = invitation.network;
-            let own = network.genesis_hash();
-            if invited != own && !network.succeeds(invited) {
-                return Err(StartError::ForeignInvitation { invited, own });
-            }
-            invitation.relays.iter().for_each(|relay| roster.introduce(relay.clone()));
+            introduce(&mut roster, &network, invitation)?;
         }
         for (relay, entry) in &mut roster.known.relays {
             entry.history.is_dialled |= spares_exits && dialled.lock().contains(relay);
@@ -214,6 +209,21 @@ impl Access {
         let routes = validators.clone().take(1).chain([&self.fallback]).chain(session_routes);
         self.account_uplink.set_ranked_routes(routes.chain(validators.skip(1)).cloned().collect());
     }
+}
+
+/// Adds the relays of an invitation, if it is to this network or to one that this network replaced.
+pub(crate) fn introduce(
+    roster: &mut RelayTable,
+    network: &Network,
+    invitation: &Invitation,
+) -> Result<(), StartError> {
+    let invited = invitation.network;
+    let own = network.genesis_hash();
+    if invited != own && !network.succeeds(invited) {
+        return Err(StartError::ForeignInvitation { invited, own });
+    }
+    invitation.relays.iter().for_each(|relay| roster.introduce(relay.clone()));
+    Ok(())
 }
 
 fn hooked(hook: Option<&RouteHook>, route: Arc<dyn Route>) -> Arc<dyn Route> {

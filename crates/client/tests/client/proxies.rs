@@ -124,14 +124,14 @@ async fn padding_inside_tls_is_neither_delivered_nor_paid_for() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_empty_wallet_is_named_by_both_proxies_and_the_health_check() {
+async fn an_empty_wallet_is_named_by_both_proxies_and_the_status() {
     let world = World::new(&[true]).await;
     let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
     let client = world.client(Config { invite, ..world.config() }, 0).await;
     let answer = get(client.addresses().http, "http://localhost/").await;
     assert!(answer.starts_with("HTTP/1.1 402") && answer.contains("empty wallet"), "{answer}");
     assert_eq!(socks(&client, 80, b"").await.0, 2);
-    assert!(get(client.addresses().api, "/health").await.contains("empty wallet"));
+    assert!(client.status().is_out_of_credit);
 }
 
 #[tokio::test(flavor = "multi_thread")]

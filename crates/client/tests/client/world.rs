@@ -191,7 +191,6 @@ impl World {
             }),
             socks: local,
             http: local,
-            api: local,
             ..Config::default()
         }
     }

@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::fmt::Write;
 
+use tollgate_app::output::Output;
 use tollgate_protocol::{ByteCount, Epoch, Payout};
 use tollgate_uplink::{Backoff, Uplink};
 
 use super::processes::Node;
-use crate::output::Output;
 
 /// Prints each epoch as it settles, having verified it like any other reader.
 pub async fn follow(uplink: &Uplink, nodes: &[Node], output: Output) -> anyhow::Result<()> {

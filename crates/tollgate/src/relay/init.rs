@@ -6,12 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
+use tollgate_app::output::{Output, spinner};
 use tollgate_platform::files;
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_relay::{Config, ExitConfig, Hours};
 use tollgate_uplink::{Uplink, find_validators};
-
-use crate::output::{Output, spinner};
 
 /// Make a relay's key and configuration, and check that it can join.
 #[derive(Args)]

@@ -8,10 +8,9 @@ use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tollgate_app::output::{self, Output};
 use tollgate_protocol::{ByteCount, Rate};
 use tollgate_relay::{Config, EpochRecord, Overview};
-
-use crate::output::{self, Output};
 
 pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
     let overview: Overview = ask(config, "/v1/status").await?;

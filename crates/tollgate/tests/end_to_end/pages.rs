@@ -1,10 +1,10 @@
 //! What each node's page shows in a real browser is what the ledger says.
 
 use std::collections::BTreeMap;
-use std::process::Command;
 
 use serde_json::Value;
 
+use crate::browser::Browser;
 use crate::devnet::{Devnet, Node, list, total, wait};
 use crate::origin::{Origin, Proxy};
 use crate::promises;
@@ -13,8 +13,11 @@ use crate::promises;
 struct Figures(BTreeMap<String, Vec<u64>>);
 
 impl Figures {
-    fn of(node: &Node, path: &str) -> Self {
-        let page = render(&format!("{}{path}", node.api));
+    fn of(browser: &Browser, node: &Node, path: &str) -> Self {
+        browser.open(&format!("{}{path}", node.api));
+        let page = browser.run("return document.documentElement.outerHTML");
+        let page = page.as_str().unwrap();
+        browser.assert_fits(&format!("{}{}", node.role, path.replace('/', "-")));
         assert!(path != "/" || page.contains("<svg"), "{} shows no chart: {page}", node.name);
         assert!(!page.contains("=\"http"), "{} loads or links to something elsewhere", node.name);
         let mut figures = BTreeMap::<_, Vec<_>>::new();
@@ -34,19 +37,6 @@ impl Figures {
     }
 }
 
-fn render(url: &str) -> String {
-    const QUIET: &str = "--headless --disable-gpu --disable-quic --no-first-run --disable-sync \
-        --disable-background-networking --disable-component-update --dump-dom";
-    let profile = tempfile::tempdir().unwrap();
-    let done = Command::new("chromium")
-        .args(QUIET.split_whitespace())
-        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
-        .arg(format!("--user-data-dir={}", profile.path().display()))
-        .arg(url)
-        .output();
-    String::from_utf8(done.expect("this test needs chromium").stdout).unwrap()
-}
-
 fn column(rows: &[Value], field: &str) -> Vec<u64> {
     rows.iter().map(|row| total([row], field)).collect()
 }
@@ -56,6 +46,7 @@ fn every_page_agrees_with_the_ledger() {
     const COLUMNS: [&str; 5] =
         ["signed_bytes", "probe_bytes", "paid_bytes", "held_bytes", "amount"];
     let net = Devnet::start(&["--relays", "2"]);
+    let browser = Browser::start();
     let client = net.client();
     let validator = net.all("validator").remove(0);
     Origin::start().download(&client, Proxy::Socks, 5_000_000);
@@ -63,18 +54,18 @@ fn every_page_agrees_with_the_ledger() {
     let rows = promises::hold_through(&net, last);
     let payouts = |epoch| list(validator.read(&format!("/v1/epochs/{epoch}/payouts")));
 
-    let epoch = Figures::of(&validator, &format!("/epochs/{last}"));
+    let epoch = Figures::of(&browser, &validator, &format!("/epochs/{last}"));
     for name in COLUMNS {
         assert_eq!(epoch.all(name), column(&payouts(last), name), "{name}");
     }
-    let home = Figures::of(&validator, "/");
+    let home = Figures::of(&browser, &validator, "/");
     let supply = validator.read("/v1/supply");
     let places = supply["where"].as_object().unwrap().keys();
     assert_eq!(supply["issued"], places.map(|place| home.one(place)).sum::<u64>());
 
     for relay in net.all("relay") {
         let page = wait("the relay to show its payout", || {
-            Some(Figures::of(&relay, "/"))
+            Some(Figures::of(&browser, &relay, "/"))
                 .filter(|page| page.0.contains_key(&format!("amount:{last}")))
         });
         let own = |row: &&Value| row["relay"] == relay.id;
@@ -93,7 +84,7 @@ fn every_page_agrees_with_the_ledger() {
         assert!((last..=validator.settled().unwrap()).any(is_shown), "{:?}", page.0);
     }
 
-    let page = Figures::of(&client, "/");
+    let page = Figures::of(&browser, &client, "/");
     for channel in net.channels() {
         let id = channel["id"].as_str().unwrap();
         let state = validator.read(&format!("/v1/channels/{id}"));
@@ -104,7 +95,7 @@ fn every_page_agrees_with_the_ledger() {
 
     let (network, _) = tollgate_config::load_network(&net.path("network.toml")).unwrap();
     assert_eq!(
-        Figures::of(&net.all("prober")[0], "/").one("stake"),
+        Figures::of(&browser, &net.all("prober")[0], "/").one("stake"),
         network.params().prober_stake.0
     );
 }

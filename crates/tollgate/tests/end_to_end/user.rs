@@ -1,14 +1,15 @@
 //! `docs/guides/user.md`, followed by a newcomer who has only a link.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Lines, Write};
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use crate::browser::Browser;
 use crate::devnet::{Devnet, Node, tollgate, wait};
 use crate::origin::{Origin, Proxy};
 
@@ -75,6 +76,108 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
 }
 
 #[test]
+fn a_person_joins_redeems_invites_and_backs_up_through_the_page_and_nobody_else_can() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "3"]);
+    let origin = Origin::start();
+    let friend = friend(&net);
+    let link = text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    let browser = Browser::start();
+    let submit = |field: &str, typed: &str| {
+        browser.fill(&format!("[name={field}]"), typed);
+        browser.follow("form button");
+    };
+
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &[]);
+    let page = text(&user.next_line()["page"]);
+    browser.open(&page);
+    browser.assert_fits("join");
+    submit("link", &link[..link.len() - 3]);
+    assert!(browser.text(".notice").contains("Copy all of it again"));
+    submit("link", &format!("Try this: {}.", link.replacen('t', "T", 1)));
+    user.await_connection();
+    assert_eq!(browser.text("#status .good"), "Connected");
+    assert_eq!(Some(browser.text("#socks")), user.node.socks);
+    origin.download(&user.node, Proxy::Socks, 3_000_000);
+    browser.devtools(
+        "Browser.grantPermissions",
+        json!({ "permissions": ["clipboardReadWrite", "clipboardSanitizedWrite"] }),
+    );
+    browser.click("[data-copy=account]");
+    let account = browser.run("return navigator.clipboard.readText()");
+    wallet(&friend, &["send", &text(&account), "1MB"]);
+
+    browser.follow("a[href^='/redeem']");
+    submit("link", &text(&wallet(&friend, &["gift", "1GB"])["link"]));
+    let done = browser.text(".notice");
+    assert!(done.contains("2.9\u{a0}GB"), "{done}");
+    browser.assert_fits("redeem");
+    browser.follow("main nav a");
+    browser.follow("a[href^='/invite']");
+    submit("amount", "9");
+    assert!(browser.text(".notice").contains("more than your account can give"));
+    submit("amount", "0,5");
+    let invitation = browser.text("#invitation");
+    browser.assert_fits("invite");
+    browser.follow("a[lang=fa]");
+    assert_eq!(browser.run("return document.dir"), "rtl");
+    assert_eq!(browser.text("#invitation"), invitation);
+    browser.assert_fits("invite-fa");
+    assert_eq!(wallet(&friend, &["redeem", &invitation])["amount"], GB / 2);
+    browser.follow("main nav a");
+    browser.assert_fits("client-fa");
+    browser.follow("a[href^='/redeem']");
+    submit("link", &invitation);
+    assert!(browser.text(".notice.bad").contains("پیوند تازه"));
+    browser.follow("main nav a");
+    for language in ["zh", "ru", "en"] {
+        browser.follow(&format!("a[lang={language}]"));
+        browser.assert_fits(&format!("client-{language}"));
+    }
+    browser.follow("a[href^='/backup']");
+    browser.follow("form button");
+    let words = browser
+        .run("return [...document.querySelectorAll('li')].map(word => word.textContent).join(' ')");
+    assert_eq!(words, wallet(&phone, &["backup"])["phrase"]);
+    browser.assert_fits("backup");
+
+    browser.open(&format!("{}/", user.node.api));
+    let script = text(&browser.run("return fetch('/proxy.pac').then(answer => answer.text())"));
+    let route =
+        |host| text(&browser.run(&format!("{script} return FindProxyForURL('', '{host}')")));
+    assert_eq!(route("192.168.1.1"), "DIRECT");
+    assert!(
+        route("10.example.org")
+            .starts_with(&format!("PROXY {};", user.node.http.as_ref().unwrap()))
+    );
+
+    // Neither a visitor without the key, nor another local page that has learnt it, gets the phrase.
+    let post = |url: &str| {
+        browser.run(&format!(
+            "document.body.innerHTML = '<form method=post action={url}><button>Go</button></form>'"
+        ));
+        browser.follow("button");
+        browser.text("body")
+    };
+    assert!(post(&format!("/backup?key={}", "0".repeat(32))).contains("read-only"));
+    let elsewhere = format!("http://127.0.0.1:{}/0", origin.port);
+    browser.open(&elsewhere);
+    assert_eq!(browser.run("return location.href"), elsewhere);
+    assert!(post(&page.replace("/?", "/backup?")).contains("does not answer other sites"));
+    drop(user);
+
+    let mut user = User::launch(&net, &home(&net, "laptop"), &[]);
+    browser.open(&text(&user.next_line()["page"]));
+    browser.click("summary");
+    browser.fill("[name=phrase]", &text(&words));
+    submit("link", &link);
+    assert_eq!(browser.text("#account"), account);
+    drop(user);
+    let user = User::start(&net, &home(&net, "laptop"), &[]);
+    origin.download(&user.node, Proxy::Socks, 1_000);
+}
+
+#[test]
 fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free() {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
     let origin = Origin::start();
@@ -116,22 +219,36 @@ type Home = [String; 2];
 struct User {
     node: Node,
     process: Child,
+    lines: Lines<BufReader<ChildStdout>>,
 }
 
 impl User {
     fn start(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
+        let mut user = Self::launch(net, home, flags);
+        user.await_connection();
+        user
+    }
+
+    fn launch(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
         let log = Path::new(&home[1]).with_extension("log");
         let mut client = program(&[&["client"], flags, &ANY_PORTS].concat(), home);
         client.env("TOLLGATE_LOG", "tollgate=trace").stderr(File::create(&log).unwrap());
-        let mut user =
-            Self { process: client.spawn().unwrap(), node: Node { log, ..net.client() } };
-        let line = BufReader::new(user.process.stdout.take().unwrap()).lines().next();
-        let line = line.unwrap_or_else(|| panic!("{:?}", fs::read_to_string(&user.node.log)));
-        let addresses: Value = serde_json::from_str(&line.unwrap()).unwrap();
-        user.node.api = format!("http://{}", text(&addresses["api"]));
-        (user.node.socks, user.node.http) =
-            (Some(text(&addresses["socks"])), Some(text(&addresses["http"])));
-        user
+        let mut process = client.spawn().unwrap();
+        let lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        Self { process, lines, node: Node { log, ..net.client() } }
+    }
+
+    fn await_connection(&mut self) {
+        let addresses = self.next_line();
+        self.node.api = format!("http://{}", text(&addresses["api"]));
+        self.node.socks = Some(text(&addresses["socks"]));
+        self.node.http = Some(text(&addresses["http"]));
+    }
+
+    fn next_line(&mut self) -> Value {
+        let line = self.lines.next();
+        let line = line.unwrap_or_else(|| panic!("{:?}", fs::read_to_string(&self.node.log)));
+        serde_json::from_str(&line.unwrap()).unwrap()
     }
 }
 

@@ -17,8 +17,9 @@ use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
-use tollgate_wallet::{Balance, Gift, Invitation, Wallet, WalletError, key_of, phrase_of};
+use tollgate_wallet::{Balance, Gift, Invitation, Link, Wallet, WalletError, key_of, phrase_of};
 
+pub use self::amount::parse as parse_amount;
 use self::recipient::Recipient;
 use crate::client::Home;
 use crate::output::{Output, spinner};
@@ -155,7 +156,47 @@ enum RoleName {
     Validator,
 }
 
-pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+/// A key file is in the way of the one that is being restored.
+#[derive(Debug, thiserror::Error)]
+#[error("{} holds another wallet; use --dir for a new folder", .0.display())]
+pub(crate) struct OtherWallet(PathBuf);
+
+/// Runs one command.
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(execute(arguments, output))
+}
+
+/// Pays a gift's amount into its account, and returns the file that has a copy of its link.
+pub(crate) async fn fund(
+    gift: Gift,
+    uplink: &Uplink,
+    key: &SecretKey,
+    key_file: &Path,
+) -> anyhow::Result<PathBuf> {
+    // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
+    let record = key_file.with_extension("gifts");
+    let amount = gift.amount();
+    files::append(&record, format!("{gift} {amount}\n").as_bytes())?;
+    account_tx::submit(uplink, key, Action::Transfer { to: gift.account(), amount }).await?;
+    Ok(record)
+}
+
+/// Writes a key file, unless it would replace another key.
+pub(crate) fn install_key(key: &SecretKey, path: &Path) -> anyhow::Result<()> {
+    match files::read_key(path) {
+        Err(error) if error.is_missing() => {
+            if let Some(folder) = path.parent() {
+                files::create_folder(folder)?;
+            }
+            Ok(files::write_key(path, key)?)
+        }
+        Ok(old) if old.public() == key.public() => Ok(()),
+        Ok(_) => bail!(OtherWallet(path.to_owned())),
+        Err(error) => bail!(error),
+    }
+}
+
+async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { command, home, key } = arguments;
     let mut config = home.load()?;
     let is_clients = key.is_none();
@@ -170,14 +211,11 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             output.show(&json!({ "link": link }), link)
         }
         Command::Redeem { link } => {
-            let invitation =
-                link.trim().starts_with("tollgate:").then(|| link.parse::<Invitation>());
-            let invitation = invitation.transpose()?;
-            let gift = match &invitation {
-                Some(invitation) => {
-                    invitation.gift.context("that invitation has no credit in it")?
-                }
-                None => link.parse()?,
+            let link: Link = link.parse()?;
+            let gift = link.gift().context("that invitation has no credit in it")?;
+            let invitation = match link {
+                Link::Invitation(invitation) => Some(invitation),
+                Link::Gift(_) => None,
             };
             let config = Config { invite: invitation.or(config.invite.clone()), ..config.clone() };
             Owner::of(&config, output).await?.redeem(gift).await
@@ -260,19 +298,7 @@ impl Owner {
         } else {
             gift.to_string()
         };
-        // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
-        let record = config.key.with_extension("gifts");
-        let earlier = match files::read_secret(&record) {
-            Err(error) if error.is_missing() => String::new(),
-            earlier => earlier?,
-        };
-        files::write(&record, format!("{earlier}{gift} {amount}\n").as_bytes())?;
-        account_tx::submit(
-            self.uplink(),
-            &self.key,
-            Action::Transfer { to: gift.account(), amount },
-        )
-        .await?;
+        let record = fund(gift, self.uplink(), &self.key, &config.key).await?;
         let text = format!(
             "{link}\n\nWhoever opens this first gets {amount}. A copy is in {}.",
             record.display()
@@ -365,17 +391,7 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
         crate::output::error_line("Type the 24 words, then press Enter and Ctrl-D.");
     }
     let key = key_of(&std::io::read_to_string(std::io::stdin())?)?;
-    match files::read_key(&config.key) {
-        Err(error) if error.is_missing() => {
-            if let Some(folder) = config.key.parent() {
-                files::create_folder(folder)?;
-            }
-            files::write_key(&config.key, &key)?;
-        }
-        Ok(old) if old.public() == key.public() => {}
-        Ok(_) => bail!("{} holds another wallet; use --dir for a new folder", config.key.display()),
-        Err(error) => bail!(error),
-    }
+    install_key(&key, &config.key)?;
     if is_clients {
         Wallet::restore_later(&config.data)?;
     }

@@ -10,6 +10,7 @@ use serde::Serialize;
 /// Whether results are for a person or for a program.
 #[derive(Clone, Copy, Debug)]
 pub struct Output {
+    /// One line of JSON for each result.
     pub json: bool,
 }
 

@@ -1,63 +1,58 @@
-//! What a client serves to its user: a page, metrics, a health check and JSON.
-
-mod page;
+//! What a client serves to programs: a PAC file, metrics, a health check and JSON.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tollgate_wallet::Wallet;
+use tollgate_client::{Addresses, ConnectError};
 
-use crate::error::ConnectError;
-use crate::path::Paths;
-use crate::status::Status;
+use super::state::{Running, Site};
+use super::visitor::Visitor;
 
-/// What the pages are made from.
-struct Sources {
-    paths: Arc<Paths>,
-    wallet: Wallet,
-}
-
-impl Sources {
-    fn status(&self) -> Status {
-        self.paths.status(&self.wallet)
-    }
-}
-
-pub(crate) fn routes(paths: Arc<Paths>, wallet: Wallet) -> Router {
-    type Client = State<Arc<Sources>>;
-    let sources = Arc::new(Sources { paths, wallet });
+pub fn routes(site: Arc<Site>) -> Router {
     let mut registry = Registry::with_prefix("tollgate_client");
-    registry.register_collector(Box::new(Metrics(sources.clone())));
-    let watched = sources.clone();
-    let health = move || match watched.status() {
+    registry.register_collector(Box::new(Metrics(site.clone())));
+    let watched = site.clone();
+    let health = move || match watched.client.get().ok_or(Site::NOT_JOINED)?.status() {
         status if status.ready => Ok(()),
         status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
     };
-    let page = async |State(client): Client| {
-        client.wallet.refresh_later();
-        page::render(&client.status(), &client.wallet)
+    let pac = async |visitor: Visitor, Running(client)| {
+        let script = proxy_script(client.addresses(), &visitor);
+        ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
     };
     Router::new()
-        .route("/", get(page))
-        .route("/v1/status", get(async |State(client): Client| Json(client.status())))
-        .route("/v1/channels", get(async |State(client): Client| Json(client.wallet.channels())))
-        .with_state(sources)
+        .route("/proxy.pac", get(pac))
+        .route("/v1/status", get(async |Running(client)| Json(client.status())))
+        .route("/v1/channels", get(async |Running(client)| Json(client.wallet().channels())))
+        .with_state(site)
         .merge(tollgate_web::common_routes(registry, health))
 }
 
-struct Metrics(Arc<Sources>);
+/// A proxy auto-configuration script. It never falls back on a direct connection, and looks up no
+/// name, since either would show the user's firewall where she goes.
+fn proxy_script(addresses: Addresses, visitor: &Visitor) -> String {
+    let proxy = |kind, address: SocketAddr| format!("{kind} {}", visitor.address_of(address));
+    let socks = addresses.socks.map(|address| proxy("SOCKS5", address));
+    let http = addresses.http.map(|address| proxy("PROXY", address));
+    let proxies: Vec<_> = http.into_iter().chain(socks).collect();
+    include_str!("proxy.pac").replace("PROXIES", &proxies.join("; "))
+}
+
+struct Metrics(Arc<Site>);
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let status = self.0.status();
-        let channels = self.0.wallet.channels();
+        let Some(client) = self.0.client.get() else { return Ok(()) };
+        let status = client.status();
+        let channels = client.wallet().channels();
         let streams: usize = status.paths.iter().map(|path| path.streams).sum();
         let open = channels.iter().filter(|channel| channel.open).count();
         for (name, help, value) in [
@@ -76,7 +71,7 @@ impl Collector for Metrics {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
         for (name, help, value) in [
-            ("signed_bytes", "Bytes paid for.", self.0.wallet.signed_since_opening().0),
+            ("signed_bytes", "Bytes paid for.", client.wallet().signed_since_opening().0),
             ("connections", "Connections asked of relays.", status.connections),
             ("failed_connections", "Connections given up on.", status.failed_connections),
             ("departures", "Relays that failed or were left.", status.departures),

@@ -1,0 +1,109 @@
+role = client
+connected = Connected
+not-connected = Not connected
+not-joined = Not joined yet
+not-running = The program is not running
+copy = Copy
+copied = Copied
+back = Back
+none-yet = None yet.
+translation-note = This translation has not been reviewed.
+
+## Joining
+
+join-title = Join a network
+join-hint = Paste the invitation that a friend gave you. It begins with “tollgate:”. Pasting the whole message is fine.
+join-link = Invitation
+join-restore = I have a seed phrase from another device
+join-phrase = The 24 words
+join-button = Join
+
+## What is wrong, and what to do
+
+no-credit = Your credit has run out.
+low-credit = Your credit is running low.
+credit-advice = Ask a friend for a gift now, or have credit sent to your account, which is shown below.
+no-relay = No relay is answering.
+no-relay-advice = Check your internet connection. If it works, the relays that you know may be blocked: ask a friend for a new invitation, and paste it under “Add credit”. Your credit is safe.
+locked = This page is read-only.
+locked-advice = To make changes, open the link that Tollgate printed when it started.
+
+## The main page
+
+credit-left = Credit left
+credit-carries = carries about { $bytes } at the present price
+spent = Spent lately
+spent-fees = and { $fees } in fees for new channels
+connections = Open connections
+connections-failed = failed since starting: { $failed } of { $all }
+relays-known = Relays known
+relays-avoided = avoided for now: { $count }
+use-title = Use it
+use-hint = Put one of these in your browser’s or app’s proxy settings. Let the proxy look up names.
+use-socks = SOCKS5 proxy
+use-http = HTTP proxy
+use-pac = Automatic configuration (PAC)
+spending-title = Spending
+spending-hint = Each byte costs one byte of credit at each relay that carries it, so two relays cost twice as much. A new channel costs { $open }, and learning of more relays costs { $pass }.
+spending-series = Paid for
+paths-title = Relays in use
+paths-hint = Each site stays on one path. New sites go to the path that delivers best.
+path-relays = Relays
+path-health = State
+path-price = Price of 1 GB
+path-speed = Speed
+path-delay = Delay
+path-prepaid = Prepaid
+health-good = good
+health-poor = slow
+health-unfunded = topping up
+health-silent = not answering
+where-title = Where your credit is
+where-hint = It moves between these by itself. Only what is in your account can be given away.
+where-place = Where
+where-amount = Credit
+where-account = In your account
+where-notes = In anonymous notes
+where-channels = Prepaid at relays
+where-returning = Coming back from relays
+account = Your account, for whoever sends you credit
+channels-title = Payment channels
+channels-hint = Each prepays one relay. What is not used comes back.
+channel-relay = Relay
+channel-used = Used
+channel-deposit = Prepaid
+channel-until = Open until
+channel-closed = closed
+
+## Actions
+
+redeem-title = Add credit
+redeem-hint = Paste a gift or an invitation. An invitation also tells Tollgate of more relays.
+redeem-link = Gift or invitation
+redeem-button = Add
+redeem-done = Done. Your credit is now { $amount }.
+invite-title = Invite a friend
+invite-hint = You can give up to { $most }. Giving costs a fee of { $fee }. Leave the amount empty for an invitation with no credit.
+invite-amount = Credit to include, in GB
+invite-button = Make an invitation
+invite-made = Your invitation
+invite-made-hint = Give it to one person only. Whoever uses it first gets its { $amount }, and could block its relays. To take the credit back, paste it under “Add credit”.
+invite-qr = The invitation as a QR code
+backup-title = Back up
+backup-hint = These 24 words bring your credit back on another device. Write them on paper. Whoever has them has your credit.
+backup-button = Show the words
+
+## Why an action failed
+
+failed = That did not work.
+error-link-kind = No Tollgate link was found in that text. Copy the message again.
+error-link-damaged = Part of the link is missing or was changed. Copy all of it again.
+error-link-version = That link needs another version of Tollgate. Update the program, or ask for a new link.
+error-gift-spent = Someone has already taken that credit. Ask for a new link.
+error-foreign = That invitation is for another network. Ask for one to this network.
+error-unanswered = None of the invitation’s relays answered. Check your internet connection and try again, or ask for a newer invitation.
+error-phrase = The seed phrase is not right. It has 24 English words; check their spelling and order.
+error-other-wallet = This device already has another wallet. Start Tollgate with “--dir” and a new folder.
+error-amount = Type a number of gigabytes, such as 0.5 or 2.
+error-too-much = That is more than your account can give. Choose a smaller amount.
+error-other = Look at your credit, and try again in a minute. The reason was: { $reason }

@@ -1,0 +1,252 @@
+//! `tollgate client`: the local proxy.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::{Args, ValueEnum};
+use serde_json::json;
+use tokio::time::sleep;
+use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
+use tollgate_platform::{files, process};
+use tollgate_wallet::{Invitation, Wallet};
+
+use crate::output::Output;
+use crate::site::{Join, Server};
+use crate::sweep::sweep_notes;
+use crate::wallet;
+
+/// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
+#[derive(Args)]
+#[command(after_help = "\
+Examples:
+  tollgate client                          Open the page, which takes an invitation
+  tollgate client --invite tollgate:8Zq…   Join without the page, and take the link's credit
+  tollgate client --hops two               Let no relay see both who you are and where you go
+  tollgate client run --config client.toml")]
+pub struct Arguments {
+    /// An invitation, as for --invite. The word `run` is taken too, and changes nothing.
+    link: Option<String>,
+    #[command(flatten)]
+    home: Home,
+    /// An invitation link. It is remembered.
+    #[arg(long, value_name = "LINK")]
+    invite: Option<String>,
+    /// Where the SOCKS5 proxy listens [default: 127.0.0.1:1080].
+    #[arg(long, value_name = "ADDRESS")]
+    socks: Option<SocketAddr>,
+    /// Where the HTTP proxy listens [default: 127.0.0.1:1081].
+    #[arg(long, value_name = "ADDRESS")]
+    http: Option<SocketAddr>,
+    /// Where the page is served [default: 127.0.0.1:1082].
+    #[arg(long, value_name = "ADDRESS")]
+    api: Option<SocketAddr>,
+    /// How many relays each connection goes through. Each is paid.
+    #[arg(long)]
+    hops: Option<HopsFlag>,
+    /// Do not open the page in a browser.
+    #[arg(long)]
+    no_browser: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum HopsFlag {
+    /// Two if the first is not an exit.
+    Auto,
+    /// Exits only.
+    One,
+    /// Always two.
+    Two,
+}
+
+/// Where a client's files are.
+#[derive(Args)]
+pub struct Home {
+    /// The folder with the configuration, key and data [default: ~/.tollgate].
+    #[arg(long, global = true, conflicts_with = "config")]
+    dir: Option<PathBuf>,
+    /// A configuration file, instead of the folder's `client.toml`.
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The network file, for a machine that can reach validators.
+    #[arg(long, global = true, value_name = "FILE")]
+    network: Option<PathBuf>,
+}
+
+impl Home {
+    /// The folder that paths are relative to, and the configuration as its file has it.
+    fn read(&self) -> anyhow::Result<(PathBuf, Config)> {
+        let usual = || std::env::home_dir().map(|home| home.join(".tollgate"));
+        let (folder, mut config) = match &self.config {
+            Some(file) => (file.parent().unwrap_or(file).to_owned(), tollgate_config::load(file)?),
+            None => {
+                let folder =
+                    self.dir.clone().or_else(usual).context("no home folder; use --dir")?;
+                let local = |port| Some(SocketAddr::from(([127, 0, 0, 1], port)));
+                let socks = local(1080);
+                let http = local(1081);
+                let api = local(1082);
+                match tollgate_config::load(&folder.join(FILE)) {
+                    Err(error) if error.is_missing() => {
+                        (folder, Config { socks, http, api, ..Config::default() })
+                    }
+                    config => (folder, config?),
+                }
+            }
+        };
+        config.network =
+            self.network.as_ref().map(std::path::absolute).transpose()?.or(config.network);
+        Ok((folder, config))
+    }
+
+    /// The configuration, ready for use.
+    pub fn load(&self) -> anyhow::Result<Config> {
+        let (folder, config) = self.read()?;
+        Ok(config.within(&folder))
+    }
+}
+
+const FILE: &str = "client.toml";
+
+/// Runs the client until it is told to stop.
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    // One thread outruns any user's link, and hands nothing between threads on the way.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(arguments, output))
+}
+
+async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let Arguments { link, home, invite, socks, http, api, hops, no_browser } = arguments;
+    let mut stop = std::pin::pin!(process::stop_signal()?);
+    let (folder, mut kept) = home.read()?;
+    let is_attended = !no_browser && !output.json && home.config.is_none();
+    let invite = invite.or(link.filter(|word| word != "run"));
+    let mut is_new = invite.is_some() || home.network.is_some();
+    kept.invite = invite.map(|link| link.parse()).transpose()?.or(kept.invite);
+    let mut config = kept.clone().within(&folder);
+    config.socks = socks.or(config.socks);
+    config.http = http.or(config.http);
+    config.api = api.or(config.api);
+    config.hops = match hops {
+        Some(HopsFlag::Auto) => Hops::Auto,
+        Some(HopsFlag::One) => Hops::One,
+        Some(HopsFlag::Two) => Hops::Two,
+        None => config.hops,
+    };
+    let mut server = config.api.map(|address| Server::listen(address, &config)).transpose()?;
+
+    let needs_invitation = config.invite.is_none()
+        && config.network.is_none()
+        && matches!(Access::find(&config, None, None).await, Err(StartError::NoNetwork));
+    let show_page = |server: &Server| {
+        if is_attended {
+            open_in_browser(&server.link());
+        }
+    };
+    let start = async {
+        match &mut server {
+            Some(server) if needs_invitation => {
+                let link = server.link();
+                let text = format!("To join, paste an invitation into your page:\n  {link}");
+                output.show(&json!({ "page": link, "waiting_for": "invitation" }), text)?;
+                show_page(server);
+                let (client, invitation) = join_by_page(server, &config).await;
+                kept.invite = Some(invitation);
+                is_new = true;
+                anyhow::Ok(client)
+            }
+            server => {
+                let client = Arc::new(Client::start(config.clone()).await?);
+                if let Some(server) = server {
+                    server.show(client.clone());
+                    show_page(server);
+                }
+                Ok(client)
+            }
+        }
+    };
+    let client = tokio::select! {
+        client = start => client?,
+        () = &mut stop => return Ok(()),
+    };
+    if is_new && home.config.is_none() {
+        files::create_folder(&folder)?;
+        tollgate_config::save_changes(&folder.join(FILE), &kept)?;
+    }
+    tokio::select! {
+        Err(error) = announce(&client, server.as_ref(), output) => return Err(error),
+        () = warn_of_low_credit(&client) => {}
+        () = stop => {}
+    }
+    drop(server);
+    sweep_notes(client.wallet()).await;
+    Ok(client.stop().await?)
+}
+
+/// Tries each invitation that is pasted into the page, until the client starts with one.
+async fn join_by_page(server: &mut Server, config: &Config) -> (Arc<Client>, Invitation) {
+    loop {
+        let Join { invitation, key, outcome } = server.next_join().await;
+        let attempt = async {
+            if let Some(key) = &key {
+                wallet::install_key(key, &config.key)?;
+                Wallet::restore_later(&config.data)?;
+            }
+            let config = Config { invite: Some(invitation.clone()), ..config.clone() };
+            anyhow::Ok(Arc::new(Client::start(config).await?))
+        };
+        match attempt.await {
+            Ok(client) => {
+                server.show(client.clone());
+                return (client, invitation);
+            }
+            Err(error) => drop(outcome.send(Err(error))),
+        }
+    }
+}
+
+/// On a server there is nobody to look, and a text browser would take over the terminal.
+fn open_in_browser(link: &str) {
+    let signs = ["DISPLAY", "WAYLAND_DISPLAY", "BROWSER", "TERMUX_VERSION"];
+    let has_screen =
+        !cfg!(target_os = "linux") || signs.iter().any(|name| std::env::var_os(name).is_some());
+    if has_screen && let Err(error) = open::that_detached(link) {
+        tracing::debug!(%error, "no browser could be opened");
+    }
+}
+
+/// Says how to use the client, once it can be used.
+async fn announce(client: &Client, server: Option<&Server>, output: Output) -> anyhow::Result<()> {
+    // The log says what is wrong meanwhile.
+    while client.ready().await.is_err() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    let Addresses { socks, http } = client.addresses();
+    let api = server.map(|server| server.address);
+    let page = server.map(Server::link);
+    let mut lines =
+        vec![format!("Connected, with {} of credit.", client.wallet().balance().total())];
+    lines.extend(socks.map(|address| {
+        format!("  SOCKS5 proxy  {address}   curl --socks5-hostname {address} https://example.org")
+    }));
+    lines.extend(http.map(|address| format!("  HTTP proxy    {address}")));
+    lines.extend(page.as_ref().map(|link| format!("  Your page     {link}")));
+    output
+        .show(&json!({ "socks": socks, "http": http, "api": api, "page": page }), lines.join("\n"))
+}
+
+/// Warns each time that credit becomes low, while a friend can still be reached to ask for more.
+async fn warn_of_low_credit(client: &Client) {
+    let mut was_low = false;
+    loop {
+        sleep(Duration::from_secs(10)).await;
+        let is_low = client.wallet().is_running_low();
+        if is_low && !was_low {
+            let left = client.wallet().balance().total();
+            tracing::warn!("only {left} of credit is left; ask for a gift before it runs out");
+        }
+        was_low = is_low;
+    }
+}

@@ -1,0 +1,28 @@
+//! What a user runs: the [`client`] command with its page, and the [`wallet`] commands.
+//!
+//! They are part of the `tollgate` program, and all of the smaller `tollgate-client`.
+
+pub mod client;
+pub mod output;
+mod site;
+pub mod sweep;
+pub mod wallet;
+
+use std::process::ExitCode;
+
+use tollgate_platform::process;
+
+use crate::output::Output;
+
+/// Starts logging, runs a command, and prints its error if it fails.
+pub fn run_command(json: bool, command: impl FnOnce(Output) -> anyhow::Result<()>) -> ExitCode {
+    process::start_logging(json);
+    process::stop_on_panic();
+    match command(Output { json }) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::error_line(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! What the owner can do from the page: join, add credit, invite a friend and back up.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use axum::Form;
+use axum::extract::State;
+use axum::response::{Html, Redirect};
+use qrcode::{Color, EcLevel, QrCode};
+use serde::Deserialize;
+use tokio::sync::oneshot;
+use tollgate_client::Client;
+use tollgate_platform::files;
+use tollgate_protocol::Amount;
+use tollgate_wallet::{Gift, Invitation, Link, key_of, phrase_of};
+use tollgate_web::page::{self, Markup, Tone, html, section};
+
+use super::failure::{self, BadAmount};
+use super::state::{Join, Running, Site};
+use super::visitor::{Owner, Visitor};
+use crate::wallet;
+
+type Page = Html<String>;
+
+/// The fields of every form.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Fields {
+    link: String,
+    phrase: String,
+    amount: String,
+}
+
+pub fn join_page(visitor: &Visitor, link: &str, error: Option<&anyhow::Error>) -> Page {
+    let form = html! {
+        form method="post" action=(visitor.link("/")) {
+            label { (visitor.text("join-link")) (link_field(link)) }
+            details {
+                summary { (visitor.text("join-restore")) }
+                label {
+                    (visitor.text("join-phrase"))
+                    textarea name="phrase" rows="3" dir="ltr" autocomplete="off" spellcheck="false" {}
+                }
+            }
+            button.main { (visitor.text("join-button")) }
+        }
+    };
+    let body = html! {
+        @if let Some(error) = error { (failure::notice(visitor, error)) }
+        @if visitor.is_owner() {
+            (section(&visitor.text("join-title"), &visitor.text("join-hint"), form))
+        } @else {
+            (page::notice(Tone::Warning, visitor.text("locked"), visitor.text("locked-advice")))
+        }
+    };
+    visitor.page(&visitor.text("not-joined"), None, body)
+}
+
+pub async fn join(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    Form(fields): Form<Fields>,
+) -> Result<Redirect, Page> {
+    let attempt = async {
+        let invitation = fields.link.parse()?;
+        let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
+        let key = phrase.map(key_of).transpose()?;
+        let (outcome, answer) = oneshot::channel();
+        // A request is dropped unanswered only when the client has started already.
+        let _ = site.joins.send(Join { invitation, key, outcome }).await;
+        answer.await.unwrap_or(Ok(()))
+    };
+    match attempt.await {
+        Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
+        Err(error) => Err(join_page(&visitor, &fields.link, Some(&error))),
+    }
+}
+
+pub async fn redeem_form(Owner(visitor): Owner, Running(client): Running) -> Page {
+    redeem_page(&visitor, &client, "", html! {})
+}
+
+pub async fn redeem(
+    Owner(visitor): Owner,
+    Running(client): Running,
+    Form(fields): Form<Fields>,
+) -> Page {
+    match finish(take(client.clone(), fields.link.clone())).await {
+        Ok(()) => {
+            let done =
+                visitor.format("redeem-done", &[("amount", &client.wallet().balance().total())]);
+            redeem_page(&visitor, &client, "", page::notice(Tone::Good, done, ""))
+        }
+        Err(error) => {
+            redeem_page(&visitor, &client, &fields.link, failure::notice(&visitor, &error))
+        }
+    }
+}
+
+pub async fn invite_form(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    Running(client): Running,
+) -> Page {
+    let made = site.invitation.lock().clone();
+    let made = html! { @if let Some(invitation) = made { (show(&visitor, &invitation)) } };
+    invite_page(&visitor, &client, made)
+}
+
+pub async fn invite(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    Running(client): Running,
+    Form(fields): Form<Fields>,
+) -> Result<Redirect, Page> {
+    match finish(give(site, client.clone(), fields.amount)).await {
+        Ok(()) => Ok(Redirect::to(&visitor.link("/invite"))),
+        Err(error) => Err(invite_page(&visitor, &client, failure::notice(&visitor, &error))),
+    }
+}
+
+pub async fn backup_form(Owner(visitor): Owner, Running(client): Running) -> Page {
+    let form = html! {
+        form method="post" action=(visitor.link("/backup")) {
+            button.main { (visitor.text("backup-button")) }
+        }
+    };
+    backup_page(&visitor, &client, form)
+}
+
+pub async fn backup(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    Running(client): Running,
+) -> Page {
+    let body = match files::read_key(&site.wallet_key) {
+        Ok(key) => html! {
+            ol #phrase dir="ltr" lang="en" translate="no" {
+                @for word in phrase_of(&key).split(' ') { li { (word) } }
+            }
+        },
+        Err(error) => failure::notice(&visitor, &error.into()),
+    };
+    backup_page(&visitor, &client, body)
+}
+
+/// Runs work that moves money to its end, even if the browser goes away.
+async fn finish(
+    work: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+) -> anyhow::Result<()> {
+    tokio::spawn(work).await?
+}
+
+async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
+    let link: Link = text.parse()?;
+    if let Link::Invitation(invitation) = &link {
+        client.introduce(invitation)?;
+    }
+    if let Some(gift) = link.gift() {
+        client.wallet().redeem(gift).await?;
+    }
+    Ok(())
+}
+
+async fn give(site: Arc<Site>, client: Arc<Client>, typed: String) -> anyhow::Result<()> {
+    let mut invitation = client.invitation().context("no relay is known yet")?;
+    if !typed.trim().is_empty() {
+        let amount = gigabytes(&typed)?;
+        client.wallet().refresh().await?;
+        ensure!(amount <= most_to_give(&client), BadAmount::TooMuch);
+        let key = files::read_key(&site.wallet_key)?;
+        let gift = Gift::new(amount);
+        wallet::fund(gift, client.account_uplink(), &key, &site.wallet_key).await?;
+        invitation.gift = Some(gift);
+        // The gift is made, whether or not the new balance can be read now.
+        let _ = client.wallet().refresh().await;
+    }
+    *site.invitation.lock() = Some(invitation);
+    Ok(())
+}
+
+fn most_to_give(client: &Client) -> Amount {
+    let wallet = client.wallet();
+    wallet.balance().account.saturating_sub(wallet.network().params().transfer_fee())
+}
+
+/// Reads a number of gigabytes as it is typed on a Latin, Persian, Arabic or Chinese keyboard.
+fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
+    let latin = |character: char| {
+        for zero in ['۰', '٠', '０'] {
+            if let Some(digit) = char::from_digit((character as u32).wrapping_sub(zero as u32), 10)
+            {
+                return digit;
+            }
+        }
+        if [',', '٫', '．', '。'].contains(&character) { '.' } else { character }
+    };
+    let number: String = typed.trim().chars().map(latin).collect();
+    wallet::parse_amount(&format!("{number}GB")).map_err(|_| BadAmount::Unreadable)
+}
+
+fn redeem_page(visitor: &Visitor, client: &Client, link: &str, outcome: Markup) -> Page {
+    let form = html! {
+        form method="post" action=(visitor.link("/redeem")) {
+            label { (visitor.text("redeem-link")) (link_field(link)) }
+            button.main { (visitor.text("redeem-button")) }
+        }
+    };
+    let form = section(&visitor.text("redeem-title"), &visitor.text("redeem-hint"), form);
+    inner_page(visitor, client, html! { (outcome) (form) })
+}
+
+fn invite_page(visitor: &Visitor, client: &Client, outcome: Markup) -> Page {
+    let fee = client.wallet().network().params().transfer_fee();
+    let hint = visitor.format("invite-hint", &[("most", &most_to_give(client)), ("fee", &fee)]);
+    let form = html! {
+        form method="post" action=(visitor.link("/invite")) {
+            label {
+                (visitor.text("invite-amount"))
+                input name="amount" inputmode="decimal" dir="ltr" autocomplete="off";
+            }
+            button.main { (visitor.text("invite-button")) }
+        }
+    };
+    let form = section(&visitor.text("invite-title"), &hint, form);
+    inner_page(visitor, client, html! { (outcome) (form) })
+}
+
+fn backup_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
+    let body = section(&visitor.text("backup-title"), &visitor.text("backup-hint"), body);
+    inner_page(visitor, client, body)
+}
+
+fn inner_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
+    let body =
+        html! { (body) nav { a.button href=(visitor.link("/")) { (visitor.text("back")) } } };
+    visitor.page(&client.wallet().network().genesis().name, None, body)
+}
+
+fn link_field(link: &str) -> Markup {
+    html! {
+        textarea name="link" rows="5" dir="ltr" required autocomplete="off" spellcheck="false" { (link) }
+    }
+}
+
+fn show(visitor: &Visitor, invitation: &Invitation) -> Markup {
+    let amount = invitation.gift.map(|gift| gift.amount()).unwrap_or_default();
+    let link = invitation.to_string();
+    let body = html! {
+        (qr_code(&link, &visitor.text("invite-qr")))
+        (visitor.copyable("invitation", "join-link", &link))
+    };
+    let hint = visitor.format("invite-made-hint", &[("amount", &amount)]);
+    section(&visitor.text("invite-made"), &hint, body)
+}
+
+/// Nothing, if the text is too long for one.
+fn qr_code(text: &str, label: &str) -> Markup {
+    /// The blank border that ISO/IEC 18004 asks for, in modules.
+    const QUIET_ZONE: usize = 4;
+    let Ok(code) = QrCode::with_error_correction_level(text, EcLevel::L) else { return html! {} };
+    let width = code.width();
+    let mut squares = String::new();
+    for (index, color) in code.to_colors().into_iter().enumerate() {
+        if color == Color::Dark {
+            let _ = write!(squares, "M{} {}h1v1h-1z", index % width, index / width);
+        }
+    }
+    let side = width + 2 * QUIET_ZONE;
+    let view = format!("-{QUIET_ZONE} -{QUIET_ZONE} {side} {side}");
+    html! { svg.qr viewBox=(view) role="img" aria-label=(label) { path d=(squares) {} } }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_amount_is_read_from_any_keyboard() {
+        for typed in ["2.5", " 2,5 ", "۲٫۵", "٢.٥", "２．５"] {
+            assert_eq!(gigabytes(typed).unwrap(), Amount(2_500_000_000), "{typed}");
+        }
+        for typed in ["two", "-1", "0", "2 MB", "1,000.5"] {
+            assert!(gigabytes(typed).is_err(), "{typed}");
+        }
+    }
+}

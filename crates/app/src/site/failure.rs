@@ -1,0 +1,45 @@
+//! Says why an action failed and what to do about it, in the visitor's language.
+
+use tollgate_client::StartError;
+use tollgate_wallet::{BadLink, BadPhrase, WalletError};
+use tollgate_web::page::{self, Markup, Tone};
+
+use super::visitor::Visitor;
+use crate::wallet::OtherWallet;
+
+/// An amount that was typed into the page and cannot be given.
+#[derive(Debug, thiserror::Error)]
+pub enum BadAmount {
+    #[error("not a number of gigabytes")]
+    Unreadable,
+    #[error("more than the account has")]
+    TooMuch,
+}
+
+pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {
+    let advice = visitor.format(message(error), &[("reason", &format_args!("{error:#}"))]);
+    page::notice(Tone::Bad, visitor.text("failed"), advice)
+}
+
+fn message(error: &anyhow::Error) -> &'static str {
+    match error.downcast_ref() {
+        Some(BadLink::Prefix(_)) => return "error-link-kind",
+        Some(BadLink::Damaged) => return "error-link-damaged",
+        Some(BadLink::Version(_)) => return "error-link-version",
+        None => {}
+    }
+    match error.downcast_ref() {
+        Some(BadAmount::Unreadable) => return "error-amount",
+        Some(BadAmount::TooMuch) => return "error-too-much",
+        None => {}
+    }
+    match error.downcast_ref() {
+        Some(StartError::ForeignInvitation { .. } | StartError::ForeignRelays) => "error-foreign",
+        Some(StartError::Unanswered(_)) => "error-unanswered",
+        Some(StartError::Wallet(WalletError::SpentGift)) => "error-gift-spent",
+        _ if matches!(error.downcast_ref(), Some(WalletError::SpentGift)) => "error-gift-spent",
+        _ if error.is::<BadPhrase>() => "error-phrase",
+        _ if error.is::<OtherWallet>() => "error-other-wallet",
+        _ => "error-other",
+    }
+}

@@ -1,0 +1,202 @@
+//! The main page: whether the client works and what to do if not, its credit, and its relays.
+
+use axum::response::Html;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use tollgate_client::{Client, Health, PathStatus, Status};
+use tollgate_protocol::{Amount, ByteCount, Epoch};
+use tollgate_wallet::{Balance, Wallet};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
+
+use super::visitor::Visitor;
+
+const EPOCHS_SHOWN: u64 = 24;
+const CHANNELS_SHOWN: usize = 20;
+const GIGABYTE: u64 = 1_000_000_000;
+
+pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
+    let wallet = client.wallet();
+    wallet.refresh_later();
+    let status = client.status();
+    let params = wallet.network().params();
+    let newest = status.epoch.unwrap_or_default().0;
+    let epochs = newest.saturating_sub(EPOCHS_SHOWN - 1)..=newest;
+    let clock = |epoch| start_of(wallet, Epoch(epoch)).strftime("%H:%M").to_string();
+    let labels: Vec<_> = epochs.clone().map(clock).collect();
+    let spending = wallet.spending();
+    let spent: Vec<_> = epochs
+        .clone()
+        .map(|epoch| spending.get(&Epoch(epoch)).map_or(0, |bytes| bytes.0))
+        .collect();
+    let lately = ByteCount(spent.iter().sum());
+    let mut fees = Amount::ZERO;
+    for channel in wallet.channels() {
+        if epochs.contains(&params.opening(channel.expires).0) {
+            fees = fees.saturating_add(params.open_fee);
+        }
+    }
+    let credit = status.balance.total();
+    let hops = status.paths.first().map_or(1, |path| path.hops.len() as u64);
+    let streams: usize = status.paths.iter().map(|path| path.streams).sum();
+    let titled = |title, hint, body| section(&visitor.text(title), &visitor.text(hint), body);
+    let prices = [("open", &params.open_fee as _), ("pass", &params.pass_fee as _)];
+    let failures = [("failed", &status.failed_connections as _), ("all", &status.connections as _)];
+    let tiles = [
+        (
+            "credit-left",
+            figure("credit", rounded_down(credit), credit.0),
+            visitor.format("credit-carries", &[("bytes", &rounded_down(Amount(credit.0 / hops)))]),
+        ),
+        (
+            "spent",
+            figure("spent", lately, lately.0),
+            visitor.format("spent-fees", &[("fees", &fees)]),
+        ),
+        ("connections", text(streams), visitor.format("connections-failed", &failures)),
+        (
+            "relays-known",
+            text(status.known_relays),
+            visitor.format("relays-avoided", &[("count", &status.avoided.len())]),
+        ),
+    ];
+    let body = html! {
+        (warning(visitor, client, &status))
+        (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
+        (actions(visitor))
+        (titled("use-title", "use-hint", proxies(visitor, client)))
+        (section(&visitor.text("spending-title"), &visitor.format("spending-hint", &prices),
+            chart(&labels, &[Series::bars(&visitor.text("spending-series"), spent)], |bytes| ByteCount(bytes).to_string())))
+        (titled("paths-title", "paths-hint", paths(visitor, &status.paths)))
+        (titled("where-title", "where-hint", html! {
+            (whereabouts(visitor, &status.balance))
+            (visitor.copyable("account", "account", status.account.to_bech32m()))
+        }))
+        (titled("channels-title", "channels-hint", channels(visitor, wallet)))
+    };
+    let state = if status.ready {
+        badge(Tone::Good, visitor.text("connected"))
+    } else {
+        badge(Tone::Bad, visitor.text("not-connected"))
+    };
+    visitor.page(&wallet.network().genesis().name, Some(state), body)
+}
+
+fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
+    let (tone, what, advice) = if !status.ready && status.is_out_of_credit {
+        (Tone::Bad, "no-credit", "credit-advice")
+    } else if !status.ready {
+        (Tone::Bad, "no-relay", "no-relay-advice")
+    } else if client.wallet().is_running_low() {
+        (Tone::Warning, "low-credit", "credit-advice")
+    } else {
+        return html! {};
+    };
+    page::notice(tone, visitor.text(what), visitor.text(advice))
+}
+
+fn actions(visitor: &Visitor) -> Markup {
+    if !visitor.is_owner() {
+        return page::notice(Tone::Warning, visitor.text("locked"), visitor.text("locked-advice"));
+    }
+    let actions =
+        [("/redeem", "redeem-title"), ("/invite", "invite-title"), ("/backup", "backup-title")];
+    html! {
+        nav {
+            @for (path, title) in actions {
+                a.button.main href=(visitor.link(path)) { (visitor.text(title)) }
+            }
+        }
+    }
+}
+
+fn proxies(visitor: &Visitor, client: &Client) -> Markup {
+    let addresses = client.addresses();
+    html! {
+        @if let Some(socks) = addresses.socks { (visitor.copyable("socks", "use-socks", visitor.address_of(socks))) }
+        @if let Some(http) = addresses.http { (visitor.copyable("web-proxy", "use-http", visitor.address_of(http))) }
+        (visitor.copyable("pac", "use-pac", format_args!("http://{}/proxy.pac", visitor.host)))
+    }
+}
+
+fn paths(visitor: &Visitor, paths: &[PathStatus]) -> Markup {
+    let or_dash = |value: Option<String>| html! { bdi { (value.as_deref().unwrap_or("–")) } };
+    let rows = paths.iter().map(|path| {
+        let prepaid: ByteCount = path.hops.iter().map(|hop| hop.prepaid_bytes).sum();
+        let price = ByteCount(GIGABYTE * path.hops.len() as u64).price();
+        [
+            html! { @for hop in &path.hops { (id(hop.relay)) " " } },
+            health(visitor, path.health),
+            figure("price", price, price.0),
+            or_dash(path.speed_bps.map(|rate| rate.to_string())),
+            or_dash(path.round_trip_ms.map(|ms| format!("{ms} ms"))),
+            figure("prepaid", prepaid, prepaid.0),
+        ]
+    });
+    let headings =
+        ["path-relays", "path-health", "path-price", "path-speed", "path-delay", "path-prepaid"];
+    table(headings.map(|id| visitor.text(id)), rows, &visitor.text("none-yet"))
+}
+
+fn health(visitor: &Visitor, health: Health) -> Markup {
+    let (tone, word) = match health {
+        Health::Good => (Tone::Good, "health-good"),
+        Health::Poor => (Tone::Warning, "health-poor"),
+        Health::Unfunded => (Tone::Warning, "health-unfunded"),
+        Health::Silent => (Tone::Bad, "health-silent"),
+    };
+    badge(tone, visitor.text(word))
+}
+
+fn whereabouts(visitor: &Visitor, balance: &Balance) -> Markup {
+    let rows = [
+        ("account", "where-account", balance.account),
+        ("notes", "where-notes", balance.notes),
+        ("channels", "where-channels", balance.channels),
+        ("returning", "where-returning", balance.returning),
+    ];
+    let rows = rows
+        .map(|(name, place, amount)| [text(visitor.text(place)), figure(name, amount, amount.0)]);
+    table(["where-place", "where-amount"].map(|id| visitor.text(id)), rows, "")
+}
+
+fn channels(visitor: &Visitor, wallet: &Wallet) -> Markup {
+    let channels = wallet.channels();
+    let rows = channels.iter().rev().take(CHANNELS_SHOWN).map(|channel| {
+        let bytes =
+            |name, count: ByteCount| figure(&format!("{name}-{}", channel.id), count, count.0);
+        let until = if channel.open {
+            let end = start_of(wallet, channel.expires);
+            html! { time datetime=(end.timestamp()) { (end.strftime("%Y-%m-%d %H:%M")) } }
+        } else {
+            text(visitor.text("channel-closed"))
+        };
+        [
+            id(channel.relay),
+            bytes("signed", channel.signed_bytes),
+            bytes("deposit", channel.deposit_bytes),
+            until,
+        ]
+    });
+    let headings = ["channel-relay", "channel-used", "channel-deposit", "channel-until"];
+    table(headings.map(|id| visitor.text(id)), rows, &visitor.text("none-yet"))
+}
+
+/// When an epoch starts, in local time, if no outage stretches the epochs between then and now.
+fn start_of(wallet: &Wallet, epoch: Epoch) -> jiff::Zoned {
+    let epoch_ms = wallet.network().params().epoch_ms as i64;
+    let (next, starts_ms) = match wallet.uplink().latest() {
+        Some(checkpoint) => (checkpoint.epoch.next(), checkpoint.epoch_ends.0 as i64),
+        None => (wallet.epoch().unwrap_or_default(), Timestamp::now().as_millisecond()),
+    };
+    let time_ms = starts_ms + (epoch.0 as i64 - next.0 as i64) * epoch_ms;
+    Timestamp::from_millisecond(time_ms).unwrap_or_default().to_zoned(TimeZone::system())
+}
+
+/// Nobody is shown more than they have.
+fn rounded_down(amount: Amount) -> String {
+    if amount.0 < GIGABYTE {
+        return format!("{}.{} MB", amount.0 / 1_000_000, amount.0 / 100_000 % 10);
+    }
+    format!("{}.{:02} GB", amount.0 / GIGABYTE, amount.0 / 10_000_000 % 100)
+}

@@ -1,0 +1,50 @@
+//! What the page's handlers share.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tollgate_client::Client;
+use tollgate_protocol::SecretKey;
+use tollgate_wallet::Invitation;
+
+pub struct Site {
+    /// What a visitor must know in order to act.
+    pub key: String,
+    /// The file of the wallet's key.
+    pub wallet_key: PathBuf,
+    /// Set once the client has started.
+    pub client: OnceLock<Arc<Client>>,
+    pub joins: mpsc::Sender<Join>,
+    /// The last one made here, so that reloading the page shows it again and makes no other.
+    pub invitation: Mutex<Option<Invitation>>,
+}
+
+/// A request from the page to start the client.
+pub struct Join {
+    pub invitation: Invitation,
+    /// The key of a wallet that is being restored.
+    pub key: Option<SecretKey>,
+    pub outcome: oneshot::Sender<anyhow::Result<()>>,
+}
+
+/// The client, for a handler that cannot do without it.
+pub struct Running(pub Arc<Client>);
+
+impl Site {
+    pub const NOT_JOINED: &str = "no network yet: open the page and paste an invitation";
+}
+
+impl FromRequestParts<Arc<Site>> for Running {
+    type Rejection = (StatusCode, &'static str);
+
+    async fn from_request_parts(_: &mut Parts, site: &Arc<Site>) -> Result<Self, Self::Rejection> {
+        let client =
+            site.client.get().ok_or((StatusCode::SERVICE_UNAVAILABLE, Site::NOT_JOINED))?;
+        Ok(Self(client.clone()))
+    }
+}
