@@ -51,9 +51,9 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
 }
 
 fn tiles(overview: &Overview) -> Markup {
-    let Statement { earned, held_bytes, unsaved_bytes, settling_bytes, .. } = overview.statement;
+    let Statement { earned, held_bytes, .. } = overview.statement;
     let speed = overview.traffic_bps.last().copied().unwrap_or_default();
-    let coming = unsaved_bytes + settling_bytes;
+    // Until an epoch settles nobody knows which of its bytes were probes, so none is shown as pay.
     let score = match overview.score_bps {
         Some(score) => page::figure("score_bps", score, score.0),
         None => page::text("none"),
@@ -62,7 +62,7 @@ fn tiles(overview: &Overview) -> Markup {
         (
             "Earned",
             page::figure("earned", earned, earned.0),
-            html! { (coming) " to settle, " (held_bytes) " held" },
+            html! { "and " (held_bytes) " held for later" },
         ),
         (
             "Carrying",

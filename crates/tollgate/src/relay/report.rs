@@ -17,7 +17,6 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
     let Overview { id, clients, streams, claim_bps, month_bytes, stake, statement, .. } = &overview;
     let state = if overview.health().is_ok() { "relaying" } else { "not earning yet" };
     let speed = overview.traffic_bps.last().copied().unwrap_or_default();
-    let coming = statement.unsaved_bytes + statement.settling_bytes;
     let mut text = format!(
         "relay     {id}\n\
          account   {}\n\
@@ -25,7 +24,7 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
          reached   {}\n\
          carrying  {speed} for {clients} connected, on {streams} streams; {month_bytes} this month\n\
          score     {} of {claim_bps} claimed\n\
-         earned    {}, with {coming} to settle and {} held\n\
+         earned    {}, and {} held for later\n\
          stake     {stake}",
         id.account().to_bech32m(),
         if overview.exit { ", as an exit" } else { "" },
