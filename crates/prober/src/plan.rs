@@ -128,9 +128,9 @@ pub(crate) fn room(relays: &[RosterRelay]) -> Rate {
 /// connection's first download if that comes after a pause of over 2 s.
 pub(crate) fn pause_ms(params: &Params) -> u64 {
     match params.epoch_ms / 10 {
-        // Such short epochs are for tests with idle relays.
-        ..2_500 => 0,
-        tenth => tenth.min(4_000),
+        // Such short epochs have no room for a pause. A probe of a busy relay claims priority instead.
+        ..1_600 => 0,
+        tenth => tenth.clamp(2_500, 4_000),
     }
 }
 
@@ -198,7 +198,7 @@ fn assignments<'a>(
         let pull = if group.orders_pull(place) {
             Some(PullKind::Ordered)
         } else {
-            (group.pulls == 0 && lottery.picks(params, group.tag)).then_some(PullKind::Routine)
+            (group.pulls == 0 && lottery.picks(params, group)).then_some(PullKind::Routine)
         };
         if !relays.is_empty() {
             let public_random = roll(draw.randomness(), group.tag, 0);

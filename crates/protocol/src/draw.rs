@@ -42,6 +42,8 @@ document! {
         pub newcomer: bool,
         /// How many long pulls the ledger orders of it in this epoch.
         pub pulls: u8,
+        /// How many times the odds of a routine pull of its prefix are doubled.
+        pub scrutiny: u8,
         /// A prober that cannot fit in all its probes leaves out the lowest.
         pub priority: u32,
         /// It has kept probers' channels open for too long, so no prober probes it.
@@ -97,6 +99,8 @@ message! {
         pub committee: Vec<u32>,
         /// How many of the committee, from its first, are ordered to make a long pull.
         pub pulls: u8,
+        /// How many times the odds of a routine pull are doubled.
+        pub scrutiny: u8,
     }
 }
 
@@ -111,7 +115,7 @@ impl Statement for Beacon {
 impl Roster {
     /// What the validators sign to draw its committees.
     pub fn beacon(&self) -> Beacon {
-        Beacon { epoch: self.epoch, roster: Digest::of("tollgate/roster/2", self) }
+        Beacon { epoch: self.epoch, roster: Digest::of("tollgate/roster/3", self) }
     }
 
     /// A relay's place in the list.
@@ -141,6 +145,7 @@ impl RosterRelay {
             expected: claim,
             newcomer: true,
             pulls: 0,
+            scrutiny: 0,
             priority: 0,
             barred: false,
         }
@@ -216,9 +221,10 @@ impl Draw {
             let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
             let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
             let pulls = relays().map(|relay| relay.pulls).max().unwrap_or(0);
+            let scrutiny = relays().map(|relay| relay.scrutiny).max().unwrap_or(0);
             let committee =
                 sampler.draw(Digest::of("tollgate/committee/1", &(randomness, tag)), speed);
-            PrefixGroup { tag, members, committee, pulls }
+            PrefixGroup { tag, members, committee, pulls, scrutiny }
         };
         let groups = prefixes.into_iter().map(group).collect();
         Self { roster, randomness, groups }

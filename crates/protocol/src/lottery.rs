@@ -12,7 +12,7 @@ use vrf_rfc9381::ec::edwards25519::tai::{
 };
 use vrf_rfc9381::{Proof, Prover, Verifier};
 
-use crate::{AddressTag, Digest, Params, ProberId, SecretKey};
+use crate::{Digest, Params, PrefixGroup, ProberId, SecretKey};
 
 byte_string! {
     /// A prober's VRF proof for one epoch. Whoever sees it can tell all of that prober's routine pulls.
@@ -50,10 +50,11 @@ impl Lottery {
     }
 
     /// Whether the prober pulls from this prefix. Over a whole committee, that comes to one pull in
-    /// [`Params::pull_epochs`].
-    pub fn picks(&self, params: &Params, tag: AddressTag) -> bool {
+    /// [`Params::pull_epochs`], or `2^scrutiny` times as many.
+    pub fn picks(&self, params: &Params, group: &PrefixGroup) -> bool {
         let odds = params.pull_epochs.saturating_mul(params.committee_size.into());
-        let digest = Digest::of("tollgate/lottery-pick/1", &(self.output, tag));
+        let odds = odds.checked_shr(group.scrutiny.into()).unwrap_or(0).max(1);
+        let digest = Digest::of("tollgate/lottery-pick/1", &(self.output, group.tag));
         u64::from_le_bytes(digest.prefix()).is_multiple_of(odds)
     }
 }
@@ -65,6 +66,7 @@ fn input(randomness: Digest) -> [u8; 32] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::AddressTag;
 
     #[test]
     fn a_ticket_holds_only_for_its_own_prober_and_draw() {
@@ -79,11 +81,20 @@ mod tests {
     }
 
     #[test]
-    fn a_prober_picks_one_prefix_in_nine_times_twenty_four() {
+    fn a_prober_picks_one_prefix_in_nine_times_twenty_four_or_more_under_scrutiny() {
         let params = Params::for_epoch_ms(600_000);
         let lottery = Lottery::enter(&SecretKey::from_seed([1; 32]), Digest([1; 32]));
-        let tags = (0..216_000u128).map(|index| AddressTag(index.to_le_bytes()));
-        let picked = tags.filter(|&tag| lottery.picks(&params, tag)).count();
-        assert!((900..1100).contains(&picked), "{picked}");
+        for (scrutiny, due) in [(0, 900..1100), (3, 7700..8300)] {
+            let group = |index: u128| PrefixGroup {
+                tag: AddressTag(index.to_le_bytes()),
+                members: Vec::new(),
+                committee: Vec::new(),
+                pulls: 0,
+                scrutiny,
+            };
+            let picked =
+                (0..216_000).filter(|&index| lottery.picks(&params, &group(index))).count();
+            assert!(due.contains(&picked), "{picked}");
+        }
     }
 }

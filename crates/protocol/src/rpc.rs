@@ -17,7 +17,7 @@ use crate::{
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole epoch's measurements.

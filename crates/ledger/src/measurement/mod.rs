@@ -7,6 +7,7 @@
 mod pulls;
 mod roster;
 mod score;
+mod scrutiny;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::pulls::Budgets;
 use self::roster::RelayRecord;
 use self::score::Evidence;
 pub use self::score::{Discrepancy, replay_scores};
+use self::scrutiny::Scrutiny;
 
 /// All that the ledger keeps for measurement.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -29,6 +31,7 @@ pub struct Scorer {
     /// Of the relays on the last settled roster.
     records: Arc<BTreeMap<RelayId, RelayRecord>>,
     budgets: Arc<Budgets>,
+    scrutiny: Arc<Scrutiny>,
     /// Of the probers that have shown their tickets in this round.
     lotteries: BTreeMap<ProberId, Lottery>,
 }
@@ -72,6 +75,9 @@ impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
         roster::fill_in(params, &mut roster.relays, &self.records, &self.budgets);
+        for relay in &mut roster.relays {
+            relay.scrutiny = self.scrutiny.level(relay.tag);
+        }
         let roster = Arc::new(roster);
         self.phase = Phase::Frozen(roster.clone(), roster.beacon());
         roster
@@ -108,6 +114,13 @@ impl Scorer {
         Some(draw)
     }
 
+    /// A relay's committee, if this is the epoch being measured. One that is not on the roster has none.
+    pub fn committee(&self, epoch: Epoch, relay: RelayId) -> Result<Vec<ProberId>, Refusal> {
+        let draw = self.committees().filter(|draw| draw.roster().epoch == epoch);
+        let draw = draw.ok_or(Refusal::WrongEpoch)?;
+        Ok(draw.group_of(relay).into_iter().flat_map(|group| draw.committee(group)).collect())
+    }
+
     /// Takes the lottery ticket, if any, that comes with a prober's reports. They are refused if it is
     /// false, or if the prober has no part in this epoch.
     pub fn admit(
@@ -132,7 +145,7 @@ impl Scorer {
         let Some((group, place)) = draw.group_of(relay).zip(draw.place(prober, relay)) else {
             return false;
         };
-        let picks = |lottery: &Lottery| lottery.picks(params, group.tag);
+        let picks = |lottery: &Lottery| lottery.picks(params, group);
         group.orders_pull(place) || self.lotteries.get(&prober).is_some_and(picks)
     }
 
@@ -203,6 +216,9 @@ impl Scorer {
             scored.measurements.push(row);
         }
         self.records = Arc::new(records);
+        if let Phase::Drawn(draw, _) = &phase {
+            Arc::make_mut(&mut self.scrutiny).update(params, draw, &scored.measurements);
+        }
         scored
     }
 
@@ -232,5 +248,7 @@ impl StoredReport {
     }
 }
 
+#[cfg(test)]
+mod attacks;
 #[cfg(test)]
 mod tests;

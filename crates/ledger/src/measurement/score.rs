@@ -84,7 +84,7 @@ fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId)
     let ticket = row.tickets.iter().find(|(owner, _)| *owner == prober);
     let lottery =
         ticket.and_then(|&(_, ticket)| Lottery::verify(prober, draw.randomness(), ticket));
-    group.orders_pull(place) || lottery.is_some_and(|lottery| lottery.picks(params, group.tag))
+    group.orders_pull(place) || lottery.is_some_and(|lottery| lottery.picks(params, group))
 }
 
 /// Every relay's row and new history, in the roster's order. `evidence` is given a relay's place in

@@ -1,0 +1,71 @@
+//! How often the lottery picks each IP prefix.
+//!
+//! Ordered pulls are public, so a relay could borrow a fast link for those epochs alone. Routine pulls are
+//! secret, and so have the last word. While a prefix's scores add up to over 5/4 of what its last routine
+//! pull found, the lottery's odds there are 8 times the usual. Each routine pull that bears the scores
+//! out halves them. This is exponential backoff: a relay must stay fast for about as long as it can then
+//! be slow unseen. The record is the prefix's, so a new key does not clear it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{AddressTag, Draw, Epoch, Measurement, Params, PrefixGroup, Rate};
+
+/// The prefixes that have had a routine pull lately.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Scrutiny(BTreeMap<AddressTag, LastPull>);
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct LastPull {
+    epoch: Epoch,
+    /// From all the prefix's relays together.
+    bps: Rate,
+    /// How many times the odds are doubled.
+    level: u8,
+}
+
+impl Scrutiny {
+    const HIGHEST: u8 = 3;
+    /// A prefix is forgotten after this many mean intervals with no routine pull: two days.
+    const KEPT_INTERVALS: u64 = 12;
+
+    /// How many times the odds of a routine pull of this prefix are doubled.
+    pub fn level(&self, tag: AddressTag) -> u8 {
+        self.0.get(&tag).map_or(0, |last| last.level)
+    }
+
+    /// Ends an epoch. `rows` are in the order of the draw's roster.
+    pub fn update(&mut self, params: &Params, draw: &Draw, rows: &[Measurement]) {
+        let epoch = draw.roster().epoch;
+        for group in draw.groups() {
+            let rows: Vec<_> = group.members.iter().map(|&place| &rows[place as usize]).collect();
+            if let Some(bps) = routine_pull(draw, group, &rows) {
+                let level = self.level(group.tag).saturating_sub(1);
+                self.0.insert(group.tag, LastPull { epoch, bps, level });
+            }
+            let scores: Rate = rows.iter().filter_map(|row| row.capacity_bps).sum();
+            if let Some(last) = self.0.get_mut(&group.tag)
+                && last.bps.0 < scores.0 / 5 * 4
+            {
+                last.level = Self::HIGHEST;
+            }
+        }
+        let kept_epochs = params.pull_epochs.saturating_mul(Self::KEPT_INTERVALS);
+        self.0.retain(|_, last| last.epoch.plus(kept_epochs) > epoch);
+    }
+}
+
+/// The least that a routine pull got from a prefix in this epoch. A relay for which the prober gave no
+/// figure, since its own link was full, counts at its score.
+fn routine_pull(draw: &Draw, group: &PrefixGroup, rows: &[&Measurement]) -> Option<Rate> {
+    let mut totals = Vec::new();
+    for prober in draw.committee(group).skip(group.pulls.into()) {
+        let pulled =
+            |row: &Measurement| row.reports.iter().find(|report| report.prober == prober)?.pull_bps;
+        if rows.iter().any(|row| pulled(row).is_some()) {
+            let figures = rows.iter().filter_map(|row| pulled(row).or(row.capacity_bps));
+            totals.push(figures.fold(Rate::ZERO, Rate::saturating_add));
+        }
+    }
+    totals.into_iter().min()
+}
