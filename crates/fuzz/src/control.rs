@@ -53,7 +53,7 @@ pub fn from_client(bytes: &[u8]) {
             }
             FromClient::Release(channel) => sessions.handle_release(id, channel, time),
             FromClient::Yield(channel) => sessions.handle_yield(id, channel, time),
-            FromClient::Ping => ids.reverse(),
+            FromClient::Ping | FromClient::Priority(_) => ids.reverse(),
         }
         now += Duration::from_millis(300);
         for id in ids {

@@ -235,6 +235,10 @@ impl BlockRun<'_> {
             Query::Channels(ids) => {
                 TxResult::Channels(ids.iter().map(|&id| state.channel(id)).collect())
             }
+            Query::Committee(epoch, relay) => match state.scorer.committee(*epoch, *relay) {
+                Ok(committee) => TxResult::Committee(committee),
+                Err(refusal) => TxResult::Refused(refusal),
+            },
             Query::Notes(serials) => TxResult::Notes(
                 serials
                     .iter()

@@ -15,6 +15,11 @@ const MAX_TRIES: u8 = 3;
 /// A newcomer's claim may be far over its link, so its first try is sized for no more than this.
 const NEWCOMER_START: Rate = Rate::mbps(10);
 
+/// The least reading that confirms an expected rate.
+pub fn confirming(expected: Rate) -> Rate {
+    Rate(expected.0 / 10 * 9)
+}
+
 /// One short probe of one relay.
 #[derive(Clone, Debug)]
 pub struct ShortProbe {
@@ -55,7 +60,7 @@ impl ShortProbe {
         if self.tries == 0 {
             return Some(self.start.over_ms(self.length_ms).max(ByteCount(1)));
         }
-        let is_confirmed = self.best.0 >= self.expected.0 / 10 * 9;
+        let is_confirmed = self.best >= confirming(self.expected);
         if is_confirmed || !self.is_rising || self.tries == MAX_TRIES {
             return None;
         }

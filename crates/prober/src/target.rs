@@ -6,16 +6,18 @@ use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Params, ProbeStatus, Rate, Report, Reports,
-    RosterRelay,
+    ByteCount, ChannelId, Contact, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Report,
+    Reports, RosterRelay, Signed,
 };
 use tollgate_transport::Funding;
 use tollgate_wallet::{ChangeTo, ChannelSize};
 
-use crate::measurer::{ChannelUsage, Fetched, Flow, Limits, MeasurerLost, ProbeJob, RelayChannel};
+use crate::measurer::{
+    ChannelUsage, ClaimWhen, Fetched, Flow, Limits, MeasurerLost, ProbeJob, RelayChannel,
+};
 use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
-use crate::short_probe::ShortProbe;
+use crate::short_probe::{self, ShortProbe};
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace};
 
@@ -96,7 +98,9 @@ impl<'a> ProbeTarget<'a> {
             relay: relay.id,
             channel: channel.key.id(),
         });
-        let job = ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop };
+        let claim = PriorityClaim { epoch: round.epoch(), channel: channel.key.id() };
+        let claim = Signed::new(prober.uplink.network().id(), &prober.key, claim);
+        let job = ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop, claim };
         let Ok(flow) = machine.measurer.begin(job).await else {
             machine.note_lost();
             if let Some(id) = hop_channel {
@@ -157,7 +161,14 @@ impl<'a> ProbeTarget<'a> {
         let opening = self.flows.iter_mut().map(async |paid| {
             let largest = share(self.largest, paid.machine.link, self.selection_link);
             let timeout_ms = PROBE_TIMEOUT.as_millis() as u64;
-            let opened = paid.fetch(Limits { size: ByteCount::ZERO, largest, timeout_ms }).await;
+            let opened = paid
+                .fetch(Limits {
+                    size: ByteCount::ZERO,
+                    largest,
+                    timeout_ms,
+                    claim: ClaimWhen::Never,
+                })
+                .await;
             if !opened.is_whole {
                 paid.round_trip = Err(opened.status);
             }
@@ -167,14 +178,14 @@ impl<'a> ProbeTarget<'a> {
 
     /// Makes a short probe. It gives no report if the fault for getting nothing is the prober's.
     pub async fn probe(&mut self, round: &ProbeRound) -> Option<Report> {
-        let round_trip = self.flows.iter().filter_map(|paid| paid.round_trip.ok()).max();
         let link = self.flows.iter().map(|paid| paid.machine.link).sum();
-        let mut probe =
-            ShortProbe::new(round.params(), &self.relay, link, round_trip.unwrap_or_default());
+        let mut probe = ShortProbe::new(round.params(), &self.relay, link, self.round_trip());
         let mut status = ProbeStatus::Measured;
+        let mut claim = self.claim_if_slow(round.params());
         while let Some(size) = probe.next_size().filter(|_| status == ProbeStatus::Measured) {
             let timeout = PROBE_TIMEOUT.min(round.ends.saturating_duration_since(Instant::now()));
-            let fetched = self.fetch(round, size, timeout).await;
+            let fetched = self.fetch(round, size, timeout, claim).await;
+            claim = ClaimWhen::Now;
             status = fetched.status;
             if fetched.is_whole {
                 probe.record(size, fetched.trace.peak_rate(self.relay.expected));
@@ -202,7 +213,7 @@ impl<'a> ProbeTarget<'a> {
         let mut until = std::pin::pin!(until);
         while timeout(INTERVAL, &mut until).await.is_err() {
             let size = ByteCount(Reports::CHANNELS_PER_PROBE as u64);
-            if !self.fetch(round, size, 2 * INTERVAL).await.is_whole {
+            if !self.fetch(round, size, 2 * INTERVAL, ClaimWhen::Never).await.is_whole {
                 return;
             }
         }
@@ -215,12 +226,25 @@ impl<'a> ProbeTarget<'a> {
             return None;
         }
         let size = self.relay.pull_bytes(params).min(self.affordable());
-        let fetched = self.fetch(round, size, pull_window(params)).await;
+        let fetched =
+            self.fetch(round, size, pull_window(params), self.claim_if_slow(params)).await;
         match fetched.status {
             ProbeStatus::ProberLimited => None,
             ProbeStatus::Measured => Some(fetched.trace.sustained_rate(params, size)),
             _ => Some(Rate::ZERO),
         }
+    }
+
+    /// A fetch claims priority once it has run slow for longer than a short probe should take: the
+    /// request, slow start and the timed bytes.
+    fn claim_if_slow(&self, params: &Params) -> ClaimWhen {
+        let round_trip = self.round_trip().as_millis() as u64;
+        let rate = short_probe::confirming(self.relay.expected.min(self.selection_link));
+        ClaimWhen::Under { rate, period_ms: 3 * params.probe_ms + 8 * round_trip }
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.flows.iter().filter_map(|paid| paid.round_trip.ok()).max().unwrap_or_default()
     }
 
     /// The largest pull whose every share its flow can pay for, after a short probe and the origin's framing.
@@ -231,9 +255,23 @@ impl<'a> ProbeTarget<'a> {
     }
 
     /// Fetches on every flow at once, each taking its machine's share.
-    async fn fetch(&mut self, round: &ProbeRound, size: ByteCount, timeout: Duration) -> Fetched {
+    async fn fetch(
+        &mut self,
+        round: &ProbeRound,
+        size: ByteCount,
+        timeout: Duration,
+        claim: ClaimWhen,
+    ) -> Fetched {
         let fetches = self.flows.iter_mut().map(|paid| {
+            let claim = match claim {
+                ClaimWhen::Under { rate, period_ms } => ClaimWhen::Under {
+                    rate: rate.part(paid.machine.link, self.selection_link),
+                    period_ms,
+                },
+                other => other,
+            };
             let limits = Limits {
+                claim,
                 size: share(size, paid.machine.link, self.selection_link),
                 largest: share(self.largest, paid.machine.link, self.selection_link),
                 timeout_ms: timeout.as_millis() as u64,

@@ -13,7 +13,7 @@ use tollgate_runtime::net::TcpStream;
 use tollgate_transport::tls::TlsIdentity;
 use tollgate_transport::{Transport, tcp};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// What a prober's hosts know each other by.
 #[derive(Clone)]

@@ -7,7 +7,7 @@
 use crate::merkle::Path;
 use crate::{
     Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
-    PublicKey, Role, Statement, Timestamp,
+    ProberId, PublicKey, Role, Statement, Timestamp,
 };
 
 message! {
@@ -60,6 +60,8 @@ message! {
         Pass(PublicKey),
         /// Answers a beacon: this epoch's committees are drawn.
         Drawn(Epoch),
+        /// Answers a query: a relay's probers, as drawn.
+        Committee(Vec<ProberId>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.

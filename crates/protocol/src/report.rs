@@ -52,6 +52,15 @@ message! {
         pub bytes: ByteCount,
     }
 
+    /// A prober's request that a relay serve this channel before any user's. It gives the probe away,
+    /// so it is shown only once the probe is reading low.
+    pub struct PriorityClaim {
+        /// The epoch for which the prober is on the relay's committee.
+        pub epoch: Epoch,
+        /// The first channel of the connection.
+        pub channel: ChannelId,
+    }
+
     /// A channel's word that it was a probe.
     pub struct ProbeDisclosure {
         /// Whose.
@@ -291,6 +300,10 @@ impl Statement for Reports {
 
 impl Statement for ProbeDisclosure {
     const DOMAIN: &'static str = "tollgate/probe/2";
+}
+
+impl Statement for PriorityClaim {
+    const DOMAIN: &'static str = "tollgate/priority/1";
 }
 
 impl Statement for Delivery {

@@ -128,6 +128,8 @@ message! {
         Channels(Vec<ChannelId>),
         /// Whether notes have been spent.
         Notes(Vec<(Generation, PublicKey)>),
+        /// The probers drawn for a relay, while that epoch is being measured.
+        Committee(Epoch, RelayId),
     }
 
     struct Consent {
@@ -238,7 +240,7 @@ impl Transaction {
             Self::Reports(reports) => {
                 reports.unverified().reports.len().max(reports.unverified().channels.len())
             }
-            Self::Beacon(_) => 0,
+            Self::Beacon(_) | Self::Query { query: Query::Committee(..), .. } => 0,
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
             Self::Query { query: Query::Notes(ids), .. } => ids.len(),

@@ -136,6 +136,7 @@ impl Transaction {
             Self::Beacon(_) => PAIRING,
             Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
+            Self::Query { query: Query::Committee(..), .. } => LOOKUP,
             Self::Query { query: Query::Notes(ids), .. } => LOOKUP_ON_DISK * ids.len(),
         };
         (REQUEST + own) as u64

@@ -18,8 +18,8 @@ use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
 use crate::carry::{
-    self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, RendezvousService, Server,
-    Services,
+    self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, Priority, RendezvousService,
+    Server, Services,
 };
 use crate::overview::Sources;
 use crate::reachability::Host;
@@ -314,6 +314,7 @@ fn assemble_server(
         status: status.subscribe(),
         scheduler: scheduler.clone(),
         lookups: Arc::new(lookups),
+        priority: Priority::new(key.id(), uplink.clone()),
         pairings: Arc::new(Semaphore::new(2)),
         on_receipt: hooks.on_receipt.clone(),
         is_congested: hooks.is_congested.clone(),

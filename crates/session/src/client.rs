@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, Delivery, Network, SecretKey, Signed};
+use tollgate_protocol::{
+    ByteCount, ChannelId, ChannelTerms, Delivery, Network, PriorityClaim, SecretKey, Signed,
+};
 use tollgate_runtime::Instant;
 
 use crate::liveness::Due;
@@ -102,6 +104,11 @@ impl ClientSession {
     pub fn release(&mut self, channel: ChannelId) {
         self.payer.detach(channel);
         self.send(FromClient::Release(channel));
+    }
+
+    /// Shows the relay that this session is a probe.
+    pub fn claim_priority(&mut self, claim: Signed<PriorityClaim>) {
+        self.send(FromClient::Priority(claim));
     }
 
     /// Asks for an [`Output::Pong`]. `heard` is the transport's count of bytes received.

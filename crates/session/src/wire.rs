@@ -19,7 +19,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use http::StatusCode;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Delivery, Proof, Receipt, Signature, Signed, Statement,
+    ByteCount, ChannelId, Contact, Delivery, PriorityClaim, Proof, Receipt, Signature, Signed,
+    Statement,
 };
 
 /// The control stream. The number is the version of its messages.
@@ -107,6 +108,8 @@ pub enum FromClient {
     Ping,
     /// Answers a [`FromRelay::Revoke`]: nothing more is signed on this channel until it is returned.
     Yield(ChannelId),
+    /// Only a prober says this, and only when its probe reads low. It has no answer.
+    Priority(Signed<PriorityClaim>),
 }
 
 /// A channel's credentials.

@@ -16,8 +16,8 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    ByteCount, ChannelId, ChannelTerms, Contact, Delivery, Network, Proof, Receipt, RelayId,
-    SecretKey, Signed,
+    ByteCount, ChannelId, ChannelTerms, Contact, Delivery, Network, PriorityClaim, Proof, Receipt,
+    RelayId, SecretKey, Signed,
 };
 use tollgate_session::wire::{self, Attach, Deframer};
 use tollgate_session::{
@@ -185,6 +185,11 @@ impl Tunnel {
         let _ = timeout(self.driver.close_timeout(), self.driver.pay_up()).await;
         self.driver.drive(|state, _| state.session.release(channel))?;
         self.ping().await.map(drop)
+    }
+
+    /// Shows the relay that this tunnel carries a probe, so that no user's burst can displace it.
+    pub fn claim_priority(&self, claim: Signed<PriorityClaim>) -> Result<(), TunnelError> {
+        self.driver.drive(|state, _| state.session.claim_priority(claim))
     }
 
     /// Times a round trip. By its end the relay has every receipt that was signed before it.

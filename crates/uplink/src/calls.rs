@@ -5,8 +5,8 @@ use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedNote, Certified, ChannelId,
     ChannelState, Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Listing, Locate,
-    Measurement, Note, Payout, Proof, Query, Refusal, RelayId, RoutedPrefix, Row, RowProof,
-    SecretKey, Signed, Transaction, TxResult,
+    Measurement, Note, Payout, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix, Row,
+    RowProof, SecretKey, Signed, Transaction, TxResult,
 };
 
 use crate::Uplink;
@@ -79,6 +79,18 @@ impl Uplink {
     /// An account as of some moment during this call.
     pub async fn account(&self, id: AccountId) -> Result<AccountState, CallError> {
         only_account(self.submit(Transaction::query(Query::Accounts(vec![id]))).await?)
+    }
+
+    /// The probers drawn for a relay in the epoch that is being measured.
+    pub async fn committee(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Result<Vec<ProberId>, CallError> {
+        match self.submit(Transaction::query(Query::Committee(epoch, relay))).await?.result {
+            TxResult::Committee(committee) => Ok(committee),
+            _ => Err(CallError::Forged),
+        }
     }
 
     /// Channels as of some moment during this call, at most [`Transaction::MAX_ITEMS`] of them.

@@ -1,17 +1,22 @@
 //! This process as a measurer. It uses the same tunnel as any client.
 
+use std::future::pending;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout};
-use tollgate_protocol::{ByteCount, Contact, Network, ProbeStatus, SecretKey};
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::{
+    ByteCount, Contact, Network, PriorityClaim, ProbeStatus, SecretKey, Signed,
+};
 use tollgate_transport::{Funding, ReceiptObserver, Target, Tunnel, TunnelError, TunnelOptions};
 
-use super::{ChannelUsage, Fetched, Flow, Limits, Measurer, MeasurerLost, ProbeJob, RelayChannel};
+use super::{
+    ChannelUsage, ClaimWhen, Fetched, Flow, Limits, Measurer, MeasurerLost, ProbeJob, RelayChannel,
+};
 use crate::origin::{OwnHosts, WebFiles};
 use crate::{Download, MeasurerConfig, Origin, StartError, Trace};
 
@@ -68,13 +73,14 @@ impl Local {
 #[async_trait]
 impl Measurer for Local {
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
-        let ProbeJob { relay, exit, first_hop } = job;
+        let ProbeJob { relay, exit, first_hop, claim } = job;
         let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
         let source = next.map(|index| self.sources[index]);
         Ok(Box::new(LocalFlow {
             network: self.network.clone(),
             relay: relay.into(),
             download: None,
+            claim: Some(claim),
             first_hop: first_hop.map(Hop::from),
             options: TunnelOptions { source, observer: self.observer.clone() },
             origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
@@ -90,6 +96,8 @@ struct LocalFlow {
     first_hop: Option<Hop>,
     /// The stream of the last fetch, if that came whole.
     download: Option<Box<dyn Download>>,
+    /// Until the relay has been shown it.
+    claim: Option<Signed<PriorityClaim>>,
 }
 
 struct Hop {
@@ -180,18 +188,36 @@ impl Flow for LocalFlow {
         };
         let began = Instant::now();
         let mut trace = Trace::default();
+        let received = AtomicU64::new(0);
+        let claiming = async {
+            until_due(limits.claim, &received).await;
+            if let Some(claim) = self.claim.take() {
+                // If the tunnel is gone, the fetch says so.
+                let _ = tunnel.claim_priority(claim);
+            }
+            pending().await
+        };
+        let mut arrived = |bytes| {
+            received.fetch_add(bytes as u64, Ordering::Relaxed);
+            trace.push(began.elapsed(), bytes);
+        };
         let fetching = async {
             let mut download = match self.download.take() {
                 Some(download) => download,
                 None => self.origin.connect(tunnel, limits.largest).await?,
             };
             if limits.size > ByteCount::ZERO {
-                download
-                    .fetch(limits.size, &mut |bytes| trace.push(began.elapsed(), bytes))
-                    .await?;
+                download.fetch(limits.size, &mut arrived).await?;
             }
             self.download = Some(download);
             Ok(())
+        };
+        let fetching = async {
+            tokio::select! {
+                biased;
+                never = claiming => never,
+                outcome = fetching => outcome,
+            }
         };
         let status = match timeout(Duration::from_millis(limits.timeout_ms), fetching).await {
             Ok(Err(status)) => status,
@@ -218,5 +244,19 @@ impl Flow for LocalFlow {
         for hop in std::iter::once(&mut self.relay).chain(&mut self.first_hop) {
             hop.leave().await;
         }
+    }
+}
+
+/// Waits until a fetch should claim priority. The fetch adds what arrives to `received`.
+async fn until_due(when: ClaimWhen, received: &AtomicU64) {
+    match when {
+        ClaimWhen::Never => pending().await,
+        ClaimWhen::Under { rate, period_ms } => loop {
+            sleep(Duration::from_millis(period_ms)).await;
+            if ByteCount(received.swap(0, Ordering::Relaxed)) < rate.over_ms(period_ms) {
+                return;
+            }
+        },
+        ClaimWhen::Now => {}
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Contact, Delivery, ProbeStatus, Proof, SecretKey, Signed};
+use tollgate_protocol::{
+    ByteCount, Contact, Delivery, PriorityClaim, ProbeStatus, Proof, Rate, SecretKey, Signed,
+};
 
 pub use self::local::Local;
 use crate::{Trace, UndisclosedChannels};
@@ -48,6 +50,8 @@ pub struct ProbeJob {
     pub relay: RelayChannel,
     pub exit: bool,
     pub first_hop: Option<RelayChannel>,
+    /// Signed beforehand, since a measurer does not have the prober's key.
+    pub claim: Signed<PriorityClaim>,
 }
 
 /// A relay, and a channel to pay it with.
@@ -66,6 +70,20 @@ pub struct Limits {
     /// The largest fetch that may follow, which decides what can serve as the origin.
     pub largest: ByteCount,
     pub timeout_ms: u64,
+    pub claim: ClaimWhen,
+}
+
+/// When a fetch shows the relay its [`PriorityClaim`].
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ClaimWhen {
+    Never,
+    /// After the first period that brings fewer bytes than this rate would.
+    Under {
+        rate: Rate,
+        period_ms: u64,
+    },
+    /// Before it begins, since an earlier fetch has read low.
+    Now,
 }
 
 /// What came of a fetch.

@@ -2,24 +2,28 @@
 //! that has to say.
 
 use std::collections::HashSet;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use h2::{RecvStream, SendStream};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::rate::Bucket;
 use tollgate_protocol::codec::DecodeError;
-use tollgate_protocol::{ChannelId, ChannelTerms, Query, SecretKey, Signed, Transaction};
+use tollgate_protocol::{
+    ChannelId, ChannelTerms, PriorityClaim, Query, SecretKey, Signed, Transaction,
+};
 use tollgate_session::relay::{Conditions, Credentials, IDLE_TIMEOUT, Output};
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
 use tollgate_transport::{Ending, Rejection, poll_drained};
 use tollgate_uplink::{Backoff, Uplink};
 
+use super::Priority;
 use super::server::Peer;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
@@ -46,6 +50,7 @@ pub(crate) struct Control {
     pub status: watch::Receiver<Status>,
     pub scheduler: Scheduler,
     pub lookups: Arc<Lookups>,
+    pub priority: Priority,
     /// Permits to do a pairing, off the threads that carry traffic.
     pub pairings: Arc<Semaphore>,
     pub on_receipt: Option<ReceiptObserver>,
@@ -56,8 +61,32 @@ impl Control {
     /// Serves one stream until its session is over.
     pub(super) async fn serve(&self, peer: &Peer, receive: RecvStream, send: SendStream<Bytes>) {
         let checks = Bucket::full(CHECKS_PER_SECOND, CHECKS_BURST, peer.age());
-        let mut driver = Driver { control: self, peer, send, checks, has_lookup_timed_out: false };
-        driver.run(receive).await;
+        let (claims, claimed) = oneshot::channel();
+        let mut driver = Driver {
+            control: self,
+            peer,
+            send,
+            checks,
+            claims: Some(claims),
+            has_lookup_timed_out: false,
+        };
+        // A claim may wait for the ledger, and receipts must not wait behind it.
+        tokio::select! {
+            biased;
+            _ = driver.run(receive) => {}
+            _ = self.honour(peer, claimed).then(|_| pending::<()>()) => {}
+        }
+    }
+
+    async fn honour(
+        &self,
+        peer: &Peer,
+        claimed: oneshot::Receiver<Signed<PriorityClaim>>,
+    ) -> Option<()> {
+        let claim = claimed.await.ok()?;
+        let window = self.priority.window(&claim, peer.meter.client()?.channel).await?;
+        peer.meter.handle_claim(window);
+        Some(())
     }
 
     fn conditions(&self) -> Conditions {
@@ -75,6 +104,8 @@ struct Driver<'a> {
     peer: &'a Peer,
     send: SendStream<Bytes>,
     checks: Bucket,
+    /// Takes the connection's first claim of priority. Any other is ignored.
+    claims: Option<oneshot::Sender<Signed<PriorityClaim>>>,
     /// A lookup has timed out. Receipts and pings wait behind each, so no other is waited for.
     has_lookup_timed_out: bool,
 }
@@ -157,6 +188,11 @@ impl Driver<'_> {
             FromClient::Yield(channel) => {
                 let time = ledger_time(&self.control.uplink);
                 meter.with(|sessions, id| sessions.handle_yield(id, channel, time));
+            }
+            FromClient::Priority(claim) => {
+                if let Some(claims) = self.claims.take() {
+                    let _ = claims.send(claim);
+                }
             }
             FromClient::Ping => {
                 let conditions = self.control.conditions();

@@ -1,9 +1,11 @@
 //! What a connection's streams must ask before they carry a byte: its credit, and the scheduler.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::task::{Context, Poll, Waker, ready};
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
 use tollgate_session::relay::{Direction, SessionId, Sessions};
 
@@ -65,9 +67,21 @@ impl Meter {
         self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });
     }
 
+    /// Who is paying, once a channel has been attached.
+    pub fn client(&self) -> Option<PayingClient> {
+        self.scheduled.lock().as_ref().map(|scheduled| scheduled.client)
+    }
+
+    /// The connection has proved that it is a probe, and has priority for this window.
+    pub fn handle_claim(&self, window: Range<Instant>) {
+        if let Some(scheduled) = &*self.scheduled.lock() {
+            scheduled.flow.handle_claim(window);
+        }
+    }
+
     /// Waits until there is a channel with money left.
     pub fn poll_client(&self, cx: &mut Context<'_>) -> Poll<PayingClient> {
-        let client = self.scheduled.lock().as_ref().map(|scheduled| scheduled.client);
+        let client = self.client();
         self.with(|sessions, id| match client {
             Some(client) if sessions.is_funded(id) => Poll::Ready(client),
             _ => self.wakers.streams.add(cx.waker()),

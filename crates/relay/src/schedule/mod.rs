@@ -9,6 +9,7 @@ mod estimator;
 mod round_robin;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -159,6 +160,14 @@ impl Flow {
     pub fn handle_streams_changed(&self) {
         let mut state = self.scheduler.0.state.lock();
         state.round_robin.handle_streams_changed(self.id, self.scheduler.now());
+    }
+
+    /// The connection has proved that it is a probe, and has priority for this window.
+    pub fn handle_claim(&self, window: Range<Instant>) {
+        let Inner { origin, state, queued } = &*self.scheduler.0;
+        let window = window.start - *origin..window.end - *origin;
+        state.lock().round_robin.handle_claim(self.id, window, self.scheduler.now());
+        queued.notify_one();
     }
 
     /// Uploads leave by sockets that are not monitored, so they count as delivered once written.

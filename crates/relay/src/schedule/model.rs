@@ -156,6 +156,12 @@ impl World {
         self.scheduler.handle_streams_changed(self.connections[connection].id, self.now);
     }
 
+    /// Has a connection prove that it is a probe, which gives it priority for so long.
+    pub fn claim(&mut self, connection: usize, seconds: f64) {
+        let window = self.now..self.now + Duration::from_secs_f64(seconds);
+        self.scheduler.handle_claim(self.connections[connection].id, window, self.now);
+    }
+
     pub fn is_congested(&mut self) -> bool {
         self.scheduler.is_congested(self.now)
     }

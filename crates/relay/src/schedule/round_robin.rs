@@ -10,9 +10,14 @@
 //! takes [`ROUND`].
 //!
 //! A burst is earned by waiting because probes can afford to wait, and the users who overload a relay
-//! do not: however many of them arrive, a probe does not queue behind them.
+//! do not: however many of them arrive, a probe does not queue behind them. A user who means harm can
+//! wait too. So a probe that is displaced may prove what it is with a *claim*, and while any claim is
+//! in use there are no other bursts. A claim goes first for one [`PAUSE`], which is enough for a short
+//! probe, and after that the oldest wins, so a dishonest prober cannot spoil a pull that it sees.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tollgate_limit::rate::Bucket;
@@ -58,6 +63,8 @@ pub(super) struct RoundRobin {
     urgent: BTreeSet<(Duration, FlowId)>,
     /// The flows that are bursting, by rank.
     bursts: BTreeSet<(Duration, FlowId)>,
+    /// Those of them that have proved to be probes, each with its prober's window of priority.
+    claims: BTreeMap<FlowId, Range<Duration>>,
     burst_rate: PeakRate,
     /// When a flow was last left waiting, until it is looked at again.
     refused_at: Option<Duration>,
@@ -98,6 +105,7 @@ impl RoundRobin {
             waiting: VecDeque::new(),
             urgent: BTreeSet::new(),
             bursts: BTreeSet::new(),
+            claims: BTreeMap::new(),
             burst_rate: PeakRate::default(),
             refused_at: None,
             limit: bucket,
@@ -156,12 +164,29 @@ impl RoundRobin {
         }
     }
 
+    /// A flow has proved that it is a probe. It bursts until the window ends.
+    pub fn handle_claim(&mut self, id: FlowId, window: Range<Duration>, now: Duration) {
+        if now >= window.end {
+            return;
+        }
+        self.make_regular(id);
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        flow.phase = Phase::Bursting;
+        flow.rank = window.start;
+        self.bursts.insert((flow.rank, id));
+        self.claims.insert(id, window);
+        if self.waiting.contains(&id) {
+            self.urgent.insert((flow.rank, id));
+        }
+    }
+
     /// Ends a flow's burst, or its chance of one.
     pub fn make_regular(&mut self, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.phase = Phase::Regular;
             self.urgent.remove(&(flow.rank, id));
             self.bursts.remove(&(flow.rank, id));
+            self.claims.remove(&id);
         }
     }
 
@@ -293,6 +318,16 @@ impl RoundRobin {
 
     /// The urgent flow of the highest rank, and how long it has to wait. Only the winner is not paced.
     fn next_urgent(&mut self, now: Duration) -> Option<(FlowId, Duration)> {
+        let active_claims = self.claims.keys().filter(|&&id| self.is_active(id, now));
+        if let Some(best) = active_claims.map(|&id| self.claim_rank(id, now)).max() {
+            let may_go = |id: &FlowId| {
+                self.claims.contains_key(id) || matches!(self.flows[id].phase, Phase::New { .. })
+            };
+            let urgent = self.urgent.iter().map(|&(_, id)| id).filter(may_go);
+            let first = urgent.max_by_key(|&id| self.claim_rank(id, now))?;
+            let is_winner = self.claim_rank(first, now) == best;
+            return Some((first, if is_winner { Duration::ZERO } else { self.pace.wait(now) }));
+        }
         let first = *self.urgent.last()?;
         let is_winner =
             !first.0.is_zero() && self.active_burst(now).is_none_or(|best| first >= best);
@@ -301,11 +336,23 @@ impl RoundRobin {
 
     /// The newest burst that is not pausing.
     fn active_burst(&self, now: Duration) -> Option<(Duration, FlowId)> {
-        let is_active = |id: &FlowId| self.flows[id].served_at.is_none_or(|at| now < at + PAUSE);
-        self.bursts.iter().rev().copied().find(|(_, id)| is_active(id))
+        self.bursts.iter().rev().copied().find(|&(_, id)| self.is_active(id, now))
+    }
+
+    fn is_active(&self, id: FlowId, now: Duration) -> bool {
+        self.flows[&id].served_at.is_none_or(|at| now < at + PAUSE)
+    }
+
+    /// Orders claims: those in their first [`PAUSE`] are highest, and then the oldest.
+    fn claim_rank(&self, id: FlowId, now: Duration) -> Option<(bool, Reverse<Duration>)> {
+        let began = self.claims.get(&id)?.start;
+        Some((now < began + PAUSE, Reverse(began)))
     }
 
     fn expire_bursts(&mut self, now: Duration) {
+        while let Some((&id, _)) = self.claims.iter().find(|(_, window)| now >= window.end) {
+            self.make_regular(id);
+        }
         while let Some(&(began, id)) = self.bursts.first()
             && now >= began + LONGEST_BURST
         {

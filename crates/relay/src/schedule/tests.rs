@@ -301,3 +301,69 @@ fn a_relay_that_is_over_its_cap_slows_to_its_score_and_is_still_measured_in_full
     world.run(2.0);
     assert!(world.run(3.0).mbps[probe] > 46.0);
 }
+
+/// Runs for 30 s while a user starts a burst on a new channel every 5 s. Returns one connection's share.
+fn share_under_staged_bursts(world: &mut World, connection: usize) -> f64 {
+    let mut sum = 0.0;
+    for _ in 0..6 {
+        let attacker = world.connect(USER, true);
+        world.connections[attacker].demand = 12_000.0;
+        sum += world.run(5.0).shares[connection];
+        world.connections[attacker].demand = f64::INFINITY;
+    }
+    sum / 6.0
+}
+
+#[test]
+fn staged_bursts_displace_a_pull_unless_it_claims_priority() {
+    for (limit, link, buffer_ms, users) in LINKS {
+        let [silent, claiming] = [false, true].map(|claims| {
+            let mut world = busy(limit, link, buffer_ms, users);
+            let pull = probe(&mut world, USER, 4.0);
+            if claims {
+                world.claim(pull, 51.0);
+            }
+            share_under_staged_bursts(&mut world, pull)
+        });
+        assert!(claiming > 0.8, "{limit} {link}: {claiming}");
+        // With next to no queue, the attacker's own slow start does not get far.
+        assert!(silent < 0.5 || buffer_ms < 40, "{limit} {link}: {silent}");
+    }
+}
+
+#[test]
+fn a_claim_needs_no_pause_and_ends_with_its_window() {
+    let mut world = busy(5, 50.0, 40, 3);
+    let pull = probe(&mut world, USER, 0.0);
+    assert!(world.run(2.0).mbps[pull] < 1.5);
+    world.claim(pull, 5.0);
+    world.run(2.0);
+    assert!(world.run(3.0).mbps[pull] > 4.5);
+    world.run(1.0);
+    assert!(world.run(2.0).mbps[pull] < 1.5);
+}
+
+#[test]
+fn a_later_claim_interrupts_a_pull_only_for_as_long_as_a_short_probe_takes() {
+    let mut world = busy(5, 50.0, 40, 3);
+    let [pull, later] = [(); 2].map(|()| probe(&mut world, USER, 0.0));
+    world.claim(pull, 51.0);
+    world.run(5.0);
+    world.claim(later, 51.0);
+    world.run(1.0);
+    assert!(world.run(1.0).mbps[later] > 4.0);
+    world.run(1.0);
+    assert!(world.run(10.0).mbps[pull] > 4.5);
+}
+
+#[test]
+fn a_claim_that_only_trickles_leaves_the_link_to_a_later_one() {
+    let mut world = busy(48, 12.0, 40, 10);
+    let trickle = probe(&mut world, User { mbps: 0.1, ..USER }, 0.0);
+    world.claim(trickle, 51.0);
+    world.run(3.0);
+    let pull = probe(&mut world, USER, 0.0);
+    world.claim(pull, 51.0);
+    let share = share_under_staged_bursts(&mut world, pull);
+    assert!(share > 0.75, "{share}");
+}

@@ -5,6 +5,7 @@
 mod carrying;
 mod floods;
 mod offences;
+mod priority;
 mod punching;
 mod settling;
 mod sharing;

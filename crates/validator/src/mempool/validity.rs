@@ -47,6 +47,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Beacon(_) => PAIRING,
         Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
+        Transaction::Query { query: Query::Committee(..), .. } => ITEM,
         Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
     };
     (2 * SIGNATURE + cost) as u64

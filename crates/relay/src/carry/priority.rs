@@ -1,0 +1,63 @@
+//! Decides which [`PriorityClaim`]s to honour.
+//!
+//! Any user can earn a burst as a probe does, and so displace one. What a user cannot do is sign as a
+//! member of this epoch's committee. Each member gets one window of priority in an epoch, long enough
+//! for a short probe and a long pull, so a dishonest one can take little of the link.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use tollgate_protocol::{ChannelId, Epoch, Params, PriorityClaim, ProberId, RelayId, Signed};
+use tollgate_uplink::Uplink;
+
+use crate::settle::ledger_time;
+
+/// The relay's committee. The ledger is asked for it at an epoch's first claim.
+pub(crate) struct Priority {
+    relay: RelayId,
+    uplink: Uplink,
+    /// Held while the ledger is asked, so that one question serves all who are waiting.
+    committee: Mutex<Option<Committee>>,
+}
+
+struct Committee {
+    epoch: Epoch,
+    /// When each member first claimed, if it has.
+    members: BTreeMap<ProberId, Option<Instant>>,
+}
+
+impl Priority {
+    pub fn new(relay: RelayId, uplink: Uplink) -> Self {
+        Self { relay, uplink, committee: Mutex::new(None) }
+    }
+
+    /// When a connection whose first channel is `channel` has priority, if its claim is good.
+    pub async fn window(
+        &self,
+        signed: &Signed<PriorityClaim>,
+        channel: ChannelId,
+    ) -> Option<Range<Instant>> {
+        let network = self.uplink.network();
+        let epoch = ledger_time(&self.uplink).epoch;
+        if *signed.verify(network.id()).ok()? != (PriorityClaim { epoch, channel }) {
+            return None;
+        }
+        let mut committee = self.committee.lock().await;
+        if committee.as_ref().is_none_or(|known| known.epoch < epoch) {
+            let members = self.uplink.committee(epoch, self.relay).await.ok()?;
+            let members = members.into_iter().map(|prober| (prober, None)).collect();
+            *committee = Some(Committee { epoch, members });
+        }
+        let committee = committee.as_mut().filter(|known| known.epoch == epoch)?;
+        let began = *committee.members.get_mut(&signed.signer())?.get_or_insert_with(Instant::now);
+        Some(began..began + window_length(network.params()))
+    }
+}
+
+/// A pull, and time for the prefix's short probes, which come before it.
+fn window_length(params: &Params) -> Duration {
+    Duration::from_millis(params.pull_ms + (params.epoch_ms / 5).min(15_000))
+}

@@ -1,0 +1,76 @@
+//! Who may claim a probe's priority.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tollgate_protocol::*;
+use tollgate_relay::Relay;
+
+use crate::world::*;
+
+/// Bonds five probers, which are then every relay's committee, and runs on to their first draw.
+fn draw_committee(world: &World) -> (Vec<SecretKey>, Epoch) {
+    let network = world.network();
+    let stake = network.params().prober_stake;
+    let act = |signer: &SecretKey, nonce, action| {
+        let tx = AccountTx { nonce, valid_through: Epoch(2), action };
+        world.chain.submit(Transaction::Account(Signed::new(network.id(), signer, tx)));
+    };
+    let probers: Vec<_> = (10..15).map(key).collect();
+    for (nonce, prober) in (0..).zip(&probers) {
+        act(&key(2), nonce, Action::Transfer { to: prober.id(), amount: stake });
+        act(prober, 0, Action::Prober { stake, link: Rate::mbps(100) });
+    }
+    world.chain.run_until(|tip| tip.settled.is_some());
+    let settled = world.chain.submit(Transaction::query(Query::Accounts(Vec::new())));
+    let Checkpoint { height, epoch, .. } = *settled.checkpoint().unverified();
+    world.chain.run_until(|tip| tip.height > height + 1);
+    (probers, epoch)
+}
+
+/// How many bytes a greedy user gets while a connection that shows this claim downloads 2 MB.
+async fn rivals_bytes(
+    world: &World,
+    relay: &Relay,
+    claim: impl FnOnce(ChannelId) -> Signed<PriorityClaim>,
+) -> u64 {
+    let (rival, _) = world.user(relay, 63 * MB).await;
+    let (claimant, funding) = world.user(relay, 63 * MB).await;
+    let mut stream = rival.open(&world.target()).await.unwrap();
+    stream.write_u64(16 * MB).await.unwrap();
+    let mut received = 0;
+    let reading = async {
+        let mut piece = vec![0; 1 << 16];
+        loop {
+            received += stream.read(&mut piece).await.unwrap() as u64;
+        }
+    };
+    let downloading = async {
+        let mut stream = claimant.open(&world.target()).await.unwrap();
+        claimant.claim_priority(claim(funding.key.id())).unwrap();
+        stream.write_u64(2 * MB).await.unwrap();
+        stream.read_exact(&mut vec![0; 2 * MB as usize]).await.unwrap();
+    };
+    tokio::select! {
+        () = reading => {}
+        () = downloading => {}
+    }
+    received
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_member_of_this_epochs_committee_goes_first_and_only_on_its_own_channel() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.claim_mbps = 24.0).await;
+    let (probers, epoch) = draw_committee(&world);
+    let claim = |signer, epoch, channel| {
+        Signed::new(world.network().id(), signer, PriorityClaim { epoch, channel })
+    };
+    let outsider = key(20);
+    let true_claim = rivals_bytes(&world, &relay, |own| claim(&probers[0], epoch, own)).await;
+    let false_claims = [
+        rivals_bytes(&world, &relay, |own| claim(&outsider, epoch, own)).await,
+        rivals_bytes(&world, &relay, |own| claim(&probers[1], Epoch(0), own)).await,
+        rivals_bytes(&world, &relay, |_| claim(&probers[2], epoch, ChannelId([7; 32]))).await,
+    ];
+    assert!(true_claim < MB, "{true_claim}");
+    assert!(false_claims.iter().all(|&bytes| bytes > MB), "{false_claims:?}");
+}
