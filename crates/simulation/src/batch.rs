@@ -47,7 +47,7 @@ pub fn run(seeds: Range<u64>, arguments: &Arguments) -> anyhow::Result<bool> {
 
 fn run_seed(seed: u64, variant: Variant) -> anyhow::Result<Report> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args([&seed.to_string(), "--json"]);
+    command.args([&seed.to_string(), "--json", "--redraw", &variant.redraw.to_string()]);
     if let Some(bug) = variant.plant.and_then(|bug| bug.to_possible_value()) {
         command.args(["--plant", bug.get_name()]);
     }

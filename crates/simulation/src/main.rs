@@ -60,6 +60,10 @@ struct Variant {
     /// In place of faults, a market in which two of eight relays give users this share of their links.
     #[arg(long, value_name = "SHARE")]
     throttle: Option<f64>,
+    /// Keeps a seed's nodes, links and faults, and draws everything else anew. A seed that has failed
+    /// once is far likelier than others to fail again.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    redraw: u32,
 }
 
 #[derive(Clone)]
@@ -100,7 +104,7 @@ fn simulate(seed: u64, arguments: &Arguments) -> anyhow::Result<Report> {
     /// Simulated time stands still while a task spins, so only real time can end that.
     const CPU_LIMIT_S: u64 = 120;
     rlimit::Resource::CPU.set(CPU_LIMIT_S, CPU_LIMIT_S)?;
-    let Variant { plant, throttle } = arguments.variant;
+    let Variant { plant, throttle, redraw } = arguments.variant;
     let plan = throttle.map_or_else(|| Plan::with_faults(seed), |share| Plan::market(seed, share));
     if let Some(targets) = arguments.log.clone() {
         let layer = tracing_subscriber::fmt::layer().with_timer(Prefix(plan.nodes()));
@@ -108,7 +112,7 @@ fn simulate(seed: u64, arguments: &Arguments) -> anyhow::Result<Report> {
     }
     let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
     let run = || {
-        libc_overrides::take_over(seed);
+        libc_overrides::take_over(seed ^ (u64::from(redraw) << 32));
         let world = World::new(seed, plan, plant, folder.path(), !arguments.json);
         // Tokio would swallow a task's panic.
         let record = world.record();

@@ -355,6 +355,7 @@ impl SessionTask {
                 return error;
             }
             seen = Some(gist(&status));
+            tracing::trace!(id = ?self.id, status = ?summary(&status, 0));
             self.supervisor.paths.wake();
         }
     }
