@@ -11,6 +11,9 @@
 //! length: u32, whose top bit means "I shall not resume" | bytes received: u64 | payload
 //! ```
 //!
+//! A client that has little unacknowledged sends it all again at once. One in mid-upload first waits to
+//! hear what arrived, since its new first hop would be paid for the duplicates.
+//!
 //! Nothing is sent only to acknowledge, since receipts and pings already follow all traffic. Nor does
 //! a full buffer hold a sender back: it forgets its oldest bytes, and a leg that needs them is refused.
 
@@ -42,6 +45,8 @@ pub struct Sequence {
     /// Bytes that the current leg will repeat.
     duplicates: u64,
     is_peer_final: bool,
+    /// Nothing is sent until the relay has said how much it has.
+    awaits_position: bool,
 }
 
 /// The first thing said on a leg, inside its TLS.
@@ -53,13 +58,16 @@ pub struct Resume {
     pub leg: u32,
     /// How much of the relay's stream the client has.
     pub received: u64,
-    /// Where the client's own stream takes up again.
+    /// Where the client's own stream takes up again, or [`Self::ASK`].
     pub resends_from: u64,
 }
 
 impl Resume {
     /// Its length when encoded.
     pub const BYTES: usize = 32 + 4 + 8 + 8;
+
+    /// Asks the relay to answer with its [`Sequence::received`], from which the client will go on.
+    pub const ASK: u64 = u64::MAX;
 
     /// The ticket of the session whose first leg has this binding.
     pub fn ticket(binding: Binding) -> Digest {
@@ -83,6 +91,8 @@ impl Sequence {
     pub const MOST_CAPACITY: u64 = 16 << 20;
     /// Half of what an opening fee buys. A peer that has paid nothing gets only its capacity.
     const REPLAY_ALLOWANCE: u64 = 512 << 10;
+    /// TCP's first flight on a new connection. Any more would wait a round trip anyway.
+    const MOST_RESENT_UNASKED: u64 = 16 << 10;
     const HEADER_BYTES: usize = 12;
     const FINAL: u32 = 1 << 31;
     /// Small frames share a chunk, so that the buffer's overhead is bounded too.
@@ -104,6 +114,7 @@ impl Sequence {
             payload_left: 0,
             duplicates: 0,
             is_peer_final: false,
+            awaits_position: false,
         }
     }
 
@@ -144,6 +155,9 @@ impl Sequence {
 
     /// The next bytes for the leg. It is empty when the leg has taken them all.
     pub fn unsent(&mut self) -> &[u8] {
+        if self.awaits_position {
+            return &[];
+        }
         let (index, start) = &mut self.cursor;
         while *index + 1 < self.chunks.len()
             && *start + self.chunks[*index].len() as u64 <= self.sent
@@ -190,11 +204,32 @@ impl Sequence {
         self.payload_left -= bytes as u64;
     }
 
-    /// The client moves to a new leg. It sends again all that it has kept, so that it need not wait a
-    /// round trip to hear what arrived.
+    /// How much of the peer's stream has arrived.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// The client moves to a new leg.
     pub fn start_leg(&mut self, ticket: Digest, leg: u32) -> Resume {
         self.rewind(self.kept);
-        Resume { ticket, leg, received: self.received, resends_from: self.kept }
+        self.awaits_position = self.written - self.kept > Self::MOST_RESENT_UNASKED;
+        let resends_from = if self.awaits_position { Resume::ASK } else { self.kept };
+        Resume { ticket, leg, received: self.received, resends_from }
+    }
+
+    /// Whether the client has said [`Resume::ASK`], and has had no answer.
+    pub fn awaits_position(&self) -> bool {
+        self.awaits_position
+    }
+
+    /// The relay says how much it has. Returns whether the stream can go on from there.
+    pub fn handle_position(&mut self, received: u64) -> bool {
+        if !(self.kept..=self.written).contains(&received) {
+            return false;
+        }
+        self.awaits_position = false;
+        self.rewind(received);
+        true
     }
 
     /// The relay moves to a new leg, unless either end has forgotten bytes that the other lacks.
@@ -203,13 +238,15 @@ impl Sequence {
     /// and an allowance for a young session whose first legs all fail.
     pub fn accept_leg(&mut self, resume: &Resume) -> bool {
         let Some(missing) = self.written.checked_sub(resume.received) else { return false };
-        let is_whole = resume.received >= self.kept && resume.resends_from <= self.received;
+        let is_asking = resume.resends_from == Resume::ASK;
+        let resends_from = if is_asking { self.received } else { resume.resends_from };
+        let is_whole = resume.received >= self.kept && resends_from <= self.received;
         let allowance = self.capacity.min(Self::REPLAY_ALLOWANCE);
         if !is_whole || self.replayed + missing > 2 * self.written + allowance {
             return false;
         }
         self.replayed += missing;
-        self.duplicates = self.received - resume.resends_from;
+        self.duplicates = self.received - resends_from;
         self.rewind(resume.received);
         true
     }
@@ -303,6 +340,8 @@ mod tests {
         client.in_flight.clear();
         relay.in_flight.clear();
         relay.sequence.accept_leg(&client.sequence.start_leg(Digest([0; 32]), 1))
+            && (!client.sequence.awaits_position()
+                || client.sequence.handle_position(relay.sequence.received()))
     }
 
     proptest! {
@@ -344,6 +383,24 @@ mod tests {
             assert!(relay.buffered() < 220_000);
         }
         assert!(!change_leg(&mut client, &mut relay));
+    }
+
+    #[test]
+    fn an_upload_that_arrived_unacknowledged_is_not_sent_again() {
+        let mut client = End::new(Sequence::MOST_CAPACITY);
+        let mut relay = End::new(Sequence::MOST_CAPACITY);
+        client.write(1_000_000);
+        client.deliver_all(&mut relay);
+        assert!(change_leg(&mut client, &mut relay));
+        assert!(client.sequence.unsent().is_empty());
+    }
+
+    #[test]
+    fn a_relay_cannot_ask_for_bytes_that_were_never_written() {
+        let mut client = End::new(Sequence::MOST_CAPACITY);
+        client.write(100_000);
+        client.sequence.start_leg(Digest([0; 32]), 1);
+        assert!(!client.sequence.handle_position(200_000));
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Drives a [`Sequence`] over one TLS connection after another.
 //!
 //! The client opens each leg with the relay's knock and a [`Resume`]. The relay answers a leg that
-//! continues a session with one byte, which says whether it has been taken.
+//! continues a session with one byte, which says whether it has been taken, and then with 8 for
+//! how much it has received, if the client [asked](Resume::ASK).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -29,7 +30,8 @@ pub struct Resumable {
     role: Role,
     /// To be written on the leg before the stream.
     preamble: Vec<u8>,
-    awaits_answer: bool,
+    /// What has come of the relay's answer to the leg, until that is whole.
+    answer: Option<Vec<u8>>,
     offers: mpsc::Receiver<Offer>,
     signals: Arc<Signals>,
 }
@@ -137,7 +139,7 @@ impl Resumable {
             number: 0,
             role,
             preamble: Vec::new(),
-            awaits_answer: false,
+            answer: None,
             offers,
             signals: legs.signals.clone(),
         };
@@ -153,13 +155,16 @@ impl Resumable {
                         bridge_secret,
                         self.sequence.start_leg(ticket, self.number),
                     ));
-                    self.awaits_answer = true;
+                    self.answer = Some(Vec::new());
                 }
                 (Role::Relay, Some(resume))
                     if resume.leg > self.number && self.sequence.accept_leg(&resume) =>
                 {
                     self.number = resume.leg;
                     self.preamble = vec![ACCEPTED];
+                    if resume.resends_from == Resume::ASK {
+                        self.preamble.extend(self.sequence.received().to_le_bytes());
+                    }
                 }
                 (Role::Relay, _) => {
                     let _ = Pin::new(&mut leg).poll_write(cx, &[REFUSED]);
@@ -218,10 +223,26 @@ impl Resumable {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<bool>> {
         let Some(leg) = &mut self.leg else { return Poll::Pending };
+        while let Some(answer) = &mut self.answer {
+            let mut byte = [0];
+            ready!(poll_some(leg, cx, &mut ReadBuf::new(&mut byte), 1))?;
+            answer.extend(byte);
+            if answer[0] != ACCEPTED {
+                return Poll::Ready(Ok(false));
+            }
+            if let Ok(position) = answer[1..].try_into() {
+                if !self.sequence.handle_position(u64::from_le_bytes(position)) {
+                    return Poll::Ready(Ok(false));
+                }
+                // There is now something to send.
+                cx.waker().wake_by_ref();
+            }
+            if !self.sequence.awaits_position() {
+                self.answer = None;
+            }
+        }
         loop {
-            let expected =
-                if self.awaits_answer { Expected::Framing(1) } else { self.sequence.expected() };
-            match expected {
+            match self.sequence.expected() {
                 Expected::Payload(most) => {
                     self.sequence.handle_payload(ready!(poll_some(leg, cx, buffer, most))?);
                     return Poll::Ready(Ok(true));
@@ -230,11 +251,7 @@ impl Resumable {
                     let mut space = [0; 256];
                     let mut framing = ReadBuf::new(&mut space);
                     ready!(poll_some(leg, cx, &mut framing, most as u64))?;
-                    if !std::mem::take(&mut self.awaits_answer) {
-                        self.sequence.handle_framing(framing.filled());
-                    } else if framing.filled() != [ACCEPTED] {
-                        return Poll::Ready(Ok(false));
-                    }
+                    self.sequence.handle_framing(framing.filled());
                 }
             }
         }
