@@ -116,6 +116,10 @@ impl Liveness {
     /// old one give no sample.
     pub(crate) fn handle_new_leg(&mut self, now: Instant) {
         self.silent_ticks = 0;
+        // The new connection gets a whole idle timeout, but a relay that only shakes hands gets no third.
+        if self.stale_pings == 0 {
+            self.fruitless = Duration::ZERO;
+        }
         self.stale_pings = self.pings.len();
         // The replay is ahead of any pong, so the first tick is a whole timeout away.
         if !self.pings.is_empty() {
@@ -278,6 +282,21 @@ mod tests {
         bench.now += ms(240_000);
         assert_eq!(bench.step(), Due::Tick);
         assert_eq!(bench.liveness.responsiveness().missed, 0);
+    }
+
+    #[test]
+    fn a_new_connection_restarts_the_idle_timeout_only_once() {
+        let mut bench = Bench::with_round_trips(&[80]);
+        bench.step();
+        let asked = bench.now;
+        let mut resumed = asked;
+        while bench.step() == Due::Tick {
+            if bench.now >= resumed + ms(30_000) {
+                resumed = bench.now;
+                bench.liveness.handle_new_leg(resumed);
+            }
+        }
+        assert!((ms(70_000)..ms(72_000)).contains(&(bench.now - asked)));
     }
 
     #[test]

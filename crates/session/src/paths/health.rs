@@ -10,7 +10,7 @@ use tollgate_protocol::{ByteCount, Rate};
 
 use super::assign::Connection;
 use super::backoff::Clock;
-use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, SessionId, Stall};
+use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionId, Stall};
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
@@ -175,7 +175,7 @@ impl Pool {
             if self.sessions.contains_key(&id) {
                 self.watch_for_stall(id, clock);
                 if self.is_responsive(id) {
-                    self.update(id, |session| session.failed_ways.clear());
+                    self.update(id, Session::forget_failed_ways);
                 }
                 self.reroute(id, clock);
             }

@@ -275,8 +275,12 @@ struct Session {
     was_dialled: bool,
     /// For an attempt, the session that it would resume.
     resumes: Option<SessionId>,
-    /// The ways that have failed since it went silent. `None` is the direct one.
+    /// The ways that have failed since it went silent, the latest last. `None` is the direct one.
     failed_ways: Vec<Option<SessionId>>,
+    /// One of those attempts timed out, which a lossy link explains as well as a dead relay does.
+    has_timed_out: bool,
+    /// When it last came back from a silence.
+    recovered: Option<Instant>,
     /// When it was lately resumed by the way that it already had.
     redials: Vec<Instant>,
     /// `via` has ended.
@@ -390,6 +394,9 @@ impl Pool {
             session.stalled_since = None;
         }
         let was_silent = before.responsiveness.missed > 0 || before.is_broken;
+        if was_silent && !session.is_silent() {
+            session.recovered = Some(now);
+        }
         let has_gone_silent = !was_silent && session.is_silent();
         if has_gone_silent && !session.connections.is_empty() {
             // Relays are often blocked together, and the next connection should not find that out.
@@ -447,9 +454,9 @@ impl Pool {
         }
         if let Some(old) = session.resumes {
             self.update(old, |old| {
-                if !old.failed_ways.contains(&session.via) {
-                    old.failed_ways.push(session.via);
-                }
+                old.failed_ways.retain(|way| *way != session.via);
+                old.failed_ways.push(session.via);
+                old.has_timed_out |= now >= session.since + Liveness::MAX_TIMEOUT;
             });
         }
         session.resumes.is_none() && self.session_with(session.relay).is_none()
@@ -522,6 +529,8 @@ impl Pool {
             was_dialled,
             resumes,
             failed_ways: Vec::new(),
+            has_timed_out: false,
+            recovered: None,
             redials: Vec::new(),
             has_lost_first_hop: false,
             is_detour: false,
@@ -607,6 +616,11 @@ impl Pool {
 impl Session {
     fn is_silent(&self) -> bool {
         self.status.responsiveness.missed > 0 || self.is_broken()
+    }
+
+    fn forget_failed_ways(&mut self) {
+        self.failed_ways.clear();
+        self.has_timed_out = false;
     }
 
     fn is_broken(&self) -> bool {

@@ -5,6 +5,10 @@
 //! trouble. The same way is tried first, which mends a change of the client's address, a lost NAT
 //! mapping or an unlucky TCP connection. If that is late or fails, an exit is tried through each
 //! direct session that has money. New first hops are the planner's business.
+//!
+//! Closing a session ends its connections, so it takes evidence: every way must have failed. On a
+//! link that is known to be lossy a timeout is none, and the ways are tried in turn until the session's
+//! idle timeout.
 
 use tollgate_runtime::Instant;
 
@@ -12,7 +16,7 @@ use super::backoff::Clock;
 use super::{Action, Closing, Hops, Pool, Session, SessionId};
 use crate::Liveness;
 
-/// A relay that is this silent is given up even if an attempt is still under way.
+/// An idle session that is this silent is given up even if an attempt is still under way.
 const LOST_AFTER: u32 = 20;
 /// A relay that says it is overloaded is spared the handshake for this many timeouts.
 const OVERLOADED_GRACE: u32 = 3;
@@ -29,33 +33,42 @@ impl Pool {
         if session.connected.is_none() || !self.hops(id).any(is_cut) {
             return;
         }
-        let relay = session.relay;
-        if let Some(via) = self.next_way(id, clock) {
-            self.connect(relay, via, clock.now);
-        } else if self.is_lost(id) {
+        if self.should_give_up(id, clock.now) {
             // An exit that no first hop can carry bytes to may be perfectly well.
             let is_blameless =
                 session.failed_ways.is_empty() && session.via.is_some_and(|via| !self.is_open(via));
-            let why = if is_blameless { Closing::Stale } else { Closing::Silent };
-            // Until another path works, applications gain nothing from being told to reconnect.
-            let is_overdue = session.status.responsiveness.missed >= LOST_AFTER;
-            if is_overdue || self.paths().any(|path| self.is_open(path)) {
-                self.close(id, why, clock.now);
-            }
+            self.close(id, if is_blameless { Closing::Stale } else { Closing::Silent }, clock.now);
+        } else if let Some(via) = self.next_way(id, clock) {
+            self.connect(session.relay, via, clock.now);
+        }
+    }
+
+    fn should_give_up(&self, id: SessionId, now: Instant) -> bool {
+        let session = &self.sessions[&id];
+        // Until another path works, applications gain nothing from being told to reconnect.
+        let has_other_path = self.paths().any(|path| self.is_open(path));
+        if session.connections.is_empty() {
+            self.is_lost(id) && (has_other_path || session.is_long_silent())
+        } else {
+            let is_in_doubt = session.has_timed_out && session.is_lossy(now);
+            self.has_every_way_failed(id) && has_other_path && !is_in_doubt
         }
     }
 
     /// An attempt to resume a session has shaken hands.
     pub(super) fn resume(&mut self, id: SessionId, attempt: SessionId, now: Instant) {
         let via = self.sessions.remove(&attempt).and_then(|attempt| attempt.via);
-        let is_too_long = via.is_some() && self.is_first_hop(id);
-        if !self.sessions.contains_key(&id) || self.has_working_way(id) || is_too_long {
+        if !self.sessions.contains_key(&id) || self.has_working_way(id) {
             self.actions.push_back(Action::Close(attempt, Closing::Unneeded));
             return;
         }
-        // Attempts that run through it would have three hops.
+        // Whatever runs through it would have three hops.
         for behind in self.exits_behind(id).filter(|_| via.is_some()).collect::<Vec<_>>() {
-            self.close(behind, Closing::Stale, now);
+            if self.is_carrying(behind) {
+                self.update(behind, |session| session.has_lost_first_hop = true);
+            } else {
+                self.close(behind, Closing::Stale, now);
+            }
         }
         self.update(id, |session| {
             if session.via == via {
@@ -64,7 +77,8 @@ impl Pool {
             session.is_detour |= session.via != via;
             session.via = via;
             session.has_lost_first_hop = false;
-            session.failed_ways.clear();
+            session.forget_failed_ways();
+            session.recovered = Some(now);
             session.status.is_broken = false;
             session.status.responsiveness.missed = 0;
         });
@@ -74,14 +88,18 @@ impl Pool {
     /// Whether a session is silent, and every way to it has failed or taken too long.
     pub(super) fn is_lost(&self, id: SessionId) -> bool {
         let session = &self.sessions[&id];
-        let is_overdue = session.status.responsiveness.missed >= LOST_AFTER;
-        let is_hopeful = |way| !session.failed_ways.contains(&way);
+        let is_overdue = session.is_long_silent() && !session.status.is_overloaded;
+        !self.is_responsive(id) && (self.has_every_way_failed(id) || is_overdue)
+    }
+
+    fn has_every_way_failed(&self, id: SessionId) -> bool {
+        let session = &self.sessions[&id];
+        let is_stranded = session.has_lost_first_hop && session.connections.is_empty();
         // A first hop that is being resumed is not among the ways, but may yet bring it back.
         let may_return = |hop| hop != id && !self.is_responsive(hop) && !self.is_lost(hop);
-        let has_failed = !session.failed_ways.is_empty()
-            && !self.ways(id).any(is_hopeful)
-            && !self.hops(id).any(may_return);
-        !self.is_responsive(id) && (has_failed || (is_overdue && !session.status.is_overloaded))
+        (is_stranded || !session.failed_ways.is_empty())
+            && self.ways(id).all(|way| session.failed_ways.contains(&way))
+            && !self.hops(id).any(may_return)
     }
 
     /// Whether a session is broken, has stayed silent through a first attempt to resume it, or is
@@ -99,23 +117,17 @@ impl Pool {
         self.is_responsive(id) && self.sessions[&id].via.is_none_or(has_credit)
     }
 
-    /// Whether a session has an exit connected behind it, and not merely an attempt.
-    fn is_first_hop(&self, id: SessionId) -> bool {
-        self.exits_behind(id).any(|exit| self.sessions[&exit].connected.is_some())
-    }
-
     /// The ways by which a session could go on: directly, or through a first hop. Its own is first.
     fn ways(&self, id: SessionId) -> impl Iterator<Item = Option<SessionId>> {
         let own = self.sessions[&id].via;
-        let may_move = self.is_exit(id)
-            && self.is_carrying(id)
-            && !self.is_first_hop(id)
-            && self.settings.hops != Hops::One;
-        let first_hops =
-            self.direct_sessions().filter(move |&first| first != id && self.is_open(first));
+        let may_move =
+            !self.sessions[&id].connections.is_empty() && self.settings.hops != Hops::One;
+        let can_forward =
+            move |first| first != id && self.is_open(first) && self.sessions[&first].via.is_none();
+        let first_hops = self.direct_sessions().filter(move |&first| can_forward(first));
         let direct = (self.settings.hops == Hops::Auto).then_some(None);
         let others = first_hops.map(Some).chain(direct).filter(move |way| may_move && *way != own);
-        own.is_none_or(|via| self.is_open(via)).then_some(own).into_iter().chain(others)
+        own.is_none_or(can_forward).then_some(own).into_iter().chain(others)
     }
 
     /// The next way to try, unless an attempt has only just begun.
@@ -128,19 +140,26 @@ impl Pool {
             }
             pending.push(attempt.via);
         }
-        let mut ways = self.ways(id).filter(|way| !pending.contains(way)).peekable();
-        let first = ways.peek().copied();
-        if let Some(untried) = ways.find(|way| !session.failed_ways.contains(way)) {
-            return Some(untried);
-        }
-        // The user may be offline. Once another path works, the session is closed instead.
-        let backoff = self.relay_of(id).backoff[usize::from(first?.is_some())];
-        let has_other_path = self.paths().any(|path| self.is_open(path));
-        first.filter(|_| !has_other_path && backoff.is_over(clock, 2 * Liveness::MIN_TIMEOUT))
+        // One that has not been tried comes first, and then the one that failed longest ago.
+        let failure = |way: &_| session.failed_ways.iter().position(|failed| failed == way);
+        let way = self.ways(id).filter(|way| !pending.contains(way)).min_by_key(failure)?;
+        let backoff = self.relay_of(id).backoff[usize::from(way.is_some())];
+        (failure(&way).is_none() || backoff.is_over(clock, 2 * Liveness::MIN_TIMEOUT))
+            .then_some(way)
     }
 }
 
 impl Session {
+    /// Whether its relay says that it is overloaded, or it has lately come back from another silence.
+    fn is_lossy(&self, now: Instant) -> bool {
+        self.status.is_overloaded
+            || self.recovered.is_some_and(|at| now < at + 2 * Liveness::IDLE_TIMEOUT)
+    }
+
+    fn is_long_silent(&self) -> bool {
+        self.status.responsiveness.missed >= LOST_AFTER
+    }
+
     fn is_out_of_credit(&self) -> bool {
         self.status.remaining.0 == 0 || self.status.is_credit_blocked
     }
