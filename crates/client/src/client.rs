@@ -89,11 +89,11 @@ impl Client {
             tasks: tasks.clone(),
         };
 
-        // Relays are dialled while the gift is being taken. Which of them have seen this address is
-        // saved even if the start then fails.
+        // Relays are dialled while the gift is being taken.
         tasks.serve(access.clone().keep_saved(paths.clone()));
         tasks.serve(Arc::new(supervisor).run());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
+            let _user_is_waiting = paths.add_waiter(None);
             treasury.take_gift(gift).await?;
         }
         treasury.open();

@@ -90,8 +90,6 @@ fn print_summary(reports: &[Report], variant: Variant) {
     let failed: usize = reports.iter().map(|report| report.failed_transfers).sum();
     let megabytes = transfers().map(|(bytes, _)| bytes).sum::<usize>() / 1_000_000;
     println!("{} transfers completed ({megabytes} MB), and {failed} failed", transfers().count());
-    let exposed = reports.iter().filter(|report| report.exposed_transfers > 0).count();
-    println!("in {exposed} seeds a user with two hops used an exit that it had dialled");
     if variant.throttle.is_some() {
         print_market(reports);
     }

@@ -171,6 +171,11 @@ impl Wallet {
         self.core.wake_maintenance.notify_one();
     }
 
+    /// Writes the wallet's file now, rather than within the next few seconds.
+    pub async fn save(&self) -> Result<(), WalletError> {
+        self.core.save().await
+    }
+
     /// Buys a pass, and returns the request that shows its relays.
     pub async fn buy_pass(&self) -> Result<Signed<Discover>, WalletError> {
         loop {

@@ -17,10 +17,11 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{ByteCount, Network, RelayId};
 use tollgate_session::paths::{
-    Assignment, Candidate, ConnectionEvent, Destination, Discovery, EndCause, Pool, SessionId,
-    Settings, Shortage, Stall, WaiterId,
+    Assignment, Candidate, ConnectionEvent, Destination, Discovery, EndCause, OpeningOutcome, Pool,
+    SessionId, Settings, Shortage, Stall, WaiterId,
 };
 use tollgate_transport::{Leg, Tunnel};
 use tollgate_wallet::{Wallet, WalletError};
@@ -208,6 +209,12 @@ impl Paths {
         self.wake();
     }
 
+    /// The directory seems to have no relays but those that are known, or may have more.
+    pub fn set_directory_exhausted(&self, is_exhausted: bool) {
+        self.state.lock().pool.set_directory_exhausted(is_exhausted);
+        self.wake();
+    }
+
     pub fn count_failure(&self) {
         self.state.lock().failed_connections += 1;
     }
@@ -274,7 +281,8 @@ impl Paths {
     fn with_roster(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
         let pull = |relay| self.hooks.weight.as_ref().map_or(1.0, |pull| pull(relay));
-        state.pool.set_relays(self.roster.lock().known.relays.iter().map(|(&id, entry)| {
+        let roster = self.roster.lock();
+        state.pool.set_relays(roster.known.relays.iter().map(|(&id, entry)| {
             let candidate = Candidate {
                 id,
                 address: entry.contact.address,
@@ -282,7 +290,7 @@ impl Paths {
                 is_behind_nat: entry.contact.via.is_some(),
                 weight: choice_weight(entry.score) * pull(id),
             };
-            (candidate, entry.history)
+            (candidate, roster.history(entry))
         }));
         state
     }
@@ -303,7 +311,14 @@ impl Paths {
     }
 
     fn record_opening(&self, id: SessionId, error: Option<&WalletError>) {
-        self.state.lock().pool.handle_opening(id, error.is_none(), Instant::now());
+        let outcome = match error {
+            None => OpeningOutcome::Opened,
+            Some(WalletError::Ledger(error)) if *error == RpcError::Unreachable.into() => {
+                OpeningOutcome::Unreachable
+            }
+            Some(_) => OpeningOutcome::Failed,
+        };
+        self.state.lock().pool.handle_opening(id, outcome, Instant::now());
         match error {
             Some(error) => self.report(error.clone().into()),
             None => self.wake(),

@@ -125,6 +125,21 @@ impl Supervisor {
             Action::Ping(id) => {
                 drop(hops.get(&id)?.session.as_ref()?.tunnel().ping().now_or_never())
             }
+            Action::AbandonChannels(relay) => {
+                let wallet = self.treasury.wallet.clone();
+                for channel in wallet.channels().iter().filter(|channel| channel.relay == relay) {
+                    wallet.give_back(channel.id, ChangeTo::Notes);
+                }
+                self.tasks.spawn(async move { drop(wallet.save().await) });
+            }
+            Action::ForgetDial(relay) => {
+                tracing::warn!(
+                    "every exit has seen this device's address, so {relay:.8} is used anyway"
+                );
+                let log = self.paths.roster.lock().dial_log.clone()?;
+                log.forget(relay);
+                self.tasks.spawn(async move { drop(log.save().await) });
+            }
             Action::Close(id, closing) => {
                 let hop = hops.remove(&id)?;
                 let (command, why) = match closing {
@@ -140,13 +155,7 @@ impl Supervisor {
                         (Command::Close, Some(FailureReason::Stalling(stall)))
                     }
                     Closing::Draining => (Command::Close, Some(FailureReason::Draining)),
-                    Closing::Reassigned => {
-                        tracing::warn!(
-                            "every known exit has seen this device's address, so {:.8} is used anyway",
-                            hop.relay
-                        );
-                        (Command::Release, None)
-                    }
+                    Closing::Reassigned => (Command::Release, None),
                 };
                 hop.stop(command);
                 return Some((hop.relay, why?));

@@ -26,6 +26,7 @@ use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
 
+use super::dial_log::DialLog;
 use super::greeting::greet;
 use super::links::LinkCache;
 use super::roster::{Entry, Known, RelayTable};
@@ -52,14 +53,14 @@ impl Access {
     const FORMAT: u32 = 3;
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
-    /// invitation, in that order. It writes nothing, so it can run beside a client.
+    /// invitation, in that order. It writes only the log of dials, so it can run beside a client.
     pub async fn find(
         config: &Config,
         given: Option<(Network, Vec<Endpoint>)>,
         hook: Option<RouteHook>,
     ) -> Result<Self, StartError> {
         let spares_exits = config.hops == Hops::Two;
-        let dialled = Mutex::default();
+        let dial_log = spares_exits.then(|| DialLog::load(&config.data)).transpose()?;
         let saved = Self::load(&config.data)?;
         let given = match (given, &config.network) {
             // A client that knows relays reaches the ledger through them, and need not wait for seeds.
@@ -69,7 +70,7 @@ impl Access {
             }
             (given, _) => given,
         };
-        let links = LinkCache::new(config.source);
+        let links = LinkCache::new(config.source, dial_log.clone());
         let mut greeting = None;
         let mut endpoints = Vec::new();
         let network = match (given, &saved, &config.invite) {
@@ -78,19 +79,15 @@ impl Access {
                 network
             }
             (None, Some((network, _)), _) => network.clone(),
-            (None, None, Some(invitation)) => greeting
-                .insert(greet(invitation, &links, spares_exits, &dialled).await?)
-                .network
-                .clone(),
+            (None, None, Some(invitation)) => {
+                greeting.insert(greet(invitation, &links, spares_exits).await?).network.clone()
+            }
             (None, None, None) => return Err(StartError::NoNetwork),
         };
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
-        let mut roster = RelayTable::new(known.unwrap_or_default());
+        let mut roster = RelayTable { known: known.unwrap_or_default(), dial_log };
         if let Some(invitation) = &config.invite {
             introduce(&mut roster, &network, invitation)?;
-        }
-        for (relay, entry) in &mut roster.known.relays {
-            entry.history.is_dialled |= spares_exits && dialled.lock().contains(relay);
         }
 
         let roster = Arc::new(Mutex::new(roster));
@@ -256,9 +253,10 @@ impl FallbackRoute {
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
+        let is_dialled = |relay: &Entry| self.roster.lock().history(relay).is_dialled;
         let spares_exits = self.spares_exits && relays.len() > 1;
         relays.retain(|relay| {
-            let may_be_exit = relay.exit.is_some() && !relay.history.is_dialled;
+            let may_be_exit = relay.exit.is_some() && !is_dialled(relay);
             let is_banned =
                 relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
             !(relay.is_in_use || is_banned || spares_exits && may_be_exit)

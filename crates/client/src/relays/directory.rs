@@ -27,12 +27,17 @@ struct Passes {
     doublings: u32,
     /// The relays that the newest pass showed for the first time.
     revealed: Vec<RelayId>,
+    /// How many passes in a row were answered, and showed no new relay.
+    fruitless: u32,
 }
 
 impl Passes {
     const FIRST_BACKOFF: Duration = Duration::from_millis(250);
     /// Four passes a day, at ten-minute epochs.
     const MAX_BACKOFF_EPOCHS: u32 = 36;
+
+    /// So many fruitless passes are taken to mean that every relay is known.
+    const CONCLUSIVE: u32 = 2;
 
     fn backoff(&self) -> Duration {
         Self::FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.doublings))
@@ -102,6 +107,9 @@ impl Directory {
             let has_news = shown.as_deref().is_ok_and(|shown| !self.learn(shown).is_empty());
             // A pass that is not full has shown the whole network, unless a relay hid some.
             let is_exhausted = shown.is_ok_and(|shown| shown.len() < Discover::RELAYS);
+            if is_exhausted {
+                self.paths.set_directory_exhausted(true);
+            }
             if has_news || need < Discovery::Buy || (is_exhausted && !is_urgent) {
                 return Ok(());
             }
@@ -116,6 +124,8 @@ impl Directory {
             passes.asked = Some(Instant::now());
             passes.record_purchase(Instant::now(), news);
             shown?;
+            passes.fruitless = if passes.revealed.is_empty() { passes.fruitless + 1 } else { 0 };
+            self.paths.set_directory_exhausted(passes.fruitless >= Passes::CONCLUSIVE);
         }
         Ok(())
     }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Request, Response};
-use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId, RelayId};
+use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId};
 use tollgate_session::Liveness;
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
@@ -25,11 +24,11 @@ pub(super) struct Greeting {
 
 /// Asks all of an invitation's relays at once, and takes the first true answer. A client that
 /// `spares_exits` asks them in turn, exits last, since one that it has dialled cannot be its exit.
+/// Of several exits, it never asks the last.
 pub(super) async fn greet(
     invitation: &Invitation,
     links: &LinkCache,
     spares_exits: bool,
-    dialled: &Mutex<Vec<RelayId>>,
 ) -> Result<Greeting, StartError> {
     const TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
     const RETRIES: usize = 4;
@@ -37,7 +36,6 @@ pub(super) async fn greet(
         if spares_exits && rank > 0 {
             sleep(rank * Liveness::MAX_TIMEOUT).await;
         }
-        dialled.lock().push(contact.relay);
         let mut backoff = Backoff::default();
         let mut retries = 0..RETRIES;
         loop {
@@ -54,6 +52,9 @@ pub(super) async fn greet(
     let mut asked = FuturesUnordered::new();
     let mut relays: Vec<_> = invitation.relays.iter().collect();
     relays.sort_by_key(|relay| spares_exits && relay.exit);
+    if spares_exits && relays.iter().filter(|relay| relay.exit).count() > 1 {
+        relays.pop();
+    }
     for (rank, relay) in (0..).zip(relays) {
         asked.push(persist(&relay.contact, rank));
     }

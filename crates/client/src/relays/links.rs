@@ -16,10 +16,14 @@ use tollgate_protocol::{Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_transport::{RelayConnection, TunnelError};
 
-/// Clones share their connections.
+use super::dial_log::DialLog;
+
+/// Makes every first connection to a relay. Clones share their connections.
 #[derive(Clone)]
 pub(crate) struct LinkCache {
     source: Option<IpAddr>,
+    /// Kept only with two hops.
+    dial_log: Option<DialLog>,
     cached: Arc<Mutex<BTreeMap<RelayId, CachedLink>>>,
 }
 
@@ -34,8 +38,8 @@ impl LinkCache {
     /// Long enough for a run of requests, and short enough that a liar is soon replaced.
     const KEPT_FOR: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
-    pub fn new(source: Option<IpAddr>) -> Self {
-        Self { source, cached: Arc::default() }
+    pub fn new(source: Option<IpAddr>, dial_log: Option<DialLog>) -> Self {
+        Self { source, dial_log, cached: Arc::default() }
     }
 
     /// A connection for ledger requests, which others may be using too.
@@ -53,7 +57,7 @@ impl LinkCache {
             free.then(|| call.link.clone())
         });
         match OptionFuture::from(waiting).await {
-            None => RelayConnection::connect(contact, self.source).await,
+            None => self.connect(contact).await,
             Some(link) => link,
         }
     }
@@ -71,11 +75,25 @@ impl LinkCache {
         self.cached.lock().remove(&relay);
     }
 
-    fn call(&self, contact: &Contact) -> CachedLink {
-        let to = contact.clone();
+    fn connect(
+        &self,
+        contact: &Contact,
+    ) -> impl Future<Output = Result<RelayConnection, TunnelError>> + use<> {
+        let contact = contact.clone();
         let source = self.source;
+        let dial_log = self.dial_log.clone();
+        async move {
+            if let Some(log) = dial_log {
+                let recorded = log.record(contact.relay).await;
+                recorded.map_err(|error| TunnelError::Unreachable(error.to_string()))?;
+            }
+            RelayConnection::connect(&contact, source).await
+        }
+    }
+
+    fn call(&self, contact: &Contact) -> CachedLink {
         let cached = Arc::downgrade(&self.cached);
-        let link = async move { RelayConnection::connect(&to, source).await }.boxed().shared();
+        let link = self.connect(contact).boxed().shared();
         let own = link.clone();
         let relay = contact.relay;
         tokio::spawn(async move {

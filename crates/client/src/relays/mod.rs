@@ -1,6 +1,7 @@
 //! The relays that a client knows: learning of them, and using them to reach the ledger.
 
 pub(crate) mod access;
+mod dial_log;
 pub(crate) mod directory;
 mod greeting;
 mod links;
@@ -38,12 +39,11 @@ impl FailureReason {
     }
 
     pub(crate) fn cause(&self) -> EndCause {
-        use TunnelError::{BadMessage, FalseAcknowledgement, FalseTotal, Unreachable};
+        use TunnelError::{BadMessage, FalseAcknowledgement, FalseTotal};
         match self {
             Self::BadData | Self::Failed(FalseTotal | FalseAcknowledgement | BadMessage(_)) => {
                 EndCause::Cheated
             }
-            Self::Failed(Unreachable(_)) => EndCause::Unreachable,
             _ => EndCause::Failed,
         }
     }

@@ -7,6 +7,7 @@ use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId
 use tollgate_session::paths::History;
 use tollgate_wallet::Introduction;
 
+use super::dial_log::DialLog;
 use crate::relays::FailureReason;
 
 /// A relay's weight when a client draws one from those that it knows.
@@ -51,14 +52,17 @@ impl Entry {
 
 pub(crate) struct RelayTable {
     pub known: Known,
+    pub dial_log: Option<DialLog>,
 }
 
 impl RelayTable {
     const MAX_RELAYS: usize = 64;
     const MAX_PASSES: usize = 3;
 
-    pub fn new(known: Known) -> Self {
-        Self { known }
+    /// What is known of a relay at first hand.
+    pub fn history(&self, entry: &Entry) -> History {
+        let is_logged = self.dial_log.as_ref().is_some_and(|log| log.contains(entry.contact.relay));
+        History { is_dialled: entry.history.is_dialled || is_logged, ..entry.history }
     }
 
     /// Takes someone's word for a relay, unless the relay's own is known.
@@ -137,7 +141,7 @@ mod tests {
 
     #[test]
     fn the_roster_stays_bounded_and_keeps_what_is_in_use() {
-        let mut roster = RelayTable::new(Known::default());
+        let mut roster = RelayTable { known: Known::default(), dial_log: None };
         roster.insert(introduction(0, true).contact, None).is_in_use = true;
         (1..200).for_each(|number| roster.introduce(introduction(number, false)));
         assert_eq!(roster.known.relays.len(), RelayTable::MAX_RELAYS);

@@ -15,7 +15,7 @@
 //! silent, slow, failing or crowded relay needs no rule of its own: it stops counting, and gets
 //! less traffic.
 //!
-//! Promise 5 follows from three things. The pool never gives a channel back, so closing a session
+//! Promise 5 follows from three things. The pool gives no channel back but to hide a user, so closing a session
 //! loses nothing. It plans routes over prepaid relays without waiting for the ledger, in either
 //! position. And while a user waits, it retries a prepaid relay every 2 s at most.
 
@@ -82,8 +82,11 @@ pub struct Pool {
     hold_down: Instant,
     /// When a working path may next be replaced by a new relay.
     next_trial: Instant,
-    /// With two hops, since when every known exit has been one that was dialled.
-    exitless_since: Option<Instant>,
+    /// Since when no path has been open.
+    cut_off_since: Option<Instant>,
+    /// The last opening found no validator by any relay that has been dialled.
+    is_ledger_unreachable: bool,
+    is_directory_exhausted: bool,
     /// Grows while openings fail.
     ledger: Backoff,
     /// Grows with each opening that the fee allowance does not cover.
@@ -134,7 +137,8 @@ pub struct Candidate {
 pub struct History {
     /// How it has served.
     pub delivery: ServiceRecord,
-    /// With [`Hops::Two`], that it has seen the client's address, and so must not be its exit.
+    /// It has been dialled, whether or not it answered. So it may have seen the client's address, and
+    /// with [`Hops::Two`] it must not be the exit.
     pub is_dialled: bool,
 }
 
@@ -172,6 +176,17 @@ pub enum Shortage {
     Upkeep,
 }
 
+/// What came of opening a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpeningOutcome {
+    /// The ledger has opened it.
+    Opened,
+    /// No validator answered.
+    Unreachable,
+    /// It failed for any other reason.
+    Failed,
+}
+
 /// What the pool asks of its driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -199,6 +214,11 @@ pub enum Action {
     OpenChannel(SessionId),
     /// Check that the relay is still there.
     Ping(SessionId),
+    /// Use none of a relay's channels again. It is changing between exit and first hop, and they
+    /// would let it join the client's address to its destinations.
+    AbandonChannels(RelayId),
+    /// Clear [`History::is_dialled`], since the network has no other exit.
+    ForgetDial(RelayId),
     /// Hang up. The relay's channels stay in the wallet.
     Close(SessionId, Closing),
 }
@@ -226,9 +246,7 @@ pub enum Closing {
 /// How a session or an attempt ended by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EndCause {
-    /// No connection was made.
-    Unreachable,
-    /// It broke, or the relay refused to serve.
+    /// No connection was made, or it broke, or the relay refused to serve.
     Failed,
     /// The relay did what an honest one never would.
     Cheated,
@@ -271,8 +289,6 @@ struct Session {
     /// When it first had a channel attached.
     funded: Option<Instant>,
     opening: Opening,
-    /// Whether the relay had seen the client's address before this attempt.
-    was_dialled: bool,
     /// For an attempt, the session that it would resume.
     resumes: Option<SessionId>,
     /// The ways that have failed since it went silent, the latest last. `None` is the direct one.
@@ -325,13 +341,15 @@ impl Pool {
             good_paths: 0,
             hold_down: now,
             next_trial: now,
-            exitless_since: None,
+            cut_off_since: Some(now),
+            is_ledger_unreachable: false,
+            is_directory_exhausted: false,
             ledger: Backoff::default(),
             overdraft: Backoff::default(),
         }
     }
 
-    /// Replaces the relays that are known. A history counts only for one that is new to the pool.
+    /// Replaces the relays that are known. Of one that the pool knew already, only a dial is news.
     pub fn set_relays(&mut self, known: impl IntoIterator<Item = (Candidate, History)>) {
         let mut old = std::mem::take(&mut self.relays);
         for (candidate, history) in known {
@@ -346,6 +364,7 @@ impl Pool {
                 relay.backoff = Default::default();
             }
             relay.candidate = candidate;
+            relay.history.is_dialled |= history.is_dialled;
             self.relays.insert(relay.candidate.id, relay);
         }
         old.retain(|id, _| self.sessions.values().any(|session| session.relay == *id));
@@ -363,6 +382,11 @@ impl Pool {
             relay.history.delivery.expire(funds.epoch);
         }
         self.funds = funds;
+    }
+
+    /// Whether the directory seems to have no relays but those that are known.
+    pub fn set_directory_exhausted(&mut self, is_exhausted: bool) {
+        self.is_directory_exhausted = is_exhausted;
     }
 
     /// An attempt has shaken hands.
@@ -418,7 +442,9 @@ impl Pool {
     }
 
     /// The ledger has opened a channel that was granted, or has not.
-    pub fn handle_opening(&mut self, id: SessionId, is_open: bool, now: Instant) {
+    pub fn handle_opening(&mut self, id: SessionId, outcome: OpeningOutcome, now: Instant) {
+        let is_open = outcome == OpeningOutcome::Opened;
+        self.is_ledger_unreachable = outcome == OpeningOutcome::Unreachable;
         self.update(id, |session| {
             session.opening =
                 if is_open { Opening::None } else { Opening::Asked(Shortage::Upkeep) };
@@ -447,10 +473,8 @@ impl Pool {
         }
         let ban = self.epoch().saturating_mul(self.params.channel_epochs as u32);
         let relay = self.back_off(&session, now);
-        match fault {
-            EndCause::Unreachable => relay.history.is_dialled = session.was_dialled,
-            EndCause::Failed => {}
-            EndCause::Cheated => relay.banned_until = Some(now + ban),
+        if fault == EndCause::Cheated {
+            relay.banned_until = Some(now + ban);
         }
         if let Some(old) = session.resumes {
             self.update(old, |old| {
@@ -471,6 +495,8 @@ impl Pool {
             self.hold_down =
                 now + Liveness::MAX_TIMEOUT.mul_f64(self.random.random_range(1.0..2.0));
         }
+        let is_cut_off = !self.has_path(None, &[]);
+        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(now));
         self.plan(&clock);
         self.deadline = clock.next_deadline();
     }
@@ -514,10 +540,14 @@ impl Pool {
     fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
         let id = SessionId(self.take_id());
         let resumes = self.session_with(relay);
-        let exposes = via.is_none() && self.settings.hops == Hops::Two;
-        let history = &mut self.relay_mut(relay).history;
-        let was_dialled = history.is_dialled;
-        history.is_dialled |= exposes;
+        let is_first_dial = via.is_none() && !self.relays[&relay].history.is_dialled;
+        if is_first_dial {
+            self.relay_mut(relay).history.is_dialled = true;
+            self.is_ledger_unreachable = false;
+            if self.settings.hops == Hops::Two && self.funds.prepaid.remove(&relay) {
+                self.actions.push_back(Action::AbandonChannels(relay));
+            }
+        }
         let session = Session {
             relay,
             via,
@@ -526,7 +556,6 @@ impl Pool {
             status: SessionStatus::default(),
             funded: None,
             opening: Opening::None,
-            was_dialled,
             resumes,
             failed_ways: Vec::new(),
             has_timed_out: false,

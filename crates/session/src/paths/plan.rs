@@ -274,8 +274,8 @@ impl Pool {
         let own = searches.clone().flat_map(|search| finders.map(|find| (find, search)));
         let steps = own
             .map(|(find, search)| find(self, search))
-            .chain(searches.clone().map(|search| self.shared_extensions(search)))
-            .chain(searches.map(|search| self.converted_exits(search)))
+            .chain(searches.map(|search| self.shared_extensions(search)))
+            .chain(std::iter::once_with(|| self.converted_exits(goal, tally, clock)))
             .find(|steps| !steps.is_empty());
         if steps.is_none() && fees > 0 && tally.prompt == 0 {
             let need = match tally.working {
@@ -407,7 +407,8 @@ impl Pool {
         if wants_shortest && !exits.is_empty() {
             first_hops.clear();
         }
-        let costs_no_exit = |relay: &&Relay| !relay.serves(None) || relay.history.is_dialled;
+        let costs_no_exit =
+            |relay: &&Relay| !relay.serves(None) || hops == Hops::Two && relay.history.is_dialled;
         if first_hops.iter().any(costs_no_exit) {
             first_hops.retain(costs_no_exit);
         }
@@ -422,32 +423,27 @@ impl Pool {
             && self.fees_at(relay) == 0
     }
 
-    /// With two hops and no prepaid first hop to be had, the prepaid exits that could become one for
-    /// good, since another would remain. That other need not be prepaid once the client has long been
-    /// cut off, because it can reach the ledger only through a first hop.
-    fn converted_exits(&self, search: Search) -> Vec<Step> {
-        let Tally { working, prompt, is_urgent, .. } = search.tally;
-        let may_serve = |relay: &Relay| {
-            let is_out = match self.session_with(relay.candidate.id) {
-                Some(session) => self.is_lost(session),
-                None => relay.backoff[0].last_failure().is_some(),
-            };
-            self.fees_at(relay) == 0 && !self.is_hidden_exit(relay) && !(is_out && is_urgent)
-        };
-        if working + prompt > 0 || self.relays.values().any(may_serve) {
+    /// With two hops, the exits that could become a first hop for good, since another would remain.
+    ///
+    /// It is for a user who has long been cut off, and can reach the ledger through none of the
+    /// relays that have been dialled. A prepaid exit comes last, because it loses its channels.
+    fn converted_exits(&self, goal: &Goal, tally: Tally, clock: &Clock) -> Vec<Step> {
+        let is_locked_out = self.settings.hops == Hops::Two
+            && tally.is_urgent
+            && tally.prompt == 0
+            && (self.is_ledger_unreachable || self.direct_sessions().next().is_none())
+            && self.cut_off_since.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE));
+        let is_undialled = |relay: &&Relay| relay.serves(None) && !relay.history.is_dialled;
+        let mut exits: Vec<_> = self.relays.values().filter(is_undialled).collect();
+        if !is_locked_out || exits.len() < 2 {
             return Vec::new();
         }
-        let is_locked_out = is_urgent
-            && self.direct_sessions().next().is_none()
-            && search.clock.has_reached(self.hold_down + Liveness::KEEPALIVE);
-        let fees = if is_locked_out { search.fees } else { 0 };
-        let can_convert = |relay: &&Relay| {
-            let mut exits = self.exits(relay.candidate.id, Search { fees, ..search });
-            self.is_hidden_exit(relay)
-                && self.is_available(relay, false, search)
-                && exits.next().is_some()
-        };
-        self.relays.values().filter(can_convert).map(|relay| relay.step(None)).collect()
+        let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
+        exits.retain(|exit| self.is_available(exit, false, search));
+        if exits.iter().any(|exit| !self.is_hidden_exit(exit)) {
+            exits.retain(|exit| !self.is_hidden_exit(exit));
+        }
+        exits.into_iter().map(|exit| exit.step(None)).collect()
     }
 
     fn fees_at(&self, relay: &Relay) -> usize {
@@ -544,15 +540,13 @@ impl Pool {
     }
 
     /// With two hops, on a network whose every exit has already been dialled, the only way to carry
-    /// anything is to take one of them back as the exit. The directory is given time to show another.
+    /// anything is to take one of them back as the exit.
     fn free_an_exit(&mut self, clock: &Clock) {
         let exits = || self.relays.values().filter(|relay| relay.serves(None));
-        if self.relays.len() < 2 || exits().any(|relay| !relay.history.is_dialled) {
-            self.exitless_since = None;
-            return;
-        }
-        let since = *self.exitless_since.get_or_insert(clock.now);
-        if !clock.has_reached(since + Liveness::MAX_TIMEOUT) {
+        if !self.is_directory_exhausted
+            || self.relays.len() < 2
+            || exits().any(|relay| !relay.history.is_dialled)
+        {
             return;
         }
         let Some(exit) =
@@ -560,10 +554,16 @@ impl Pool {
         else {
             return;
         };
-        if let Some(session) = self.session_with(exit) {
-            self.close(session, Closing::Reassigned, clock.now);
+        if self.session_with(exit).is_none() {
+            self.actions.push_back(Action::AbandonChannels(exit));
+        }
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            if self.sessions.get(&id).is_some_and(|session| session.relay == exit) {
+                self.close(id, Closing::Reassigned, clock.now);
+            }
         }
         self.relay_mut(exit).history.is_dialled = false;
+        self.actions.push_back(Action::ForgetDial(exit));
         clock.has_reached(clock.now + Liveness::MIN_TIMEOUT);
     }
 }

@@ -42,6 +42,8 @@ pub enum Property {
     Claims,
     /// A user signs for about what its applications moved.
     Metering,
+    /// With two hops, no relay is both dialled and used as an exit, or shown one channel in both roles.
+    Exposure,
     /// Promise 5: a user with a funded, reachable path never goes long with nothing.
     Stall,
     /// Promise 5: a connection is not ended while its relays are funded and reachable.
@@ -104,8 +106,6 @@ pub struct Report {
     /// The bytes and seconds of each completed transfer.
     pub transfers: Vec<(usize, f32)>,
     pub failed_transfers: usize,
-    /// Those whose user asked for two hops, and whose exit had seen the user's address.
-    pub exposed_transfers: usize,
     /// What users signed to each relay.
     pub relay_bytes: Vec<u64>,
     /// Each relay's last score.
@@ -182,7 +182,6 @@ impl Record {
                 .iter()
                 .filter(|transfer| transfer.has_failed())
                 .count(),
-            exposed_transfers: self.transfers.iter().filter(|transfer| transfer.is_exposed).count(),
             relay_bytes: (0..self.relays.len()).map(user_bytes).collect(),
             relay_scores_bps: self.relays.iter().map(|relay| relay.earnings.score_bps).collect(),
             cpu_s: tollgate_runtime::thread_cpu_time().as_secs_f64(),

@@ -21,6 +21,8 @@ pub struct Channel {
     terms: ChannelTerms,
     pub signed: u64,
     pub signed_at: Option<Duration>,
+    /// It was last paid on before its user had dialled its relay.
+    was_hidden: Option<bool>,
     /// Its wallet has it open. A wallet that merely forgets it does not clear this.
     is_held: bool,
     is_closed: bool,
@@ -68,6 +70,12 @@ impl Record {
         channel.user = user;
         channel.signed = channel.signed.max(total.0);
         channel.signed_at = Some(now());
+        let Some(place) = user.filter(|place| self.users[*place].hops == Hops::Two) else { return };
+        let is_hidden = !self.users[place].dialled.contains(&channel.relay);
+        if channel.was_hidden.replace(is_hidden) == Some(true) && !is_hidden {
+            let detail = format!("User({place}) paid on {:.8} in both roles", terms.id);
+            self.violate(Property::Exposure, detail);
+        }
     }
 
     pub fn handle_wallet(&mut self, user: usize, channels: &[ChannelRecord]) {
@@ -162,6 +170,7 @@ impl Record {
             terms,
             signed: 0,
             signed_at: None,
+            was_hidden: None,
             is_held: false,
             is_closed: false,
             accepted: 0,

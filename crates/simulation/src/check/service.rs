@@ -29,7 +29,7 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 pub struct User {
     pub hops: Hops,
     invited_to: Vec<usize>,
-    /// The relays that have seen its address.
+    /// The relays that it has sent a SYN to. It cannot know which of them did not get one.
     pub dialled: BTreeSet<usize>,
     /// Its applications are making requests, or waiting for the client to start.
     pub is_active: bool,
@@ -54,8 +54,6 @@ pub struct Transfer {
     sizes: (usize, usize),
     started: Duration,
     relays: Vec<usize>,
-    /// Its user asked for two hops, and its exit had seen the user's address.
-    pub is_exposed: bool,
     delivered: usize,
     silent_since: Duration,
     state: State,
@@ -114,7 +112,6 @@ impl Record {
             sizes,
             started: now(),
             relays: Vec::new(),
-            is_exposed: false,
             delivered: 0,
             silent_since: now(),
             state: State::Open,
@@ -128,11 +125,13 @@ impl Record {
 
     pub fn handle_connected(&mut self, id: usize, relays: &[RelayId]) {
         let relays: Vec<_> = relays.iter().map(|relay| self.place_of(*relay)).collect();
-        let transfer = &mut self.transfers[id];
-        let user = &self.users[transfer.user];
-        transfer.is_exposed =
-            user.hops == Hops::Two && relays.last().is_some_and(|exit| user.dialled.contains(exit));
-        transfer.relays = relays;
+        let place = self.transfers[id].user;
+        let user = &self.users[place];
+        if user.hops == Hops::Two && relays.last().is_some_and(|exit| user.dialled.contains(exit)) {
+            let detail = format!("User({place}) has dialled the exit of {relays:?}");
+            self.violate(Property::Exposure, detail);
+        }
+        self.transfers[id].relays = relays;
     }
 
     /// Verified bytes have reached the site or the application.

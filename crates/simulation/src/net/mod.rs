@@ -77,7 +77,7 @@ pub struct Network {
     sockets: Vec<Option<Box<Socket>>>,
     by_addresses: BTreeMap<(SocketAddr, SocketAddr), usize>,
     listeners: BTreeMap<(MachineId, u16), Backlog>,
-    /// Each machine that has taken a SYN, with the machine that sent it.
+    /// Each machine to which a SYN was sent, whether or not it arrived, with the sender.
     callers: BTreeSet<(MachineId, MachineId)>,
     events: BinaryHeap<Scheduled>,
     events_scheduled: u64,
@@ -270,6 +270,9 @@ impl Network {
         if interface.address != from.ip() {
             return;
         }
+        if datagram.packet.opens() {
+            self.callers.extend(self.routes.get(&to.ip()).map(|callee| (*callee, sender)));
+        }
         let departure = interface.up.carry(self.now, datagram.packet.wire_bytes(), &mut self.rng);
         let (Some(departure), Some(&receiver)) = (departure, self.routes.get(&to.ip())) else {
             return;
@@ -297,7 +300,6 @@ impl Network {
         let id = match self.by_addresses.get(&(to, from)) {
             Some(&id) => Some(id),
             None if packet.opens() && self.listeners.contains_key(&(machine, to.port())) => {
-                self.callers.extend(self.routes.get(&from.ip()).map(|caller| (machine, *caller)));
                 Some(self.open(machine, to, from, Owner::Listener))
             }
             None => None,

@@ -288,13 +288,27 @@ fn with_two_hops_the_only_exit_is_taken_back_from_being_a_first_hop() {
 
 #[test]
 fn with_two_hops_a_client_whose_first_hops_are_all_blocked_gives_up_its_prepaid_exit_for_one() {
-    let unknown = Relay { is_known: false, ..exit(20.0) };
-    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0), unknown], 0);
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+    world.relays.push(exit(20.0));
+    world.prepay(2);
     world.relays[0].state = State::Blocked;
-    world.relays[2] = Relay { state: State::Blocked, ..exit(20.0) };
     let took = world.fetch("news.example", MB);
     assert!((25 * SECOND..60 * SECOND).contains(&took), "{took:?}");
-    assert_eq!((world.last_exit(), world.exposed_downloads), (2, 0));
+    assert_eq!(world.exposed_downloads, 0);
+    let first_hop = world.channels.last().unwrap().relay;
+    let channels = world.channels.iter().filter(|channel| channel.relay == first_hop);
+    let usable: Vec<_> = channels.map(|channel| channel.is_usable).collect();
+    assert_eq!(usable, [false, true], "it must not be shown the channel that it had as an exit");
+}
+
+#[test]
+fn with_two_hops_an_exit_whose_dial_went_unanswered_counts_as_dialled() {
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+    world.relays.push(Relay { state: State::Blocked, ..exit(20.0) });
+    world.relays[0].state = State::Blocked;
+    world.download("news.example", MB);
+    world.run(60 * SECOND);
+    assert!(world.exposed.contains(&2) && world.is_dialled(2));
 }
 
 #[test]

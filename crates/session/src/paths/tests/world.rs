@@ -75,7 +75,7 @@ pub struct World {
     pub routes: Vec<(String, usize)>,
     /// Bytes that each relay has delivered as an exit.
     pub delivered: BTreeMap<usize, u64>,
-    /// The relays that have accepted a connection from the client's own address.
+    /// The relays that the client has dialled from its own address.
     pub exposed: BTreeSet<usize>,
     /// How many downloads have left by one of those.
     pub exposed_downloads: usize,
@@ -181,6 +181,16 @@ impl World {
         self.channels.iter().any(|channel| channel.relay == id(relay) && channel.is_usable)
     }
 
+    /// Puts a new channel in the wallet.
+    pub fn prepay(&mut self, relay: usize) {
+        self.channels.push(ChannelSummary {
+            relay: id(relay),
+            expires: self.params.expiry(self.epoch()),
+            signed: ByteCount::ZERO,
+            is_usable: true,
+        });
+    }
+
     /// Uses up the channels of a first hop that leads to an exit.
     pub fn spend_first_hop(&mut self) {
         let first = self.links.values().find_map(|link| link.via).unwrap();
@@ -234,6 +244,7 @@ impl World {
             self.perform(action);
         }
         self.pool.set_relays(known);
+        self.pool.set_directory_exhausted(self.relays.iter().all(|relay| relay.is_known));
         self.pool.set_funds(Funds::new(&self.params, Some(epoch), Amount(1 << 34), &self.channels));
         self.step_downloads();
         self.pool.handle_timeout(self.now);
@@ -260,6 +271,7 @@ impl World {
             Action::Connect { session, relay, via, .. } => {
                 let relay = usize::from(relay.0[0]);
                 self.dials.push((relay, via.is_none()));
+                self.exposed.extend(via.is_none().then_some(relay));
                 let link = Link {
                     relay,
                     via,
@@ -291,7 +303,12 @@ impl World {
                 link.heard = self.now;
                 link.is_cut = false;
             }
-            Action::Ping(_) => {}
+            Action::AbandonChannels(relay) => {
+                for channel in self.channels.iter_mut().filter(|channel| channel.relay == relay) {
+                    channel.is_usable = false;
+                }
+            }
+            Action::Ping(_) | Action::ForgetDial(_) => {}
             Action::Close(session, why) => {
                 self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
             }
@@ -323,15 +340,13 @@ impl World {
         link.heard = if passes { now } else { link.heard };
         let timeout = if link.is_connected { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
         if self.relays[link.relay].state == State::Down || now >= link.heard + timeout {
-            let fault = if link.is_connected { EndCause::Failed } else { EndCause::Unreachable };
             self.links.remove(&session);
-            self.pool.handle_ended(session, fault, now);
+            self.pool.handle_ended(session, EndCause::Failed, now);
             return;
         }
         if !link.is_connected {
             if passes && now >= link.started + 2 * ROUND_TRIP {
                 link.is_connected = true;
-                self.exposed.extend(link.via.is_none().then_some(link.relay));
                 self.pool.handle_connected(session, now);
             }
             return;
@@ -346,7 +361,9 @@ impl World {
                     is_usable: true,
                 });
             }
-            self.pool.handle_opening(session, self.is_ledger_up, now);
+            let outcome =
+                if self.is_ledger_up { OpeningOutcome::Opened } else { OpeningOutcome::Failed };
+            self.pool.handle_opening(session, outcome, now);
         }
         let own =
             self.channels.iter().filter(|channel| channel.relay == relay && channel.is_usable);
