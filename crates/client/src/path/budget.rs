@@ -124,6 +124,17 @@ mod tests {
     }
 
     #[test]
+    fn a_successor_is_a_first_channel_or_under_64_times_what_the_relay_has_carried() {
+        for megabytes in 1..200 {
+            let carried = megabytes * 1_000_000;
+            let mut policy = TopUpPolicy::new(ChannelSize::FIRST, EPOCH);
+            policy.record(ByteCount(carried), TICK);
+            let size = policy.next_size(RICH);
+            assert!(size == ChannelSize::FIRST || size.value().0 < 64 * carried, "{megabytes} MB");
+        }
+    }
+
+    #[test]
     fn a_day_of_chat_keeps_to_the_first_size() {
         assert_eq!(download(Rate(20_000), 864_000).0, [ChannelSize::FIRST; 3]);
     }

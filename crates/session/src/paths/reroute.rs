@@ -16,7 +16,7 @@ use super::backoff::Clock;
 use super::{Action, Closing, Hops, Pool, Session, SessionId};
 use crate::Liveness;
 
-/// An idle session that is this silent is given up even if an attempt is still under way.
+/// A relay that is this silent is given up even if an attempt is still under way.
 const LOST_AFTER: u32 = 20;
 /// A relay that says it is overloaded is spared the handshake for this many timeouts.
 const OVERLOADED_GRACE: u32 = 3;
@@ -47,12 +47,10 @@ impl Pool {
         let session = &self.sessions[&id];
         // Until another path works, applications gain nothing from being told to reconnect.
         let has_other_path = self.paths().any(|path| self.is_open(path));
-        if session.connections.is_empty() {
-            self.is_lost(id) && (has_other_path || session.is_long_silent())
-        } else {
-            let is_in_doubt = session.has_timed_out && session.is_lossy(now);
-            self.has_every_way_failed(id) && has_other_path && !is_in_doubt
-        }
+        let is_in_doubt = !session.connections.is_empty()
+            && session.is_lossy(now)
+            && (session.has_timed_out || session.is_long_silent());
+        self.is_lost(id) && (has_other_path || session.is_long_silent()) && !is_in_doubt
     }
 
     /// An attempt to resume a session has shaken hands.

@@ -243,6 +243,39 @@ fn a_download_whose_exit_cannot_be_reached_by_any_way_is_ended_so_that_it_can_be
 }
 
 #[test]
+fn a_download_on_a_link_that_has_been_lossy_outlasts_a_redial_that_times_out() {
+    let mut world = busy(Hops::One, &[exit(20.0); 3], 0);
+    world.routes.clear();
+    world.download("video.example", 100 * MB);
+    world.run(SECOND);
+    let relay = world.last_exit();
+    for seconds in [3, 20] {
+        world.relays[relay].state = State::Blocked;
+        world.run(seconds * SECOND);
+        world.relays[relay].state = State::Up;
+        world.run(5 * SECOND);
+    }
+    assert!(world.finish(HOUR).is_some() && world.routes.len() == 1, "{:?}", world.closings);
+}
+
+#[test]
+fn a_download_outlives_the_blocking_of_an_exit_that_is_also_a_first_hop() {
+    let mut world = busy(Hops::Auto, &[exit(20.0); 3], 0);
+    world.routes.clear();
+    for site in 0..3 {
+        world.download(&format!("{site}.example"), 100 * MB);
+    }
+    world.run(SECOND);
+    let blocked = world.route()[0];
+    world.relays[blocked].state = State::Blocked;
+    world.run(5 * SECOND);
+    let first_hop = world.route()[0];
+    assert_ne!(first_hop, blocked);
+    world.relays[first_hop].state = State::Blocked;
+    assert!(world.finish(HOUR).is_some() && world.routes.len() == 3, "{:?}", world.closings);
+}
+
+#[test]
 fn a_client_whose_relays_are_all_blocked_dials_sparingly() {
     for (is_waiting, most) in [(false, 130), (true, 300)] {
         let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);
@@ -299,6 +332,15 @@ fn with_two_hops_a_client_whose_first_hops_are_all_blocked_gives_up_its_prepaid_
     let channels = world.channels.iter().filter(|channel| channel.relay == first_hop);
     let usable: Vec<_> = channels.map(|channel| channel.is_usable).collect();
     assert_eq!(usable, [false, true], "it must not be shown the channel that it had as an exit");
+}
+
+#[test]
+fn with_two_hops_a_newcomer_whose_only_first_hop_cannot_reach_the_ledger_dials_another() {
+    let cut_off = Relay { reaches_ledger: false, ..volunteer(20.0) };
+    let mut world = World::new(Hops::Two, &[cut_off, exit(20.0), exit(20.0)], 0);
+    world.run(SECOND);
+    assert!(world.fetch("news.example", MB) < 55 * SECOND);
+    assert_eq!(world.exposed_downloads, 0);
 }
 
 #[test]

@@ -29,10 +29,11 @@ pub struct Relay {
     pub state: State,
     pub is_known: bool,
     pub port: u16,
+    pub reaches_ledger: bool,
 }
 
 pub fn exit(mbps: f64) -> Relay {
-    Relay { is_exit: true, mbps, state: State::Up, is_known: true, port: 443 }
+    Relay { is_exit: true, mbps, state: State::Up, is_known: true, port: 443, reaches_ledger: true }
 }
 
 pub fn volunteer(mbps: f64) -> Relay {
@@ -293,7 +294,11 @@ impl World {
                 self.links.get_mut(&session).unwrap().is_attached = true;
             }
             Action::OpenChannel(session) => {
-                let wait = if self.is_ledger_up { SECOND } else { 15 * SECOND };
+                let wait = if self.opening_outcome() == OpeningOutcome::Opened {
+                    SECOND
+                } else {
+                    15 * SECOND
+                };
                 self.links.get_mut(&session).unwrap().opening = Some(self.now + wait);
             }
             Action::Resume { session, attempt } => {
@@ -315,6 +320,17 @@ impl World {
         }
     }
 
+    /// Requests to the ledger go through any relay that has been dialled.
+    fn opening_outcome(&self) -> OpeningOutcome {
+        if !self.exposed.iter().any(|relay| self.relays[*relay].reaches_ledger) {
+            OpeningOutcome::Unreachable
+        } else if self.is_ledger_up {
+            OpeningOutcome::Opened
+        } else {
+            OpeningOutcome::Failed
+        }
+    }
+
     /// Whether bytes pass between the client and a session's relay.
     fn passes(&self, session: SessionId) -> bool {
         let Some(link) = self.links.get(&session) else { return false };
@@ -332,6 +348,7 @@ impl World {
         let now = self.now;
         let epoch = self.epoch();
         let passes = self.passes(session);
+        let outcome = self.opening_outcome();
         let first_hop = self.links.get(&session).and_then(|link| self.links.get(&link.via?));
         let is_stranded = first_hop.is_some_and(|first| !first.is_funded)
             && self.downloads.iter().all(|download| download.place.is_none());
@@ -352,7 +369,7 @@ impl World {
             return;
         }
         if link.opening.take_if(|answered| now >= *answered).is_some() {
-            if self.is_ledger_up {
+            if outcome == OpeningOutcome::Opened {
                 let expires = self.params.expiry(epoch);
                 self.channels.push(ChannelSummary {
                     relay,
@@ -361,8 +378,6 @@ impl World {
                     is_usable: true,
                 });
             }
-            let outcome =
-                if self.is_ledger_up { OpeningOutcome::Opened } else { OpeningOutcome::Failed };
             self.pool.handle_opening(session, outcome, now);
         }
         let own =
