@@ -94,23 +94,36 @@ impl Peer {
 
     /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs
     /// money. One stream can take only half of it.
-    fn grow_upload_window<T: Transport>(
+    fn size_upload_windows<T: Transport>(
         &self,
         connection: &mut Connection<T, Bytes>,
-        window: &mut u32,
+        windows: &mut UploadWindows,
     ) {
         const WIDEST: u64 = 8 << 20;
-        let credit = self.meter.with(|sessions, id| sessions.window(id));
+        let (credit, tuned) = self
+            .meter
+            .with(|sessions, id| (sessions.window(id), sessions.upload_window(id, Instant::now())));
         if let Some(ticket) = &self.ticket {
             ticket.handle_credit(credit);
         }
-        let wanted = credit.0.saturating_mul(2).min(WIDEST) as u32;
-        if wanted > 0 && wanted / 2 >= *window && connection.set_initial_window_size(wanted).is_ok()
-        {
-            connection.set_target_window_size(2 * wanted);
-            *window = wanted;
+        let allowed = credit.0.saturating_mul(2).min(WIDEST) as u32;
+        if allowed > 0 && allowed / 2 >= windows.widest_stream {
+            connection.set_target_window_size(2 * allowed);
+            windows.widest_stream = allowed;
+        }
+        let stream = windows.widest_stream.min(tuned.0 as u32);
+        if stream != windows.stream && connection.set_initial_window_size(stream).is_ok() {
+            windows.stream = stream;
         }
     }
+}
+
+/// The HTTP/2 windows of one connection. Zero leaves HTTP/2's default.
+#[derive(Default)]
+struct UploadWindows {
+    stream: u32,
+    /// Half of the connection's window.
+    widest_stream: u32,
 }
 
 impl Server {
@@ -199,7 +212,7 @@ impl Server {
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
         tasks
             .push(sleep(UNAUTHENTICATED_TIMEOUT).map(|()| !peer.has_control.load(Relaxed)).boxed());
-        let mut upload_window = 0;
+        let mut upload_windows = UploadWindows::default();
         poll_fn(|cx| {
             // The connection is polled before the streams, so that they see what has just come,
             // and after them, so that what they have to say leaves at once.
@@ -218,7 +231,7 @@ impl Server {
                                 return Poll::Ready(());
                             }
                         }
-                        peer.grow_upload_window(&mut connection, &mut upload_window);
+                        peer.size_upload_windows(&mut connection, &mut upload_windows);
                         have_streams_run = true;
                     }
                 }

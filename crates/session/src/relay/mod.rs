@@ -15,6 +15,7 @@ mod credit;
 mod lease;
 #[cfg(test)]
 mod tests;
+mod upload_window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub use self::channels::{Credentials, StoredChannel};
 pub use self::claims::{Acknowledged, LedgerTime, PendingClaims, Unsaved};
 pub use self::credit::{ChannelCredit, CreditRule};
 use self::credit::{Credit, CreditMeter};
+use self::upload_window::UploadWindow;
 use crate::delivery::Deliveries;
 use crate::wire::{Ending, FromRelay};
 
@@ -112,6 +114,7 @@ struct Session {
     forwarded: ByteCount,
     acknowledged: ByteCount,
     acknowledge_at: Option<Instant>,
+    upload_window: UploadWindow,
     shortage: CreditShortage,
     /// What the client has been told.
     said_credit_blocked: bool,
@@ -304,6 +307,12 @@ impl Sessions {
         self.credit(id).window
     }
 
+    /// How much of an upload each of a session's streams may have waiting here, credit allowing.
+    pub fn upload_window(&mut self, id: SessionId, now: Instant) -> ByteCount {
+        let Some(session) = self.sessions.get_mut(&id) else { return ByteCount::ZERO };
+        session.upload_window.update(session.forwarded, now)
+    }
+
     /// Counts changes to the [pending claims](Self::claims), so that the disk is written only when there is news.
     pub fn revision(&self) -> u64 {
         self.revision
@@ -330,6 +339,7 @@ impl Session {
             forwarded: ByteCount::ZERO,
             acknowledged: ByteCount::ZERO,
             acknowledge_at: None,
+            upload_window: UploadWindow::new(now),
             shortage: CreditShortage::None,
             said_credit_blocked: false,
             said_draining: false,
