@@ -8,6 +8,7 @@
 //! account goes by a second uplink, which turns to the relays that hold its channels only when a
 //! validator and another relay have both failed it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +19,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError, Problem};
-use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_session::paths::{EndCause, Hops};
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
@@ -99,7 +101,12 @@ impl Access {
             gateway_keys.learn(&key);
         }
 
-        let fallback = FallbackRoute { roster: roster.clone(), links: links.clone(), spares_exits };
+        let fallback = FallbackRoute {
+            roster: roster.clone(),
+            links: links.clone(),
+            spares_exits,
+            unanswered: Mutex::default(),
+        };
         endpoints.shuffle(&mut tollgate_runtime::rng());
         let direct = |endpoint| {
             Arc::new(Direct::new(uplink.network().id(), endpoint, config.source)) as Arc<dyn Route>
@@ -246,6 +253,8 @@ struct FallbackRoute {
     links: LinkCache,
     /// With two hops, a relay that may become the exit must not see the client's address.
     spares_exits: bool,
+    /// When each relay was last asked, unless it brought an answer. It may be cut off from the validators.
+    unanswered: Mutex<BTreeMap<RelayId, Instant>>,
 }
 
 impl FallbackRoute {
@@ -262,7 +271,13 @@ impl FallbackRoute {
             !(relay.is_in_use || is_banned || spares_exits && may_be_exit)
         });
         relays.shuffle(&mut tollgate_runtime::rng());
-        relays.sort_by_key(|relay| (relay.avoided.is_some(), relay.contact.via.is_some()));
+        self.unanswered
+            .lock()
+            .retain(|id, _| relays.iter().any(|relay| relay.contact.relay == *id));
+        relays.sort_by_key(|relay| {
+            let unanswered = self.unanswered.lock().get(&relay.contact.relay).copied();
+            (unanswered, relay.avoided.is_some(), relay.contact.via.is_some())
+        });
         let contacts = relays.into_iter().take(3).map(|relay| relay.contact);
         let connect = |(rank, contact): (u32, Contact)| async move {
             tokio::time::sleep(rank * HEAD_START).await;
@@ -280,7 +295,16 @@ impl Route for FallbackRoute {
             Some(ready) => ready,
             None => self.call().await.ok_or(RpcError::Unreachable)?,
         };
-        link.rpc(request).await.inspect_err(|_| self.links.forget(relay)).map_err(unanswered)
+        self.unanswered.lock().insert(relay, Instant::now());
+        let reply = link
+            .rpc(request)
+            .await
+            .inspect_err(|_| self.links.forget(relay))
+            .map_err(unanswered)?;
+        if matches!(rpc::decode_reply(&reply), Ok(Ok(_))) {
+            self.unanswered.lock().remove(&relay);
+        }
+        Ok(reply)
     }
 }
 

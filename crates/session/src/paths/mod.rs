@@ -295,8 +295,8 @@ struct Session {
     failed_ways: Vec<Option<SessionId>>,
     /// One of those attempts timed out, which a lossy link explains as well as a dead relay does.
     has_timed_out: bool,
-    /// When it last came back from a silence.
-    recovered: Option<Instant>,
+    /// When it last came back from a silence, or its relay was overloaded.
+    last_trouble: Option<Instant>,
     /// When it was lately resumed by the way that it already had.
     redials: Vec<Instant>,
     /// `via` has ended.
@@ -418,8 +418,8 @@ impl Pool {
             session.stalled_since = None;
         }
         let was_silent = before.responsiveness.missed > 0 || before.is_broken;
-        if was_silent && !session.is_silent() {
-            session.recovered = Some(now);
+        if status.is_overloaded || was_silent && !session.is_silent() {
+            session.last_trouble = Some(now);
         }
         let has_gone_silent = !was_silent && session.is_silent();
         if has_gone_silent && !session.connections.is_empty() {
@@ -559,7 +559,7 @@ impl Pool {
             resumes,
             failed_ways: Vec::new(),
             has_timed_out: false,
-            recovered: None,
+            last_trouble: None,
             redials: Vec::new(),
             has_lost_first_hop: false,
             is_detour: false,

@@ -203,8 +203,11 @@ impl Pool {
         let worth = goals.iter().find_map(|goal| self.worth_a_fee(id, goal, clock));
         if !is_needed && worth.is_none() {
             let is_spent = self.sessions[&id].status.remaining.0 == 0;
-            let is_only_ledger_route = self.direct_sessions().eq([id]);
-            if is_spent && !is_only_ledger_route && self.is_overdue(id, false, clock) {
+            // While openings fail, any direct session may be the one that reaches the ledger.
+            let needs_routes = self.cut_off_since.is_some() && self.ledger.last_failure().is_some();
+            let is_ledger_route = self.direct_sessions().eq([id])
+                || needs_routes && self.direct_sessions().any(|direct| direct == id);
+            if is_spent && !is_ledger_route && self.is_overdue(id, false, clock) {
                 self.close(id, Closing::Unneeded, clock.now);
             }
             return;
@@ -425,14 +428,13 @@ impl Pool {
 
     /// With two hops, the exits that could become a first hop for good, since another would remain.
     ///
-    /// It is for a user who has long been cut off, and can reach the ledger through none of the
-    /// relays that have been dialled. A prepaid exit comes last, because it loses its channels.
+    /// It is for a user who is cut off, and can reach the ledger through none of the relays that have
+    /// been dialled. A prepaid exit loses its channels, so it comes last, and only after a long wait.
     fn converted_exits(&self, goal: &Goal, tally: Tally, clock: &Clock) -> Vec<Step> {
         let is_locked_out = self.settings.hops == Hops::Two
             && tally.is_urgent
             && tally.prompt == 0
-            && (self.is_ledger_unreachable || self.direct_sessions().next().is_none())
-            && self.cut_off_since.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE));
+            && (self.is_ledger_unreachable || self.direct_sessions().next().is_none());
         let is_undialled = |relay: &&Relay| relay.serves(None) && !relay.history.is_dialled;
         let mut exits: Vec<_> = self.relays.values().filter(is_undialled).collect();
         if !is_locked_out || exits.len() < 2 {
@@ -440,7 +442,12 @@ impl Pool {
         }
         let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
         exits.retain(|exit| self.is_available(exit, false, search));
-        if exits.iter().any(|exit| !self.is_hidden_exit(exit)) {
+        let has_waited =
+            self.cut_off_since.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE));
+        if !has_waited && !self.is_ledger_unreachable {
+            return Vec::new();
+        }
+        if !has_waited || exits.iter().any(|exit| !self.is_hidden_exit(exit)) {
             exits.retain(|exit| !self.is_hidden_exit(exit));
         }
         exits.into_iter().map(|exit| exit.step(None)).collect()

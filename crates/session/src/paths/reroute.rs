@@ -62,7 +62,7 @@ impl Pool {
         }
         // Whatever runs through it would have three hops.
         for behind in self.exits_behind(id).filter(|_| via.is_some()).collect::<Vec<_>>() {
-            if self.is_carrying(behind) {
+            if self.sessions.get(&behind).is_some_and(|exit| !exit.connections.is_empty()) {
                 self.update(behind, |session| session.has_lost_first_hop = true);
             } else {
                 self.close(behind, Closing::Stale, now);
@@ -76,7 +76,7 @@ impl Pool {
             session.via = via;
             session.has_lost_first_hop = false;
             session.forget_failed_ways();
-            session.recovered = Some(now);
+            session.last_trouble = Some(now);
             session.status.is_broken = false;
             session.status.responsiveness.missed = 0;
         });
@@ -148,10 +148,9 @@ impl Pool {
 }
 
 impl Session {
-    /// Whether its relay says that it is overloaded, or it has lately come back from another silence.
+    /// Whether its relay has lately said that it is overloaded, or come back from another silence.
     fn is_lossy(&self, now: Instant) -> bool {
-        self.status.is_overloaded
-            || self.recovered.is_some_and(|at| now < at + 2 * Liveness::IDLE_TIMEOUT)
+        self.last_trouble.is_some_and(|at| now < at + 2 * Liveness::IDLE_TIMEOUT)
     }
 
     fn is_long_silent(&self) -> bool {
