@@ -236,11 +236,19 @@ impl<'a> ProbeTarget<'a> {
     }
 
     /// A fetch claims priority once it has run slow for longer than a short probe should take: the
-    /// request, slow start and the timed bytes.
+    /// request, slow start and the timed bytes. If a new channel's credit window is too small for the
+    /// path it is sure to read low, and claims before slow start reaches that window.
     fn claim_if_slow(&self, params: &Params) -> ClaimWhen {
-        let round_trip = self.round_trip().as_millis() as u64;
-        let rate = short_probe::confirming(self.relay.expected.min(self.selection_link));
-        ClaimWhen::Under { rate, period_ms: 3 * params.probe_ms + 8 * round_trip }
+        let round_trip_ms = self.round_trip().as_millis() as u64;
+        let expected = self.relay.expected.min(self.selection_link);
+        // One stream gets about 4/5 of a window, and receipts take some time to gather.
+        let is_short_of_credit = expected.over_ms(round_trip_ms * 3 / 2) > params.open_fee.buys();
+        let period_ms = if is_short_of_credit {
+            3 * round_trip_ms
+        } else {
+            3 * params.probe_ms + 8 * round_trip_ms
+        };
+        ClaimWhen::Under { rate: short_probe::confirming(expected), period_ms }
     }
 
     fn round_trip(&self) -> Duration {

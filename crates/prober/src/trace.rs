@@ -6,6 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{ByteCount, Params, Rate};
 
+use crate::short_probe::confirming;
+
 /// A curve of bytes against time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
@@ -22,6 +24,9 @@ pub fn pull_window(params: &Params) -> Duration {
 impl Trace {
     /// Arrivals closer than this are kept as one, which bounds a trace by its duration.
     const GRAIN_US: u64 = 1_000;
+
+    /// In a smaller fetch, a narrow stretch is under five TLS records.
+    const SMALL_FETCH_BYTES: u64 = 512 << 10;
 
     /// Notes that so many more bytes have come.
     pub fn push(&mut self, at: Duration, bytes: usize) {
@@ -102,7 +107,7 @@ impl Trace {
     /// curve from above near both of its ends. A relay can still flatter it, which raises no score.
     ///
     /// On a slow link a narrow stretch is a few packets, and can read twice too high. So narrow stretches
-    /// can confirm the `expected` rate, and only a wide one can show more.
+    /// can confirm the `expected` rate, and only a wide one can show more, or less in a small fetch.
     pub fn peak_rate(&self, expected: Rate) -> Rate {
         let mut curve = vec![(0, 0)];
         let mut total = 0;
@@ -123,7 +128,13 @@ impl Trace {
         };
         // Where each may start and end, in percent of the bytes.
         let narrow = (25..=75).step_by(10).map(|at| stretch(at - 20..at, at + 15..at + 25));
-        narrow.max().unwrap_or_default().min(expected).max(stretch(30..55, 85..100))
+        let narrow = narrow.max().unwrap_or_default().min(expected);
+        let wide = stretch(30..55, 85..100);
+        if total < Self::SMALL_FETCH_BYTES && narrow < confirming(expected) {
+            wide
+        } else {
+            narrow.max(wide)
+        }
     }
 }
 
@@ -204,6 +215,12 @@ mod tests {
         });
         assert!(recovering.peak_rate(Rate::mbps(100)) > Rate::mbps(15));
         assert!(recovering.peak_rate(Rate::mbps(10)) < Rate::mbps(15));
+    }
+
+    #[test]
+    fn two_records_that_come_together_do_not_hide_that_a_link_has_slowed() {
+        let slowed = trace(12, |piece| 40 * piece - if piece == 7 { 20 } else { 0 });
+        assert!(slowed.peak_rate(Rate::mbps(10)) <= Rate(2_750_000));
     }
 
     #[test]

@@ -77,6 +77,7 @@ impl Meter {
         if let Some(scheduled) = &*self.scheduled.lock() {
             scheduled.flow.handle_claim(window);
         }
+        self.with(|sessions, id| sessions.handle_probe(id));
     }
 
     /// Waits until there is a channel with money left.

@@ -2,7 +2,8 @@
 //!
 //! Any user can earn a burst as a probe does, and so displace one. What a user cannot do is sign as a
 //! member of this epoch's committee. Each member gets one window of priority in an epoch, long enough
-//! for a short probe and a long pull, so a dishonest one can take little of the link.
+//! for a short probe and a long pull, on as many connections as a probe may have. So a dishonest one can
+//! take little of the link, and little on credit.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +11,9 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{ChannelId, Epoch, Params, PriorityClaim, ProberId, RelayId, Signed};
+use tollgate_protocol::{
+    ChannelId, Epoch, Params, PriorityClaim, ProberId, RelayId, Reports, Signed,
+};
 use tollgate_uplink::Uplink;
 
 use crate::settle::ledger_time;
@@ -25,8 +28,13 @@ pub(crate) struct Priority {
 
 struct Committee {
     epoch: Epoch,
-    /// When each member first claimed, if it has.
-    members: BTreeMap<ProberId, Option<Instant>>,
+    members: BTreeMap<ProberId, Member>,
+}
+
+#[derive(Default)]
+struct Member {
+    first_claim: Option<Instant>,
+    claims: usize,
 }
 
 impl Priority {
@@ -48,11 +56,16 @@ impl Priority {
         let mut committee = self.committee.lock().await;
         if committee.as_ref().is_none_or(|known| known.epoch < epoch) {
             let members = self.uplink.committee(epoch, self.relay).await.ok()?;
-            let members = members.into_iter().map(|prober| (prober, None)).collect();
+            let members = members.into_iter().map(|prober| (prober, Member::default())).collect();
             *committee = Some(Committee { epoch, members });
         }
         let committee = committee.as_mut().filter(|known| known.epoch == epoch)?;
-        let began = *committee.members.get_mut(&signed.signer())?.get_or_insert_with(Instant::now);
+        let member = committee.members.get_mut(&signed.signer())?;
+        member.claims += 1;
+        if member.claims > Reports::CHANNELS_PER_PROBE {
+            return None;
+        }
+        let began = *member.first_claim.get_or_insert_with(Instant::now);
         Some(began..began + window_length(network.params()))
     }
 }

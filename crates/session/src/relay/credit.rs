@@ -53,8 +53,13 @@ impl CreditRule {
         self.first
     }
 
-    /// What these channels allow together.
-    pub(super) fn credit<'a>(&self, accounts: impl Iterator<Item = &'a ChannelCredit>) -> Credit {
+    /// What these channels allow together. A proved probe has the whole pipe at once: the first window
+    /// would hold one from 240 ms away to 30 Mbps, and its bytes earn the relay nothing anyway.
+    pub(super) fn credit<'a>(
+        &self,
+        accounts: impl Iterator<Item = &'a ChannelCredit>,
+        is_probe: bool,
+    ) -> Credit {
         let mut credit = Credit {
             window: ByteCount::ZERO,
             left: ByteCount::ZERO,
@@ -63,6 +68,9 @@ impl CreditRule {
         for account in accounts {
             credit.window = credit.window.saturating_add(self.window(account.lifetime_paid));
             credit.left = credit.left.saturating_add(account.left());
+        }
+        if is_probe {
+            credit.window = credit.window.max(self.pipe);
         }
         credit
     }

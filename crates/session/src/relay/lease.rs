@@ -235,7 +235,9 @@ impl Sessions {
     fn reclaim(&mut self, channel_id: ChannelId) {
         let Some(id) = self.detach(channel_id) else { return };
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let others = self.rule.credit(session.channels.iter().map(|id| &self.channels[id].account));
+        let others = self
+            .rule
+            .credit(session.channels.iter().map(|id| &self.channels[id].account), session.is_probe);
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         let uncovered = session.meter.debt().saturating_sub(others.window);
         channel.account.debt = session.meter.take_debt(uncovered);

@@ -106,6 +106,8 @@ struct Session {
     /// The channels that were taken from it, each with whether the client has yielded it.
     queued: BTreeMap<ChannelId, bool>,
     meter: CreditMeter,
+    /// It has proved that it is a committee member's probe.
+    is_probe: bool,
     deliveries: Deliveries,
     outputs: VecDeque<Output>,
     ending: Option<Ending>,
@@ -182,6 +184,14 @@ impl Sessions {
         session.acknowledge();
         session.report(conditions);
         session.send(FromRelay::Pong);
+    }
+
+    /// The session has proved that it is a probe, which widens its credit window.
+    pub fn handle_probe(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.is_probe = true;
+            self.wakes.push((id, Wake::Streams));
+        }
     }
 
     /// Ends a payment: its receipts have been handled, and this is what the application took.
@@ -319,10 +329,12 @@ impl Sessions {
     }
 
     fn credit(&self, id: SessionId) -> Credit {
-        let held = self.sessions.get(&id).into_iter().flat_map(|session| &session.channels);
+        let session = self.sessions.get(&id);
+        let held = session.into_iter().flat_map(|session| &session.channels);
         let in_force =
             held.map(|id| &self.channels[id]).filter(|channel| !channel.lease.is_revoked());
-        self.rule.credit(in_force.map(|channel| &channel.account))
+        let is_probe = session.is_some_and(|session| session.is_probe);
+        self.rule.credit(in_force.map(|channel| &channel.account), is_probe)
     }
 }
 
@@ -332,6 +344,7 @@ impl Session {
             channels: Vec::new(),
             queued: BTreeMap::new(),
             meter: CreditMeter::default(),
+            is_probe: false,
             deliveries: Deliveries::default(),
             outputs: VecDeque::new(),
             ending: None,

@@ -339,3 +339,14 @@ let mut taken = 0;
         prop_assert_eq!(pair.signed(), taken);
     }
 }
+
+#[test]
+fn a_proved_probe_has_a_second_of_the_link_on_credit_at_once() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    pair.send_all();
+    assert!(pair.carried <= FIRST_WINDOW);
+    pair.relay.handle_probe(pair.id);
+    pair.send_all();
+    assert!((5_800_000..=6_250_000).contains(&pair.carried), "{}", pair.carried);
+}
