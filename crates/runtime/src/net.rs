@@ -315,6 +315,14 @@ pub fn local_ip_towards(peer: SocketAddr) -> io::Result<IpAddr> {
     Ok(socket.local_addr()?.ip())
 }
 
+/// Whether an address is certainly not one of this machine's.
+pub fn has_lost_address(address: IpAddr) -> bool {
+    host::with(|host| host.local_ip() != address).unwrap_or_else(|| {
+        let bound = std::net::UdpSocket::bind((address, 0));
+        bound.is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+    })
+}
+
 /// Binds a UDP socket. A simulated host has no UDP, like a network that blocks it.
 pub async fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
     if host::is_simulated() {

@@ -14,6 +14,7 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
 
 use super::own_network::{OwnNetwork, OwnNetworkCache};
+use super::source_address::SourceAddresses;
 use crate::schedule::queue_bytes;
 use crate::{Config, ExitConfig, PayingClient};
 
@@ -34,6 +35,7 @@ pub struct Internet {
     policy: ExitConfig,
     own_network: OwnNetworkCache,
     source: Option<IpAddr>,
+    sources: SourceAddresses,
     unsent_bytes: u32,
     lookups: Arc<Semaphore>,
     /// When each address and key was last seen to be a relay's.
@@ -54,13 +56,14 @@ impl Internet {
             policy: config.exit.clone(),
             own_network: OwnNetworkCache::new(&config.data),
             source: config.source,
+            sources: SourceAddresses::default(),
             unsent_bytes: queue_bytes(config.limit()),
             lookups,
             relays: Mutex::default(),
         }
     }
 
-    async fn exit(&self, host: &str, port: u16) -> Result<TcpStream, Denial> {
+    async fn exit(&self, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
         if !self.policy.enabled {
             return Err(Denial::NotAnExit);
         } else if !self.policy.may_resolve(host, port) {
@@ -86,10 +89,10 @@ impl Internet {
         // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
         // one would otherwise wait a minute for its next try.
         stream.limit_backoff(tcp::LONGEST_RTO, tcp::GIVE_UP_AFTER);
-        // If this relay's address changes, its users resume their sessions, but this connection is
-        // dead and nobody says so.
+        // A site may vanish without a word, and so may a NAT's mapping.
         stream.keep_alive(tcp::GIVE_UP_AFTER / 5, tcp::GIVE_UP_AFTER);
-        Ok(stream)
+        let source = stream.local_addr().map_err(|_| Denial::Refused)?.ip();
+        Ok(self.sources.tie(stream, source, net::has_lost_address))
     }
 
     /// The system's resolver takes a thread and cannot be cancelled. Names that never answer must

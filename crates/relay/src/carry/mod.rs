@@ -14,6 +14,7 @@ mod priority;
 mod rendezvous;
 mod resume;
 mod server;
+mod source_address;
 mod write_through;
 
 pub(crate) use admission::Admission;
