@@ -295,7 +295,8 @@ struct Session {
     failed_ways: Vec<Option<SessionId>>,
     /// One of those attempts timed out, which a lossy link explains as well as a dead relay does.
     has_timed_out: bool,
-    /// When it last came back from a silence, or its relay was overloaded.
+    /// When it last came back from a silence, or its relay was overloaded, or any
+    /// direct session was resumed.
     last_trouble: Option<Instant>,
     /// When it was lately resumed by the way that it already had.
     redials: Vec<Instant>,

@@ -68,6 +68,12 @@ impl Pool {
                 self.close(behind, Closing::Stale, now);
             }
         }
+        // The trouble may have been at the client's end, and may have spoilt other attempts too.
+        if via.is_none() {
+            for session in self.sessions.values_mut() {
+                session.last_trouble = Some(now);
+            }
+        }
         self.update(id, |session| {
             if session.via == via {
                 session.redials.push(now);

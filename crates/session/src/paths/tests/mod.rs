@@ -259,6 +259,20 @@ fn a_download_on_a_link_that_has_been_lossy_outlasts_a_redial_that_times_out() {
 }
 
 #[test]
+fn a_download_outlasts_a_redial_that_times_out_while_the_client_changes_networks() {
+    let mut world = busy(Hops::One, &[exit(20.0); 3], 0);
+    world.routes.clear();
+    world.download("video.example", 100 * MB);
+    world.run(SECOND);
+    let relay = world.last_exit();
+    world.relays[relay].state = State::Blocked;
+    world.change_address();
+    world.run(15 * SECOND);
+    world.relays[relay].state = State::Up;
+    assert!(world.finish(HOUR).is_some() && world.routes.len() == 1, "{:?}", world.closings);
+}
+
+#[test]
 fn a_download_outlives_the_blocking_of_an_exit_that_is_also_a_first_hop() {
     let mut world = busy(Hops::Auto, &[exit(20.0); 3], 0);
     world.routes.clear();
