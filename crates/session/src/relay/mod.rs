@@ -37,6 +37,9 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// Uploads are acknowledged at this size, or after this long.
 const ACKNOWLEDGE_BYTES: ByteCount = ByteCount(64 << 10);
 const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(2);
+/// A client pays for an upload as soon as it is acknowledged. One that has said nothing this long
+/// after may have vanished, so the rest of its upload waits.
+const PAYMENT_DELAY: Duration = Duration::from_millis(500);
 /// Streams that lack credit for this long are not merely waiting for a receipt that is on its way.
 const CREDIT_BLOCKED_DELAY: Duration = Duration::from_millis(1500);
 
@@ -117,6 +120,9 @@ struct Session {
     acknowledged: ByteCount,
     acknowledge_at: Option<Instant>,
     upload_window: UploadWindow,
+    /// When uploads are to pause unless the client is heard, and whether they have.
+    pause_uploads_at: Option<Instant>,
+    are_uploads_paused: bool,
     shortage: CreditShortage,
     /// What the client has been told.
     said_credit_blocked: bool,
@@ -175,6 +181,10 @@ impl Sessions {
     pub fn handle_heard(&mut self, id: SessionId, now: Instant) {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.heard_at = now;
+            session.pause_uploads_at = None;
+            if std::mem::take(&mut session.are_uploads_paused) {
+                self.wakes.push((id, Wake::Streams));
+            }
         }
     }
 
@@ -215,6 +225,7 @@ impl Sessions {
         let Some(session) = self.sessions.get_mut(&id) else { return ByteCount::ZERO };
         let room = match direction {
             Direction::Down(stream) => session.meter.room_to_send(stream, credit),
+            Direction::Up if session.are_uploads_paused => return ByteCount::ZERO,
             Direction::Up => session.meter.room_to_forward(credit),
         };
         if room.0 == 0 && session.shortage == CreditShortage::None && session.meter.is_short(credit)
@@ -268,7 +279,11 @@ impl Sessions {
             let due = *session.acknowledge_at.get_or_insert(now + ACKNOWLEDGE_DELAY);
             if now >= due || session.unacknowledged() >= ACKNOWLEDGE_BYTES {
                 session.acknowledge();
+                session.pause_uploads_at.get_or_insert(now + PAYMENT_DELAY);
             }
+        }
+        if session.pause_uploads_at.take_if(|at| now >= *at).is_some() {
+            session.are_uploads_paused = true;
         }
         if session.shortage == CreditShortage::Noticed {
             session.shortage = CreditShortage::Due(now + CREDIT_BLOCKED_DELAY);
@@ -290,10 +305,16 @@ impl Sessions {
             _ => None,
         };
         let idle_at = Some(session.heard_at + IDLE_TIMEOUT);
-        [idle_at, session.acknowledge_at, blocked_at, self.next_handover(id)]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            idle_at,
+            session.acknowledge_at,
+            session.pause_uploads_at,
+            blocked_at,
+            self.next_handover(id),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// The next thing for a session's driver to do. [`Output::End`] is the last, and is repeated.
@@ -353,6 +374,8 @@ impl Session {
             acknowledged: ByteCount::ZERO,
             acknowledge_at: None,
             upload_window: UploadWindow::new(now),
+            pause_uploads_at: None,
+            are_uploads_paused: false,
             shortage: CreditShortage::None,
             said_credit_blocked: false,
             said_draining: false,

@@ -254,6 +254,27 @@ fn each_bad_receipt_has_its_own_name_and_ends_the_session() {
 }
 
 #[test]
+fn an_upload_pauses_while_its_client_does_not_answer_an_acknowledgement() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    let Pair { mut relay, id, now, .. } = pair;
+    relay.handle_carried(id, Direction::Up, ByteCount(100_000));
+    relay.handle_timeout(id, Conditions::default(), now);
+    assert!(relay.room(id, Direction::Up).0 > 0);
+
+    let later = relay.poll_timeout(id).unwrap();
+    assert!(later < now + Duration::from_secs(1));
+    relay.handle_timeout(id, Conditions::default(), later);
+    assert_eq!(relay.room(id, Direction::Up).0, 0);
+    assert!(relay.room(id, Direction::Down(1)).0 > 0);
+
+    while relay.poll_wake().is_some() {}
+    relay.handle_heard(id, later);
+    assert_eq!(relay.poll_wake(), Some((id, Wake::Streams)));
+    assert!(relay.room(id, Direction::Up).0 > 0);
+}
+
+#[test]
 fn a_session_is_told_of_starvation_and_uploads_on_time_and_is_ended_when_idle() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);
@@ -264,16 +285,17 @@ fn a_session_is_told_of_starvation_and_uploads_on_time_and_is_ended_when_idle() 
     }
     let mut now = pair.now;
     for (at_ms, output) in [
-        (2, Output::Send(FromRelay::Forwarded(ByteCount(100)))),
-        (1_500, Output::Send(FromRelay::CreditBlocked(true))),
-        (75_000, Output::End(Ending::Idle)),
+        (2, Some(Output::Send(FromRelay::Forwarded(ByteCount(100))))),
+        (502, None),
+        (1_500, Some(Output::Send(FromRelay::CreditBlocked(true)))),
+        (75_000, Some(Output::End(Ending::Idle))),
     ] {
         pair.relay.handle_timeout(pair.id, Conditions::default(), now);
         assert_eq!(pair.relay.poll_output(pair.id), None);
         now = pair.relay.poll_timeout(pair.id).unwrap();
         pair.relay.handle_timeout(pair.id, Conditions::default(), now);
         assert_eq!(now - pair.now, Duration::from_millis(at_ms));
-        assert_eq!(pair.relay.poll_output(pair.id), Some(output));
+        assert_eq!(pair.relay.poll_output(pair.id), output);
     }
 }
 
