@@ -43,6 +43,9 @@ const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(75);
 /// A stream takes no quantum while this much of its last is unwritten. What queues here is out of the
 /// scheduler's hands, and hides from it that the network is taking less than it grants.
 const STREAM_QUEUE_BYTES: usize = 1024;
+/// Most users leave without a word, and TCP would send to each of them for over a minute more. So a
+/// connection that acknowledges nothing for this long is dropped. Its session can still be resumed.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
 /// Time for the last frames to be written.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -138,6 +141,7 @@ impl Server {
             match listener.accept().await {
                 Ok((stream, from)) => {
                     tcp::tune(&stream, queue_bytes(self.scheduler.limit()));
+                    stream.limit_backoff(tcp::LONGEST_RTO, UNACKNOWLEDGED_TIMEOUT);
                     self.admit(stream, from.ip());
                 }
                 Err(error) => {
