@@ -13,6 +13,8 @@ use crate::io::Transport;
 /// A connection's running totals, as its transport counts them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SocketTotals {
+    /// Bytes that the transport has taken. [`Monitored`] counts these itself.
+    pub written: u64,
     /// Bytes that the peer has acknowledged, in order or not.
     pub delivered: u64,
     /// Packets sent, retransmissions included. It wraps.
@@ -29,13 +31,16 @@ impl SocketTotals {
     /// Whether it has lost more than a path's random loss explains, over enough packets to tell.
     fn shows_overshoot(&self) -> bool {
         const FEWEST_LOST: u32 = 64;
-        self.lost >= FEWEST_LOST && self.lost > self.sent / Sampler::PACKETS_PER_LOSS
+        const PACKETS_PER_LOSS: u32 = 10;
+        self.lost >= FEWEST_LOST && self.lost > self.sent / PACKETS_PER_LOSS
     }
 }
 
 /// What a connection has done since its last sample.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sample {
+    /// Bytes written.
+    pub written: u64,
     /// Bytes delivered.
     pub delivered: u64,
     /// Given at most once in a [`Sampler::PERIOD`], so that each connection counts once.
@@ -45,8 +50,14 @@ pub struct Sample {
 /// What one connection sees of its network path.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CongestionSignal {
-    /// The path has a queue in it, or is losing much.
-    pub is_congested: bool,
+    /// How many packets it has sent since its last signal.
+    pub packets: u32,
+    /// The share of those that were retransmissions.
+    pub loss: f64,
+    /// The same share before that. It starts high, until the connection has shown otherwise.
+    pub earlier_loss: f64,
+    /// The smoothed round-trip time less the shortest.
+    pub queueing_delay: Duration,
     /// The connection had more to send than the network took.
     pub is_backlogged: bool,
 }
@@ -55,6 +66,7 @@ pub struct CongestionSignal {
 #[derive(Debug, Default)]
 pub struct Sampler {
     sampled_at: Duration,
+    written: u64,
     delivered: u64,
     /// When it last gave a signal, and the totals then.
     signalled: (Duration, SocketTotals),
@@ -64,10 +76,6 @@ pub struct Sampler {
 impl Sampler {
     /// How often a link is judged. It is longer than most users' round trips.
     pub const PERIOD: Duration = Duration::from_millis(500);
-    /// More queueing delay than this is congestion. It is over most jitter, and under most modems' queues.
-    const DELAY_THRESHOLD: Duration = Duration::from_millis(25);
-    /// So is more loss than one packet in this many, which is how a link with no queue shows it.
-    const PACKETS_PER_LOSS: u32 = 10;
 
     /// Whether it is time for a sample. There are several in a period, so that bytes count towards
     /// the period in which they arrived.
@@ -79,21 +87,27 @@ impl Sampler {
     pub fn sample(&mut self, totals: SocketTotals, now: Duration) -> Sample {
         let delivered = totals.delivered.saturating_sub(self.delivered);
         self.delivered += delivered;
+        let written = totals.written - std::mem::replace(&mut self.written, totals.written);
         self.sampled_at = now;
         self.was_backlogged |= totals.is_backlogged;
 
         let (signalled_at, before) = self.signalled;
         let sent = totals.sent.wrapping_sub(before.sent);
-        if now < signalled_at + Self::PERIOD || sent < Self::PACKETS_PER_LOSS {
-            return Sample { delivered, signal: None };
+        // A peer that acknowledges nothing has probably gone, which says nothing of the link.
+        let is_answering = totals.delivered > before.delivered;
+        if now < signalled_at + Self::PERIOD || sent == 0 || !is_answering {
+            return Sample { written, delivered, signal: None };
         }
         self.signalled = (now, totals);
-        let is_lossy = totals.lost.wrapping_sub(before.lost) > sent / Self::PACKETS_PER_LOSS;
+        let lost = totals.lost.wrapping_sub(before.lost).min(sent);
         let signal = CongestionSignal {
-            is_congested: is_lossy || totals.queueing_delay > Self::DELAY_THRESHOLD,
+            packets: sent,
+            loss: f64::from(lost) / f64::from(sent),
+            earlier_loss: (f64::from(before.lost) + 1.0) / (f64::from(before.sent) + 1.0),
+            queueing_delay: totals.queueing_delay,
             is_backlogged: std::mem::take(&mut self.was_backlogged),
         };
-        Sample { delivered, signal: Some(signal) }
+        Sample { written, delivered, signal: Some(signal).filter(|_| before.sent > 0) }
     }
 }
 
@@ -122,6 +136,7 @@ pub struct Monitored<S> {
     report: Box<dyn Fn(Sample) + Send>,
     sampler: Sampler,
     began: Instant,
+    written: u64,
     was_refused: bool,
     has_overshot: bool,
     unsent_bytes: u32,
@@ -140,6 +155,7 @@ impl<S: Socket> Monitored<S> {
             report: Box::new(report),
             sampler: Sampler::default(),
             began: Instant::now(),
+            written: 0,
             was_refused: false,
             has_overshot: false,
             unsent_bytes,
@@ -153,6 +169,7 @@ impl<S: Socket> Monitored<S> {
             return;
         }
         let mut totals = self.socket.totals().unwrap_or_default();
+        totals.written = self.written;
         totals.is_backlogged |= std::mem::take(&mut self.was_refused);
         let sample = self.sampler.sample(totals, now);
         if totals.is_backlogged && totals.delivered > 0 {
@@ -192,7 +209,11 @@ impl<S: Socket> AsyncWrite for Monitored<S> {
     ) -> Poll<io::Result<usize>> {
         self.sample_if_due();
         let written = self.socket.stream().poll_write_vectored(cx, slices);
-        self.was_refused |= written.is_pending();
+        match written {
+            Poll::Ready(Ok(bytes)) => self.written += bytes as u64,
+            Poll::Ready(Err(_)) => {}
+            Poll::Pending => self.was_refused = true,
+        }
         written
     }
 
@@ -208,6 +229,21 @@ impl<S: Socket> AsyncWrite for Monitored<S> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_few_packets_give_a_signal_unless_the_peer_has_stopped_acknowledging() {
+        let mut sampler = Sampler::default();
+        let mut now = Duration::ZERO;
+        let mut signal = |delivered, sent, lost| {
+            now += Sampler::PERIOD;
+            let totals = SocketTotals { delivered, sent, lost, ..SocketTotals::default() };
+            sampler.sample(totals, now).signal.map(|signal| (signal.packets, signal.loss))
+        };
+        // The first period only gives it a history.
+        assert_eq!(signal(1000, 2, 0), None);
+        assert_eq!(signal(2000, 4, 1), Some((2, 0.5)));
+        assert_eq!(signal(2000, 8, 5), None);
+    }
 
     #[test]
     fn a_lossy_path_is_not_taken_for_an_overshoot() {

@@ -36,6 +36,7 @@ impl Socket for TcpStream {
             lost: info.segments_resent,
             queueing_delay: info.rtt.saturating_sub(info.min_rtt),
             is_backlogged: info.unsent_bytes > 0,
+            ..SocketTotals::default()
         })
     }
 
@@ -75,9 +76,9 @@ mod tests {
         // The SYN counts as a byte.
         assert_eq!(samples.try_iter().map(|sample| sample.delivered).sum::<u64>(), 1001);
 
-        for _ in 0..20 {
-            stream.write_u8(0).await.unwrap();
-        }
+        // The first signal needs a period of history.
+        sleep(Sampler::PERIOD).await;
+        stream.write_u8(0).await.unwrap();
         // Nobody reads, so the socket fills.
         let flood = vec![0; 64 << 20];
         timeout(Sampler::PERIOD, stream.write_all(&flood)).await.unwrap_err();

@@ -1,45 +1,66 @@
 //! Estimates the link's true rate, so that the queue forms in the scheduler and not in the modem.
 //!
-//! It works like BBR (draft-ietf-ccwg-bbr), for all of a relay's connections together. `capacity` is
-//! the most that they have delivered, and the relay is paced at `gain * capacity`. Once a period the
-//! connections each report what they see: the link is *congested* if nearly all of them see queueing delay or heavy loss,
-//! since the link is the only part of their paths that they share.
+//! This is one congestion controller for all of a relay's connections together, like the Congestion
+//! Manager (RFC 3124). TCP cannot do it alone: BBR ignores loss, and on a crowded link each connection
+//! is already at its smallest window. Once a period the connections' signals are pooled into the loss
+//! and queueing delay that they have in common. Their distance from a target is the *pressure*, and
+//! the pace follows it, as in LEDBAT (RFC 6817):
 //!
-//! - While it is congested the gain is [`DRAIN_GAIN`], which empties the modem's queue. If connections are held up by the network and not
-//!   by the pace, `capacity` falls towards what is being delivered.
-//! - Otherwise the gain grows: slowly while the reports are split, and else by squaring, so that a relay
-//!   with room to spare is not paced at all.
-//! - Users' own delay and loss can look like congestion. So in lasting congestion the pace is raised
-//!   now and then (or halved, if backlogs have kept the link full), and
-//!   reports are ignored while deliveries are growing.
+//! ```text
+//! pressure = (signal - baseline) / target, for loss or for delay, whichever is more
+//! gain     = 1 + STEP/2 * (1 - pressure) + growth   if pressure <= 1
+//!            1 - STEP * ln(pressure) - cut          otherwise
+//! pace     = gain * capacity - overhead
+//! ```
+//!
+//! - `capacity` is the most that has been delivered. It falls only when, under pressure, the network
+//!   takes less than it is offered.
+//! - `overhead` is what connections write without asking the scheduler: handshakes, pongs, ledger
+//!   replies, replays and framing. So those displace payload, and do not add to it.
+//! - `growth` rises as deliveries pass the rate at which the link was last full, as in CUBIC
+//!   (RFC 9438). So a relay with room to spare is not paced at all.
+//! - `cut` deepens for as long as pressure lasts. Users may all have loss or delay elsewhere, such as at
+//!   a censor's border. A signal that outlasts [`MAX_CUT`] is not the link's, and becomes the `baseline`.
 
 use std::time::Duration;
 
-use tollgate_transport::monitor::{Sample, Sampler};
+use tollgate_transport::monitor::{CongestionSignal, Sample, Sampler};
 
-/// The share of reports that it takes to call the link congested.
-const CONGESTED_SHARE: f64 = 0.7;
+/// The signal at which the pace equals the capacity. At this loss, a handshake loses 4 tries in a row
+/// 3 times in a million. The delay is over most jitter, and over a delayed acknowledgement's 40 ms.
+const TARGET: Congestion = Congestion { loss: 0.04, delay: 0.05 };
+/// The unit in which the gain changes, and the least difference between two rates that is not noise.
+const STEP: f64 = 1.0 / 16.0;
 /// How far under a rate the relay keeps to work off a backlog.
-pub(super) const DRAIN_GAIN: f64 = 1.0 - 0.125;
-/// The first gain after congestion, and the least growth in deliveries that is not noise. What
-/// four periods at this gain add to the modem's queue, one period of draining takes away.
-const PROBE_GAIN: f64 = 1.0 + (1.0 - DRAIN_GAIN) / 4.0;
-/// In lasting congestion, the last quarter of each cycle of this many periods tries another pace.
-const CYCLE_PERIODS: u32 = 12;
-const TRIAL_PHASE: u32 = CYCLE_PERIODS * 3 / 4;
+pub(super) const DRAIN_GAIN: f64 = 1.0 - 2.0 * STEP;
+/// The cut deepens by half a step in each period, so this takes 6 s.
+const MAX_CUT: f64 = 6.0 * STEP;
+/// How much the gain rises with deliveries beyond the last full rate. A link that has become 4 times as
+/// fast is then full within 4 s.
+const GROWTH: f64 = 3.0;
+/// The weight of one period in the averages of signals and overhead.
+const SMOOTHING: f64 = 1.0 / 4.0;
+/// A baseline is forgotten with this time constant, in case it was wrong.
+const BASELINE_LIFE: Duration = Duration::from_secs(600);
+/// A connection's signal counts for its packets, up to this many. So no few connections decide.
+const MAX_WEIGHT: u32 = 8;
 
 /// Rates are in bytes a second, and `now` is the time since any fixed origin.
 #[derive(Debug)]
 pub(super) struct LinkEstimator {
     capacity: f64,
+    /// The capacity when the link was last under pressure. It fades while the link has room.
+    full_rate: f64,
     gain: f64,
-    /// The rates of deliveries and of grants, averaged over about two periods.
+    cut: f64,
+    /// The rates at which bytes are delivered and written, averaged over about two periods.
     delivery_rate: f64,
-    grant_rate: f64,
-    /// The part of deliveries that took no quanta (framing, handshakes, ledger requests), averaged over a cycle.
+    write_rate: f64,
     overhead_rate: f64,
-    /// Congested periods in a row.
-    congested_periods: u32,
+    /// The signal's average, and the part of it that is not the link's.
+    average: Congestion,
+    baseline: Congestion,
+    is_congested: bool,
     period: Period,
 }
 
@@ -47,24 +68,35 @@ pub(super) struct LinkEstimator {
 struct Period {
     began: Duration,
     delivered: u64,
+    written: u64,
     granted: f64,
     /// For how long connections were waiting for quanta.
     waited: Duration,
-    reports: u32,
-    congested: u32,
-    /// The congested reports of connections that were backlogged.
-    backlogged: u32,
+    signals: Vec<CongestionSignal>,
+}
+
+/// A share of packets lost, and a queueing delay in seconds.
+#[derive(Clone, Copy, Debug, Default)]
+struct Congestion {
+    loss: f64,
+    delay: f64,
 }
 
 impl LinkEstimator {
     pub fn new(now: Duration) -> Self {
+        // Until less has been seen, this much loss is taken to be the users' own.
+        let ordinary = Congestion { loss: TARGET.loss / 2.0, delay: 0.0 };
         Self {
             capacity: 0.0,
+            full_rate: 0.0,
             gain: f64::INFINITY,
+            cut: 0.0,
             delivery_rate: 0.0,
-            grant_rate: 0.0,
+            write_rate: 0.0,
             overhead_rate: 0.0,
-            congested_periods: 0,
+            average: ordinary,
+            baseline: ordinary,
+            is_congested: false,
             period: Period { began: now, ..Period::default() },
         }
     }
@@ -76,16 +108,22 @@ impl LinkEstimator {
 
     /// The rate to send payload at. It is infinite while the link has room.
     pub fn pace(&self) -> f64 {
-        self.gain * self.payload_capacity()
+        self.pace_at(self.gain)
     }
 
     /// A rate at which the modem's queue empties.
     pub fn draining_pace(&self) -> f64 {
-        DRAIN_GAIN * self.payload_capacity()
+        self.pace_at(self.gain.min(DRAIN_GAIN))
     }
 
-    fn payload_capacity(&self) -> f64 {
-        self.capacity() - self.overhead_rate.clamp(0.0, self.capacity() / 2.0)
+    /// Whether the link was over its target in the last period.
+    pub fn is_under_pressure(&self) -> bool {
+        self.gain < 1.0
+    }
+
+    /// Whether it has been for a while. Clients are told of this, so it changes seldom.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
     }
 
     pub fn handle_grant(&mut self, bytes: f64) {
@@ -96,13 +134,9 @@ impl LinkEstimator {
         self.period.waited += time;
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.congested_periods > 0
-    }
-
     /// Others have measured the link at this rate.
     pub fn handle_score(&mut self, rate: f64) {
-        if !self.is_congested() {
+        if !self.is_congested {
             self.capacity = self.capacity.max(rate);
         }
     }
@@ -110,12 +144,8 @@ impl LinkEstimator {
     pub fn handle_sample(&mut self, sample: Sample, now: Duration) {
         self.advance(now);
         self.period.delivered += sample.delivered;
-        let Some(vote) = sample.signal else { return };
-        self.period.reports += 1;
-        if vote.is_congested {
-            self.period.congested += 1;
-            self.period.backlogged += u32::from(vote.is_backlogged);
-        }
+        self.period.written += sample.written;
+        self.period.signals.extend(sample.signal);
     }
 
     /// Judges the period, if it is over.
@@ -124,50 +154,140 @@ impl LinkEstimator {
         if length < Sampler::PERIOD {
             return;
         }
-        let period =
+        let mut period =
             std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
-        let rate = period.delivered as f64 / length.as_secs_f64();
-        self.delivery_rate = self.delivery_rate.midpoint(rate);
-        let grant_rate = period.granted / length.as_secs_f64();
-        // While it is the scheduler that holds connections up, they say nothing against the estimate.
+        self.update_rates(&period, length);
+        let pressure = self.update_signal(&mut period.signals, length);
         let was_paced = period.waited > length / 2;
-        let overhead_rate = rate - grant_rate;
-        self.overhead_rate += (overhead_rate - self.overhead_rate) / f64::from(CYCLE_PERIODS);
-        self.grant_rate = self.grant_rate.midpoint(grant_rate);
-        // Acknowledgements come in lumps, and show no rate higher than the one that was sent at.
-        let sending_rate = self.grant_rate + self.overhead_rate.max(0.0);
-        let shown = self.delivery_rate.min(sending_rate);
-        let is_growing = shown > PROBE_GAIN * self.capacity;
-        self.capacity = self.capacity.max(shown);
-
-        let share = |reports: u32| f64::from(reports) / f64::from(period.reports.max(1));
-        // One connection alone cannot tell the link from the rest of its path.
-        let congested =
-            if period.congested > 1 && !is_growing { share(period.congested) } else { 0.0 };
-        if congested >= CONGESTED_SHARE {
-            if !was_paced {
-                self.capacity -=
-                    share(period.backlogged) * (self.capacity - self.delivery_rate).max(0.0);
-            }
-            let phase = self.congested_periods % CYCLE_PERIODS;
-            if phase == 0 && self.congested_periods > 0 && sending_rate > self.capacity {
-                // The trial sent more and delivered no more, so this is all that the link carries now.
-                self.capacity = self.capacity.min(self.delivery_rate);
-            }
-            if phase < TRIAL_PHASE {
-                self.gain = DRAIN_GAIN;
-            } else if phase == TRIAL_PHASE {
-                // If draining has not even dented deliveries, the congestion is real and the backlog large.
-                let is_still_full = share(period.backlogged) > 0.5
-                    && self.delivery_rate > DRAIN_GAIN.midpoint(1.0) * self.capacity;
-                self.gain = if is_still_full { DRAIN_GAIN / 2.0 } else { 1.0 / DRAIN_GAIN };
-            }
-            self.congested_periods += 1;
+        if pressure > 1.0 {
+            self.slow_down(pressure, was_paced, period.is_backlogged());
         } else {
-            let step = if congested > 1.0 - CONGESTED_SHARE { PROBE_GAIN } else { self.gain };
-            self.gain = (self.gain * step).max(PROBE_GAIN);
-            self.congested_periods = 0;
+            self.speed_up(pressure, was_paced);
         }
-        tracing::trace!(rate, self.capacity, self.gain, ?period, "judged the link");
+        tracing::trace!(pressure, was_paced, link = ?self, "judged the link");
     }
+
+    fn pace_at(&self, gain: f64) -> f64 {
+        (gain * self.capacity() - self.overhead_rate).max(STEP * self.capacity())
+    }
+
+    fn update_rates(&mut self, period: &Period, length: Duration) {
+        let rate = |bytes: f64| bytes / length.as_secs_f64();
+        self.delivery_rate = self.delivery_rate.midpoint(rate(period.delivered as f64));
+        self.write_rate = self.write_rate.midpoint(rate(period.written as f64));
+        let overhead_rate = rate(period.written as f64 - period.granted);
+        self.overhead_rate += SMOOTHING * (overhead_rate - self.overhead_rate);
+        // Acknowledgements come in lumps, and show no rate higher than the one that was sent at.
+        self.capacity = self.capacity.max(self.delivery_rate.min(self.write_rate));
+    }
+
+    /// Pools a period's signals, and returns its pressure.
+    fn update_signal(&mut self, signals: &mut [CongestionSignal], length: Duration) -> f64 {
+        let signal = Congestion::common_to(signals, self.baseline);
+        self.average = self.average.towards(signal, SMOOTHING);
+        let kept = (-length.div_duration_f64(BASELINE_LIFE)).exp();
+        // The average is noisy, so only a large fall in it lowers the baseline.
+        self.baseline.loss = (kept * self.baseline.loss).min(2.0 * self.average.loss);
+        self.baseline.delay = (kept * self.baseline.delay).min(2.0 * self.average.delay);
+        let threshold = if self.is_congested { 0.5 } else { 1.0 };
+        self.is_congested = self.average.pressure(self.baseline) > threshold;
+        signal.pressure(self.baseline)
+    }
+
+    fn slow_down(&mut self, pressure: f64, was_paced: bool, is_backlogged: bool) {
+        let is_filling = self.write_rate > (1.0 + STEP) * self.delivery_rate;
+        let is_short = (1.0 + STEP) * self.delivery_rate < self.gain * self.capacity;
+        let is_held_up = is_backlogged && (!was_paced || is_short && self.cut >= STEP);
+        if is_filling || is_held_up {
+            self.capacity = self.capacity.midpoint(self.delivery_rate);
+        }
+        self.full_rate = self.capacity();
+        // Retransmissions make loss grow far faster than the excess that causes it, hence the logarithm.
+        self.gain = (1.0 - STEP * pressure.ln() - self.cut).max(STEP);
+
+        // Signals lag by seconds, so a cut that is showing its effect is not deepened.
+        let is_draining = self.delivery_rate > (1.0 + STEP) * self.write_rate;
+        let is_easing = pressure < DRAIN_GAIN * self.average.pressure(self.baseline);
+        // A burst and overhead ignore the pace, so a signal that they cause would outlast any cut.
+        let is_obeyed = was_paced && DRAIN_GAIN * self.write_rate < self.gain * self.capacity();
+        if is_obeyed && !is_draining && !is_easing {
+            self.cut += STEP / 2.0;
+        }
+        if self.cut > MAX_CUT {
+            self.baseline = self.average;
+            self.cut = 0.0;
+        }
+    }
+
+    fn speed_up(&mut self, pressure: f64, was_paced: bool) {
+        if !was_paced {
+            self.full_rate *= DRAIN_GAIN;
+        }
+        let growth = GROWTH * (self.capacity() / self.full_rate - 1.0).max(0.0);
+        self.gain = 1.0 + STEP / 2.0 * (1.0 - pressure) + growth;
+        self.cut = 0.0;
+    }
+}
+
+impl Period {
+    /// Whether a quarter of the traffic was waiting for the network.
+    fn is_backlogged(&self) -> bool {
+        let backlogged = self.signals.iter().filter(|signal| signal.is_backlogged);
+        4.0 * backlogged.map(weight).sum::<f64>() > self.signals.iter().map(weight).sum()
+    }
+}
+
+impl Congestion {
+    /// What the better half of the traffic sees, or `prior` for want of evidence. The link is the only
+    /// part of their paths that connections share, so a minority with trouble of its own has no say.
+    ///
+    /// Signals are pooled, since on a crowded link each connection sends too few packets to judge by.
+    fn common_to(signals: &mut [CongestionSignal], prior: Self) -> Self {
+        // One connection alone cannot tell the link from the rest of its path.
+        if signals.len() < 2 {
+            return prior;
+        }
+        let half = signals.iter().map(weight).sum::<f64>() / 2.0;
+        // Chosen by this period's loss, the better half of connections that sent 2 packets would have none.
+        signals.sort_by(|a, b| a.earlier_loss.total_cmp(&b.earlier_loss));
+        let loss = mean_of_first(half, signals, |signal| signal.loss);
+        signals.sort_by_key(|signal| signal.queueing_delay);
+        let delay = mean_of_first(half, signals, |signal| signal.queueing_delay.as_secs_f64());
+        let confidence = half / (half + f64::from(MAX_WEIGHT) / 2.0);
+        prior.towards(Self { loss, delay }, confidence)
+    }
+
+    fn towards(self, other: Self, share: f64) -> Self {
+        Self {
+            loss: self.loss + share * (other.loss - self.loss),
+            delay: self.delay + share * (other.delay - self.delay),
+        }
+    }
+
+    /// 0 at the baseline, and 1 at the [`TARGET`] above it. High loss is noisy, so it widens the target.
+    fn pressure(self, baseline: Self) -> f64 {
+        let loss = (self.loss - baseline.loss) / (TARGET.loss + baseline.loss / 2.0);
+        let delay = (self.delay - baseline.delay) / TARGET.delay;
+        loss.max(delay).max(0.0)
+    }
+}
+
+/// The weighted mean of a value, over the first signals that together weigh `total`.
+fn mean_of_first(
+    total: f64,
+    signals: &[CongestionSignal],
+    value: impl Fn(&CongestionSignal) -> f64,
+) -> f64 {
+    let mut left = total;
+    let mut sum = 0.0;
+    for signal in signals {
+        let part = weight(signal).min(left);
+        sum += part * value(signal);
+        left -= part;
+    }
+    sum / total
+}
+
+fn weight(signal: &CongestionSignal) -> f64 {
+    signal.packets.min(MAX_WEIGHT).into()
 }

@@ -139,7 +139,9 @@ impl Flow {
         if is_asking {
             let now = self.scheduler.now();
             let delivered = self.uploaded - std::mem::replace(&mut self.reported, self.uploaded);
-            state.round_robin.handle_sample(Sample { delivered, signal: None }, now);
+            state
+                .round_robin
+                .handle_sample(Sample { written: delivered, delivered, signal: None }, now);
             if self.uploaded >= NEW_BYTES as u64 {
                 state.round_robin.make_regular(self.id);
             }

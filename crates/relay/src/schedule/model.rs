@@ -144,12 +144,23 @@ impl World {
             rates: [10.0 * PACKET_BYTES / user.rtt_ms as f64].into(),
             round: (self.now, 0),
             rtt,
-            min_rtt: rtt,
+            min_rtt: Duration::MAX,
             totals: SocketTotals::default(),
             sampler: Sampler::default(),
             waiting_since: self.now,
         });
         self.connections.len() - 1
+    }
+
+    /// A user leaves without a word, and another takes its place with a new connection and this demand.
+    pub fn replace(&mut self, connection: usize, demand: f64) {
+        let Connection { id, user, .. } = self.connections[connection];
+        self.scheduler.leave(id);
+        self.queue.retain(|packet| packet.connection != connection);
+        self.queued_bytes = self.queue.iter().map(|packet| packet.bytes + HEADER_BYTES).sum();
+        self.connect(user, true);
+        self.connections.swap_remove(connection);
+        self.connections[connection].demand = demand;
     }
 
     pub fn open_stream(&mut self, connection: usize) {
@@ -218,6 +229,7 @@ impl World {
                 connection.quantum -= bytes;
                 connection.demand -= bytes;
                 connection.unsent += bytes * (1.0 + self.overhead);
+                connection.totals.written += (bytes * (1.0 + self.overhead)) as u64;
                 if connection.quantum == 0.0 && connection.demand > 0.0 && !connection.is_asking {
                     connection.is_asking = true;
                     self.scheduler.handle_request(connection.id, self.now);
@@ -305,6 +317,7 @@ impl Connection {
             self.in_flight -= packet.bytes;
             self.totals.delivered += packet.bytes as u64;
             self.rtt = (7 * self.rtt + (now - packet.sent)) / 8;
+            self.min_rtt = self.min_rtt.min(now - packet.sent);
             self.waiting_since = now;
         }
         let own_delay = Duration::from_millis(self.user.own_delay_ms);

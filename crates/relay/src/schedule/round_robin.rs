@@ -38,6 +38,10 @@ const RESERVED_SHARE: f64 = 1.0 / 20.0;
 /// How long a connection waits for its next quantum, unless quanta would be under [`MIN_QUANTUM`].
 /// Several streams share those quanta.
 const ROUND: Duration = Duration::from_millis(80);
+/// On a crowded link a round may take this long, to keep quanta at [`EFFICIENT_QUANTUM`].
+const LONGEST_ROUND: Duration = Duration::from_millis(500);
+/// Three full packets. Each quantum also costs its framing, a receipt and that receipt's acknowledgement.
+const EFFICIENT_QUANTUM: f64 = 4200.0;
 /// Headers add a fifth to a quantum of this size.
 const MIN_QUANTUM: f64 = 512.0;
 /// No link is taken to be slower than this many bytes a second.
@@ -257,8 +261,7 @@ impl RoundRobin {
             self.burst_rate.add(max_quantum, now);
             (id, max_quantum)
         } else if self.regular_wait(now).is_zero() {
-            let share = rates.regular * ROUND.as_secs_f64() / self.waiting.len() as f64;
-            let bytes = share.clamp(MIN_QUANTUM, max_quantum);
+            let bytes = self.quantum(rates.regular, now).clamp(MIN_QUANTUM, max_quantum);
             charge_up_to_a_round(&mut self.reserved, bytes, now);
             charge_up_to_a_round(&mut self.regular, bytes, now);
             (next, bytes)
@@ -281,6 +284,14 @@ impl RoundRobin {
         Some((id, bytes as usize))
     }
 
+    /// The size of a quantum in the round-robin, when that has this rate.
+    fn quantum(&self, rate: f64, now: Duration) -> f64 {
+        let share = |round: Duration| rate * round.as_secs_f64() / self.waiting.len() as f64;
+        // A burst fills the modem's queue, which small packets get through more often.
+        let longest_round = if self.active_burst(now).is_some() { ROUND } else { LONGEST_ROUND };
+        EFFICIENT_QUANTUM.clamp(share(ROUND), share(longest_round))
+    }
+
     /// How long until the round-robin may have a quantum.
     fn regular_wait(&mut self, now: Duration) -> Duration {
         self.regular.wait(now).max(self.pace.wait(now)).min(self.reserved.wait(now))
@@ -290,16 +301,17 @@ impl RoundRobin {
         let limit = bytes_per_second(self.limits.limit);
         let link = self.link.capacity().min(limit);
         let reserved = RESERVED_SHARE * link;
+        if self.link.is_under_pressure() {
+            // A burst that the link holds up asks for less, and that is not room for others either.
+            self.burst_rate.hold(now);
+        }
         let burst_rate = self.burst_rate.get(now);
-        let mut pace = self.link.pace().min(limit);
+        let pace = self.link.pace().min(limit);
         let mut regular = pace;
         if self.active_burst(now).is_some() && burst_rate > reserved {
             // The others keep the modem's queue empty, and leave the bursts room to grow.
             let draining_pace = self.link.draining_pace().min(DRAIN_GAIN * limit);
             regular = draining_pace - burst_rate / DRAIN_GAIN;
-            if self.link.is_congested() {
-                pace = draining_pace;
-            }
         }
         if self.is_burst_starting(now) {
             // A slow start that meets a full queue ends early, and BBR then takes many seconds to grow.
@@ -383,6 +395,13 @@ impl PeakRate {
         self.get(now);
         self.recent += bytes / ROUND.as_secs_f64();
         self.peak = self.peak.max(self.recent);
+    }
+
+    /// Keeps the peak from falling for the time since it was last read.
+    fn hold(&mut self, now: Duration) {
+        let peak = self.peak;
+        self.get(now);
+        self.peak = peak;
     }
 
     fn get(&mut self, now: Duration) -> f64 {

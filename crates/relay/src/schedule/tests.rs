@@ -5,7 +5,7 @@ use std::time::Duration;
 use tollgate_protocol::Rate;
 
 use super::Limits;
-use super::model::{USER, User, World};
+use super::model::{Outcome, USER, User, World};
 
 /// A relay with greedy users, after it has had time to learn its link.
 fn busy(limit_mbps: u64, link_mbps: f64, buffer_ms: u64, users: u64) -> World {
@@ -51,6 +51,46 @@ fn an_overloaded_link_is_kept_full_with_a_short_queue_and_little_loss() {
         );
         assert!(outcome.longest_stall < Duration::from_millis(350), "{outcome:?}");
     }
+}
+
+/// The relays that broke promise 5 in `stampede`. No connection there sends enough to judge the link
+/// by, and none is old enough to have seen it without a queue.
+#[test]
+fn a_crowd_of_short_lived_connections_does_not_overflow_a_small_link() {
+    const USERS: usize = 400;
+    for buffer_ms in [20, 40, 600] {
+        let mut world = World::new(24, 6.0, buffer_ms);
+        world.overhead = 0.2;
+        world.add_regulars(USERS as u64, User { rtt_ms: 200, ..USER });
+        world.connections.iter_mut().for_each(|connection| connection.demand = 0.0);
+        let mut outcomes = Vec::new();
+        for second in 0..60 {
+            for arrival in 0..16 {
+                let demand = if arrival % 2 == 0 { f64::INFINITY } else { 8000.0 };
+                world.replace((16 * second + arrival) % USERS, demand);
+            }
+            outcomes.push(world.run(1.0));
+        }
+        let mean = |of: fn(&Outcome) -> f64| outcomes[30..].iter().map(of).sum::<f64>() / 30.0;
+        let dropped = mean(|outcome| outcome.dropped);
+        let queue_ms = mean(|outcome| outcome.queue_ms);
+        let link_use = mean(|outcome| outcome.link_use);
+        assert!(
+            dropped < 0.15 && queue_ms < 150.0 && link_use > 0.88,
+            "{dropped} {queue_ms} {link_use}"
+        );
+    }
+}
+
+#[test]
+fn a_long_probes_own_losses_are_not_learnt_as_the_users() {
+    let mut world = busy(48, 12.0, 20, 20);
+    let probe = probe(&mut world, USER, 3.0);
+    world.run(34.0);
+    world.connections[probe].demand = 0.0;
+    world.run(5.0);
+    let outcome = world.run(20.0);
+    assert!(outcome.link_use > 0.93 && outcome.dropped < 0.12, "{outcome:?}");
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Socket for Accepted {
             sent: stats.path.sent_packets as u32,
             lost: stats.path.lost_packets as u32,
             queueing_delay: stats.path.rtt.saturating_sub(stats.path.min_rtt),
-            is_backlogged: false,
+            ..SocketTotals::default()
         })
     }
 
