@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files;
 use tollgate_protocol::{Endpoint, Network, SecretKey};
@@ -100,7 +101,8 @@ impl Client {
         paths.wake();
         tasks.serve(directory.clone().run());
         let is_optimistic = config.optimistic;
-        let dialer = Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic });
+        let udp_flows = Arc::new(Semaphore::new(proxy::udp::MAX_FLOWS));
+        let dialer = Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic, udp_flows });
         if let Some(listener) = socks {
             dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::socks::serve));
         }

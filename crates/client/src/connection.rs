@@ -21,6 +21,8 @@ pub struct Connection {
     stream: Stream,
     slot: Slot,
     phase: Phase,
+    /// A UDP flow goes at its application's pace and may never be answered, so it says nothing of its path.
+    is_udp: bool,
     opened: Instant,
     stopwatch: Stopwatch,
 }
@@ -53,7 +55,9 @@ impl Connection {
     pub(crate) async fn open(slot: Slot, target: &Target) -> Result<Self, TunnelError> {
         let stream = slot.tunnel.open_early(target).await?;
         let stopwatch = Stopwatch::default();
-        Ok(Self { stream, slot, phase: Phase::Unused, opened: Instant::now(), stopwatch })
+        let is_udp = matches!(target, Target::Datagrams { .. });
+        let phase = if is_udp { Phase::Answered } else { Phase::Unused };
+        Ok(Self { stream, slot, phase, is_udp, opened: Instant::now(), stopwatch })
     }
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
@@ -70,7 +74,7 @@ impl Connection {
     }
 
     fn record(&self, transfer: Option<Transfer>) {
-        if let Some(transfer) = transfer {
+        if let Some(transfer) = transfer.filter(|_| !self.is_udp) {
             self.slot.report(ConnectionEvent::Timed(transfer));
         }
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId, Stall};
@@ -30,13 +31,21 @@ pub(crate) struct EarlyData<R> {
     application: R,
     said: Vec<u8>,
     done: bool,
+    is_datagram: bool,
+}
+
+impl EarlyData<Empty> {
+    /// A flow's first datagram. UDP may duplicate one, so it can be sent on several paths.
+    pub fn repeatable(frame: Vec<u8>) -> Self {
+        Self { application: tokio::io::empty(), said: frame, done: true, is_datagram: true }
+    }
 }
 
 impl<R: AsyncRead + Unpin> EarlyData<R> {
     const LONGEST: usize = 16 << 10;
 
     pub fn new(application: R) -> Self {
-        Self { application, said: Vec::new(), done: false }
+        Self { application, said: Vec::new(), done: false, is_datagram: false }
     }
 
     pub fn into_parts(self) -> (R, Vec<u8>) {
@@ -45,7 +54,7 @@ impl<R: AsyncRead + Unpin> EarlyData<R> {
 
     /// Whether saying it twice could do no harm. A request could; a TLS hello cannot.
     fn is_repeatable(&self) -> bool {
-        self.said.is_empty() || framing::is_only_a_hello(&self.said)
+        self.is_datagram || self.said.is_empty() || framing::is_only_a_hello(&self.said)
     }
 
     /// Reads more, and returns where in `said` it begins.
@@ -68,6 +77,8 @@ pub(crate) struct Dialer {
     pub tasks: Tasks,
     /// See [`Config::optimistic`](crate::Config::optimistic).
     pub is_optimistic: bool,
+    /// A permit for each UDP flow.
+    pub udp_flows: Arc<Semaphore>,
 }
 
 /// An attempt that went wrong. It counts against its path if another then reaches the destination.
@@ -257,7 +268,9 @@ impl Dialer {
 
 fn destination(target: &Target) -> Destination {
     let (host, port) = match target {
-        Target::Host { host, port } => (host.trim_matches(['[', ']']).to_ascii_lowercase(), *port),
+        Target::Host { host, port } | Target::Datagrams { host, port } => {
+            (host.trim_matches(['[', ']']).to_ascii_lowercase(), *port)
+        }
         Target::Relay(contact) => (contact.address.ip().to_string(), contact.address.port()),
     };
     let is_address = host.parse::<std::net::IpAddr>().is_ok();

@@ -39,4 +39,5 @@ pub use tollgate_session::paths::{Health, Hops, Stall};
 pub mod wire {
     pub use crate::proxy::framing::Framing;
     pub use crate::proxy::socks::socks_target;
+    pub use crate::proxy::udp::Datagram;
 }

@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
 //! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
-//! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay |
+//! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay; with [`UDP_HEADER`], of datagrams |
 //! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see the tunnel crate's `punch` |
 //!
 //! A request that is turned down has a [`Denial`] as its status.
@@ -35,6 +35,10 @@ pub const CALL_PATH: &str = "/v1/call";
 pub const CALLBACK_PATH: &str = "/v1/callback";
 /// On a `CONNECT`, the [`Contact`] of the relay that is said to be there, in hexadecimal.
 pub const CONTACT_HEADER: &str = "next-hop";
+/// On a `CONNECT`, says that the destination is a UDP port. The stream then carries [`datagram`]s.
+pub const UDP_HEADER: &str = "udp";
+/// The most that UDP can carry at once.
+pub const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
 /// The longest control message.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 10;
 /// The longest ledger request that a relay forwards.
@@ -60,6 +64,13 @@ pub enum Target {
         /// The TCP port.
         port: u16,
     },
+    /// The same, over UDP.
+    Datagrams {
+        /// A name or an address.
+        host: String,
+        /// The UDP port.
+        port: u16,
+    },
     /// Another relay, for a second hop.
     Relay(Contact),
 }
@@ -73,7 +84,11 @@ impl Target {
             }
             None => {
                 let host = request.uri().host()?.trim_matches(['[', ']']).to_owned();
-                Some(Self::Host { host, port: request.uri().port_u16()? })
+                let port = request.uri().port_u16()?;
+                if request.headers().contains_key(UDP_HEADER) {
+                    return Some(Self::Datagrams { host, port });
+                }
+                Some(Self::Host { host, port })
             }
         };
         parse().ok_or(Denial::BadTarget)
@@ -84,6 +99,22 @@ impl From<SocketAddr> for Target {
     fn from(address: SocketAddr) -> Self {
         Self::Host { host: address.ip().to_string(), port: address.port() }
     }
+}
+
+/// A datagram as it goes in a stream: its length in two bytes, big-endian, and its payload (as in
+/// RFC 4571). The length is metered too.
+///
+/// # Panics
+/// If the payload is longer than [`MAX_DATAGRAM_BYTES`].
+pub fn datagram(payload: &[u8]) -> Bytes {
+    let length = u16::try_from(payload.len()).expect("UDP's own length has 16 bits");
+    [&length.to_be_bytes(), payload].concat().into()
+}
+
+/// The payload of the first [`datagram`] in some bytes and what follows it, if all of it is there.
+pub fn split_datagram(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u16::from_be_bytes(*length).into())
 }
 
 /// A secret exported from one TLS connection. A channel's key signs it, so that whoever sees the

@@ -134,12 +134,18 @@ impl RelayConnection {
         &self,
         target: &Target,
     ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
+        let authority = |host: &str, port: u16| {
+            if host.contains(':') && !host.starts_with('[') {
+                return format!("[{host}]:{port}");
+            }
+            format!("{host}:{port}")
+        };
         let request = Request::builder().method(Method::CONNECT);
         self.send(match target {
-            Target::Host { host, port } if host.contains(':') && !host.starts_with('[') => {
-                request.uri(format!("[{host}]:{port}"))
+            Target::Host { host, port } => request.uri(authority(host, *port)),
+            Target::Datagrams { host, port } => {
+                request.uri(authority(host, *port)).header(wire::UDP_HEADER, "1")
             }
-            Target::Host { host, port } => request.uri(format!("{host}:{port}")),
             Target::Relay(next) => {
                 let contact = hex::encode(codec::encode(next));
                 request.uri(next.address.to_string()).header(wire::CONTACT_HEADER, contact)

@@ -1,9 +1,11 @@
 //! The local proxies. They pass names on unresolved, and log nothing about any connection.
 
+mod address;
 pub(crate) mod framing;
 pub(crate) mod http;
 mod pipe;
 pub(crate) mod socks;
+pub(crate) mod udp;
 
 use std::io;
 use std::sync::Arc;

@@ -1,15 +1,15 @@
-//! SOCKS5 (RFC 1928): `CONNECT`, with no authentication.
+//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with no authentication.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
-use tollgate_runtime::net::TcpStream;
+use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::{Denial, Target, TunnelError};
 
-use super::{Accepted, REQUEST_TIMEOUT};
+use super::address::{encode_address, read_address, read_counted};
+use super::{Accepted, REQUEST_TIMEOUT, udp};
 use crate::dial::Dialer;
 use crate::error::ConnectError;
 
@@ -17,7 +17,14 @@ const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
 const NO_ACCEPTABLE_METHOD: u8 = 0xff;
 const CONNECT: u8 = 1;
+const UDP_ASSOCIATE: u8 = 3;
 const LONGEST_REQUEST: usize = 512;
+
+#[derive(Debug, PartialEq)]
+enum Request {
+    Connect(Target),
+    Associate,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Reply {
@@ -35,7 +42,10 @@ enum Reply {
 pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
     let accepted = match timeout(REQUEST_TIMEOUT, read_request(&mut application)).await?? {
-        Ok(target) => Accepted::new(&dialer, target).await.map_err(|error| Reply::to(&error)),
+        Ok(Request::Associate) => return associate(application.into_inner(), dialer).await,
+        Ok(Request::Connect(target)) => {
+            Accepted::new(&dialer, target).await.map_err(|error| Reply::to(&error))
+        }
         Err(reply) => Err(reply),
     };
     let accepted = match accepted {
@@ -48,12 +58,15 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
 
 /// Where a SOCKS5 request wants to go, if it is one that the proxy would act on.
 pub async fn socks_target(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Target> {
-    read_request(stream).await.ok()?.ok()
+    match read_request(stream).await.ok()?.ok()? {
+        Request::Connect(target) => Some(target),
+        Request::Associate => None,
+    }
 }
 
 async fn read_request(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<Result<Target, Reply>> {
+) -> io::Result<Result<Request, Reply>> {
     if stream.read_u8().await? != VERSION {
         return Err(io::ErrorKind::InvalidData.into());
     }
@@ -63,24 +76,27 @@ async fn read_request(
     }
     stream.write_all(&[VERSION, NO_AUTHENTICATION]).await?;
 
-    let [version, command, _, kind] = stream.read_u32().await?.to_be_bytes();
-    let host = match kind {
-        1 => Ipv4Addr::from_bits(stream.read_u32().await?).to_string(),
-        3 => String::from_utf8_lossy(&read_counted(stream).await?).into_owned(),
-        4 => Ipv6Addr::from_bits(stream.read_u128().await?).to_string(),
-        _ => return Ok(Err(Reply::UnsupportedAddress)),
+    let mut head = [0; 3];
+    stream.read_exact(&mut head).await?;
+    let Some((host, port)) = read_address(stream).await? else {
+        return Ok(Err(Reply::UnsupportedAddress));
     };
-    let port = stream.read_u16().await?;
-    Ok(match (version, command) {
-        (VERSION, CONNECT) => Ok(Target::Host { host, port }),
+    Ok(match head {
+        [VERSION, CONNECT, _] => Ok(Request::Connect(Target::Host { host, port })),
+        // The address says where the datagrams will come from, and most applications leave it zero.
+        [VERSION, UDP_ASSOCIATE, _] => Ok(Request::Associate),
         _ => Err(Reply::UnsupportedCommand),
     })
 }
 
-async fn read_counted(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; stream.read_u8().await?.into()];
-    stream.read_exact(&mut bytes).await?;
-    Ok(bytes)
+async fn associate(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
+    if let Err(error) = dialer.ready().await {
+        return application.write_all(&Reply::to(&error).encode()).await;
+    }
+    let socket = net::bind_udp((application.local_addr()?.ip(), 0).into()).await?;
+    let reply = [&[VERSION, Reply::Succeeded as u8, 0][..], &encode_address(socket.local_addr()?)];
+    application.write_all(&reply.concat()).await?;
+    udp::associate(application, socket, dialer).await
 }
 
 impl Reply {
@@ -106,9 +122,11 @@ impl Reply {
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv6Addr;
+
     use super::*;
 
-    async fn request(bytes: &[u8]) -> io::Result<Result<Target, Reply>> {
+    async fn request(bytes: &[u8]) -> io::Result<Result<Request, Reply>> {
         read_request(&mut tokio::io::join([5, 2, 2, 0].chain(bytes), tokio::io::sink())).await
     }
 
@@ -122,15 +140,15 @@ mod tests {
         ] {
             assert_eq!(
                 request(bytes).await.unwrap(),
-                Ok(Target::Host { host: host.into(), port: 443 })
+                Ok(Request::Connect(Target::Host { host: host.into(), port: 443 }))
             );
         }
     }
 
     #[tokio::test]
     async fn what_is_not_supported_gets_its_own_reply() {
-        let associate = request(b"\x05\x03\x00\x01\0\0\0\0\0\0").await;
-        assert_eq!(associate.unwrap(), Err(Reply::UnsupportedCommand));
+        let bind = request(b"\x05\x02\x00\x01\0\0\0\0\0\0").await;
+        assert_eq!(bind.unwrap(), Err(Reply::UnsupportedCommand));
         assert_eq!(request(b"\x05\x01\x00\x09").await.unwrap(), Err(Reply::UnsupportedAddress));
         assert!(request(b"\x05\x01\x00\x03\xffcut short").await.is_err());
     }

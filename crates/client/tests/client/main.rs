@@ -13,4 +13,5 @@ mod paths;
 mod patience;
 mod proxies;
 mod resumption;
+mod udp;
 mod world;

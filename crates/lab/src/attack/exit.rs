@@ -105,7 +105,9 @@ impl Dial for Exit {
     ) -> Result<Box<dyn Transport>, Denial> {
         let inner = self.honest.dial(client, target).await?;
         let destination = match target {
-            Target::Host { host, port } => format!("{host}:{port}"),
+            Target::Host { host, port } | Target::Datagrams { host, port } => {
+                format!("{host}:{port}")
+            }
             Target::Relay(next) => next.address.to_string(),
         };
         let shared = self.shared.clone();

@@ -13,6 +13,7 @@ use tollgate_protocol::{Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
 
+use super::datagram::UdpFlow;
 use super::own_network::{OwnNetwork, OwnNetworkCache};
 use super::source_address::SourceAddresses;
 use crate::schedule::queue_bytes;
@@ -63,7 +64,8 @@ impl Internet {
         }
     }
 
-    async fn exit(&self, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
+    /// The addresses of a host that the policy allows. There is at least one.
+    async fn allowed(&self, host: &str, port: u16) -> Result<Vec<SocketAddr>, Denial> {
         if !self.policy.enabled {
             return Err(Denial::NotAnExit);
         } else if !self.policy.may_resolve(host, port) {
@@ -82,6 +84,20 @@ impl Internet {
         if allowed.is_empty() {
             return Err(Denial::Forbidden);
         }
+        Ok(allowed)
+    }
+
+    async fn exit_udp(&self, host: &str, port: u16) -> Result<UdpFlow, Denial> {
+        for address in self.allowed(host, port).await? {
+            if let Ok(flow) = UdpFlow::open(address, self.source).await {
+                return Ok(flow);
+            }
+        }
+        Err(Denial::Refused)
+    }
+
+    async fn exit(&self, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
+        let allowed = self.allowed(host, port).await?;
         let stream = TcpStream::connect_to_any(allowed, self.source).await;
         let stream = stream.map_err(|_| Denial::Refused)?;
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
@@ -146,6 +162,7 @@ impl Dial for Internet {
     async fn dial(&self, _: PayingClient, target: &Target) -> Result<Box<dyn Transport>, Denial> {
         match target {
             Target::Host { host, port } => Ok(Box::new(self.exit(host, *port).await?)),
+            Target::Datagrams { host, port } => Ok(Box::new(self.exit_udp(host, *port).await?)),
             Target::Relay(next) => self.forward(next).await,
         }
     }

@@ -4,6 +4,7 @@
 
 mod admission;
 mod control;
+mod datagram;
 mod decoy;
 mod egress;
 mod ledger;

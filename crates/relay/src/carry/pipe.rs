@@ -61,9 +61,11 @@ impl Pipes {
         request: Request<RecvStream>,
         mut respond: SendResponse<Bytes>,
     ) {
+        let target = Target::of(&request);
+        let is_udp = matches!(target, Ok(Target::Datagrams { .. }));
         let dialled = tokio::select! {
             biased;
-            dialled = self.dial(peer, Target::of(&request)) => dialled,
+            dialled = self.dial(peer, target) => dialled,
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return peer.dials.lock().charge(1.0),
         };
         let (onward, _permit) = match dialled {
@@ -85,11 +87,16 @@ impl Pipes {
             upload: Bytes::new(),
             reading: true,
             writing: true,
+            is_answered: false,
             order: [Direction::Up, Direction::Down(stream)],
         };
         peer.meter.handle_streams_changed();
         if poll_fn(|cx| pipe.poll(cx)).await.is_err() {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
+        }
+        // UDP has no handshake to fail, so a scan shows only as flows that nobody answered.
+        if is_udp && !pipe.is_answered {
+            peer.dials.lock().charge(1.0);
         }
         peer.meter.with(|sessions, id| sessions.handle_stream_end(id, stream));
         peer.meter.handle_streams_changed();
@@ -129,6 +136,8 @@ struct Pipe<'a> {
     upload: Bytes,
     reading: bool,
     writing: bool,
+    /// The destination has sent something.
+    is_answered: bool,
     /// The direction that carried last comes second.
     order: [Direction; 2],
 }
@@ -193,6 +202,7 @@ impl Pipe<'_> {
         let onward = Pin::new(&mut self.onward);
         let bytes = ready!(poll_read_buf(onward, cx, &mut (&mut chunk).limit(room)))?;
         chunk.shrink_to_fit();
+        self.is_answered |= bytes > 0;
         self.send.send_data(chunk.into(), bytes == 0).map_err(io::Error::other)?;
         Poll::Ready(Ok(bytes))
     }

@@ -1,0 +1,86 @@
+//! Datagrams through SOCKS5, over real relays.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, UdpSocket};
+use tokio::time::timeout;
+use tollgate_client::{Client, Config, Hops};
+
+use crate::world::{World, content, signed, until};
+
+/// The connection that holds an association open, and a socket that is connected to its port.
+async fn associate(client: &Client) -> (TcpStream, UdpSocket) {
+    let mut control = TcpStream::connect(client.addresses().socks.unwrap()).await.unwrap();
+    control.write_all(b"\x05\x01\x00\x05\x03\x00\x01\0\0\0\0\0\0").await.unwrap();
+    let mut replies = [0; 12];
+    control.read_exact(&mut replies).await.unwrap();
+    assert_eq!(replies[..10], [5, 0, 5, 0, 0, 1, 127, 0, 0, 1]);
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    socket.connect(("127.0.0.1", u16::from_be_bytes([replies[10], replies[11]]))).await.unwrap();
+    (control, socket)
+}
+
+fn datagram(to: SocketAddr, payload: &[u8]) -> Vec<u8> {
+    [b"\0\0\0\x01\x7f\0\0\x01", &to.port().to_be_bytes()[..], payload].concat()
+}
+
+async fn echo() -> SocketAddr {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap();
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok((size, from)) = socket.recv_from(&mut buffer).await {
+            socket.send_to(&buffer[..size], from).await.unwrap();
+        }
+    });
+    address
+}
+
+async fn round_trip(socket: &UdpSocket, sent: &[u8]) {
+    let mut answer = vec![0; 1 << 16];
+    socket.send(sent).await.unwrap();
+    let size = timeout(Duration::from_secs(30), socket.recv(&mut answer)).await.unwrap().unwrap();
+    assert!(answer[..size] == *sent, "a datagram of {} bytes came back changed", sent.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn datagrams_of_any_size_cross_two_hops_and_the_exit_is_paid_for_exactly_those() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    let (control, socket) = associate(&client).await;
+    let servers = [echo().await, echo().await];
+    let mut carried = 0;
+    for (index, size) in [0, 1, 1200, 20_000, 65_000].repeat(4).into_iter().enumerate() {
+        round_trip(&socket, &datagram(servers[index % 2], &content(size))).await;
+        carried += 2 * (size + 2);
+    }
+    assert_eq!(client.status().paths[0].streams, 2);
+    drop(control);
+    until("the flows to end", || client.status().paths[0].streams == 0).await;
+    client.stop().await.unwrap();
+    assert_eq!(signed(&client, Some(world.relays[1].id())), carried);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_forbidden_port_nor_another_hosts_datagram_is_served() {
+    let server = echo().await;
+    let forbidden = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut world = World::new(&[]).await;
+    world.allow_ports = vec![443, server.port()];
+    world.add_wired(0, true).await;
+    let client = world.client(world.config(), 1).await;
+    let (_control, socket) = associate(&client).await;
+    let intruder = std::net::UdpSocket::bind("127.0.0.2:0").unwrap();
+    intruder.send_to(&datagram(server, b"intruder"), socket.peer_addr().unwrap()).unwrap();
+    socket.send(&datagram(forbidden.local_addr().unwrap(), b"forbidden")).await.unwrap();
+    round_trip(&socket, &datagram(server, b"allowed")).await;
+    until("the forbidden flow to be given up", || client.status().failed_connections == 1).await;
+    for silent in [forbidden, intruder] {
+        silent.set_nonblocking(true).unwrap();
+        assert!(silent.recv(&mut [0; 64]).is_err());
+    }
+    client.stop().await.unwrap();
+    assert_eq!(signed(&client, None), 2 * (7 + 2));
+}
