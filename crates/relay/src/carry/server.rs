@@ -156,7 +156,10 @@ impl Server {
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
         let Some(cpu) = self.cpu_limit.enter(IpPrefix::of(address)) else { return };
         let slot = Arc::new(self.admission.enter(address));
-        let transport = self.scheduler.monitor(socket);
+        // A connection that has resumed a session gives its slot up.
+        let weak_slot = Arc::downgrade(&slot);
+        let is_paying = move || weak_slot.upgrade().is_none_or(|slot| !slot.is_unpaid());
+        let transport = self.scheduler.monitor(socket, is_paying);
         let server = self.clone();
         self.tasks.spawn(async move {
             let served = Box::pin(server.serve(transport, address, slot.clone(), cpu.clone()));

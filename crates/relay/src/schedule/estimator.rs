@@ -168,7 +168,9 @@ impl LinkEstimator {
     }
 
     fn pace_at(&self, gain: f64) -> f64 {
-        (gain * self.capacity() - self.overhead_rate).max(STEP * self.capacity())
+        // Anyone can cause overhead, so it displaces no more than half of the link.
+        let overhead_rate = self.overhead_rate.min(self.capacity() / 2.0);
+        (gain * self.capacity() - overhead_rate).max(STEP * self.capacity())
     }
 
     fn update_rates(&mut self, period: &Period, length: Duration) {
@@ -290,4 +292,19 @@ fn mean_of_first(
 
 fn weight(signal: &CongestionSignal) -> f64 {
     signal.packets.min(MAX_WEIGHT).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_overhead_leaves_half_of_the_link_to_payload() {
+        let mut link = LinkEstimator::new(Duration::ZERO);
+        for period in 0..40 {
+            let flood = Sample { written: 500_000, delivered: 500_000, signal: None };
+            link.handle_sample(flood, period * Sampler::PERIOD);
+        }
+        assert!(link.pace_at(1.0) > 490_000.0, "{link:?}");
+    }
 }

@@ -77,10 +77,16 @@ impl Scheduler {
         }
     }
 
-    /// Has a connection report what it sees of the link.
-    pub fn monitor<S: Socket>(&self, socket: S) -> impl Transport + use<S> {
+    /// Has a connection report what it sees of the link. Congestion can be staged, so its signals count
+    /// only while it `is_paying`.
+    pub fn monitor<S: Socket, F: Fn() -> bool + Send + 'static>(
+        &self,
+        socket: S,
+        is_paying: F,
+    ) -> impl Transport + use<S, F> {
         let scheduler = self.clone();
-        Monitored::new(socket, queue_bytes(self.limit()), move |sample| {
+        Monitored::new(socket, queue_bytes(self.limit()), move |mut sample| {
+            sample.signal = sample.signal.filter(|_| is_paying());
             scheduler.0.state.lock().round_robin.handle_sample(sample, scheduler.now());
         })
     }

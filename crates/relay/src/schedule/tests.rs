@@ -1,11 +1,16 @@
 //! The scheduler in front of a modelled link.
 
+use std::pin::Pin;
 use std::time::Duration;
 
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::Rate;
+use tollgate_transport::Transport;
+use tollgate_transport::monitor::{Socket, SocketTotals};
 
-use super::Limits;
 use super::model::{Outcome, USER, User, World};
+use super::{Limits, Scheduler};
 
 /// A relay with greedy users, after it has had time to learn its link.
 fn busy(limit_mbps: u64, link_mbps: f64, buffer_ms: u64, users: u64) -> World {
@@ -406,4 +411,38 @@ fn a_claim_that_only_trickles_leaves_the_link_to_a_later_one() {
     world.claim(pull, 51.0);
     let share = share_under_staged_bursts(&mut world, pull);
     assert!(share > 0.75, "{share}");
+}
+
+/// A connection that loses half of what it sends.
+struct LossySocket(DuplexStream, Instant);
+
+impl Socket for LossySocket {
+    fn stream(&mut self) -> Pin<&mut impl Transport> {
+        Pin::new(&mut self.0)
+    }
+
+    fn totals(&self) -> Option<SocketTotals> {
+        let sent = self.1.elapsed().as_millis() as u32;
+        Some(SocketTotals { delivered: sent.into(), sent, lost: sent / 2, ..Default::default() })
+    }
+
+    fn limit_unsent(&self, _: u32) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_paying_connections_can_make_the_link_look_congested() {
+    for is_paying in [false, true] {
+        let scheduler = Scheduler::new(Rate::mbps(10));
+        let mut connections = [(); 4].map(|()| {
+            let (near, far) = tokio::io::duplex(100);
+            (scheduler.monitor(LossySocket(near, Instant::now()), move || is_paying), far)
+        });
+        for _ in 0..30 {
+            for (connection, _) in &mut connections {
+                connection.write_u8(0).await.unwrap();
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(scheduler.is_congested(), is_paying);
+    }
 }
