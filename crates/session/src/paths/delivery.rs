@@ -8,6 +8,10 @@ use tollgate_runtime::Instant;
 
 use crate::Liveness;
 
+/// 2 Mbit/s, in bytes a second. A path that has not been timed is expected to give at least this, so a
+/// client that uses only one site still leaves a relay that crawls.
+pub(super) const MODEST_SPEED: f64 = 250_000.0;
+
 /// Moving averages of a relay's speed and of its share of connections that went well. Its published
 /// score plays no part, since a relay can show probers more than it gives users.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -74,6 +78,10 @@ pub struct Transfer {
 /// A transfer runs from a request to the last byte before the next pause, so a relay gains nothing by
 /// holding data back and sending it in bursts. A long one is reported in laps. Each counts all that the
 /// path received meanwhile, so that parallel connections do not make their own path look slow.
+///
+/// A pause of 10 s may be a long poll, or a relay that imitates one to stop the clock. It counts as
+/// `min(pause, bytes that follow / MODEST_SPEED)`. That is next to nothing for a message, and keeps a
+/// download from reading as fast.
 #[derive(Debug, Default)]
 pub struct Stopwatch {
     lap: Option<Lap>,
@@ -88,6 +96,8 @@ struct Lap {
     own_bytes: u64,
     /// Time spent waiting for the relay, and not for the application.
     waited: Duration,
+    /// The pause before it, if that was too long to be part of a transfer.
+    pause: Duration,
 }
 
 /// A moment, and the path's count of bytes received by then.
@@ -98,6 +108,7 @@ impl Stopwatch {
     pub const LAP: Duration = Liveness::MIN_TIMEOUT.saturating_mul(2);
     /// About three round trips of slow start. Anything smaller says nothing of a link.
     const LEAST_BYTES: u64 = 64_000;
+    const LONG_PAUSE: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
     /// The application wrote something. `received` is the path's count, here and below.
     pub fn handle_write(&mut self, now: Instant, received: ByteCount) -> Option<Transfer> {
@@ -107,7 +118,7 @@ impl Stopwatch {
         if self.lap.is_some_and(is_flowing) {
             return None;
         }
-        self.restart((now, received))
+        self.restart((now, received), Duration::ZERO)
     }
 
     /// The application wants data, and there is none.
@@ -123,16 +134,20 @@ impl Stopwatch {
         received: ByteCount,
     ) -> Option<Transfer> {
         let waiting_since = self.waiting_since.take();
-        // After this long it is the destination that had nothing to say, as in a long poll.
-        let lap = self.lap.as_mut().filter(|lap| now < lap.end.0 + 2 * Liveness::MAX_TIMEOUT);
-        let Some(lap) = lap else { return self.restart((now, received)) };
+        let Some(lap) = &mut self.lap else { return self.restart((now, received), Duration::ZERO) };
+        let pause = now.saturating_duration_since(lap.end.0);
+        if pause >= Self::LONG_PAUSE {
+            let was_waiting = waiting_since.is_some_and(|since| since < lap.end.0 + pause / 2);
+            let pause = if was_waiting { pause } else { Duration::ZERO };
+            return self.restart((now, received), pause);
+        }
         if let Some(since) = waiting_since {
             lap.waited += now.saturating_duration_since(since.max(lap.start.0));
         }
         lap.own_bytes += bytes.0;
         lap.end = (now, received);
         if lap.own_bytes >= Self::LEAST_BYTES && lap.duration() >= Self::LAP {
-            return self.restart((now, received));
+            return self.restart((now, received), Duration::ZERO);
         }
         None
     }
@@ -140,14 +155,16 @@ impl Stopwatch {
     /// The connection is over.
     pub fn finish(&mut self) -> Option<Transfer> {
         let lap = self.lap.take()?;
-        let duration = lap.duration();
-        let is_telling = lap.own_bytes >= Self::LEAST_BYTES && lap.waited > duration / 2;
+        let pause = lap.pause.min(Duration::from_secs_f64(lap.own_bytes as f64 / MODEST_SPEED));
+        let duration = pause + lap.duration();
+        let is_telling = lap.own_bytes >= Self::LEAST_BYTES && pause + lap.waited > duration / 2;
         is_telling.then(|| Transfer { bytes: lap.end.1 - lap.start.1, duration })
     }
 
-    fn restart(&mut self, mark: Mark) -> Option<Transfer> {
+    fn restart(&mut self, mark: Mark, pause: Duration) -> Option<Transfer> {
         let finished = self.finish();
-        self.lap = Some(Lap { start: mark, end: mark, own_bytes: 0, waited: Duration::ZERO });
+        self.lap =
+            Some(Lap { start: mark, end: mark, own_bytes: 0, waited: Duration::ZERO, pause });
         finished
     }
 }
@@ -190,6 +207,14 @@ mod tests {
         assert_eq!(timed(&[(100, 100_000); 10], 0, false), Some(1000));
         assert_eq!(timed(&[(990, 500_000), (10, 500_000)], 0, false), Some(1000));
         assert_eq!(timed(&[(4000, 1_000_000); 3], 0, false), Some(250));
+    }
+
+    #[test]
+    fn a_relay_cannot_stop_the_clock_by_imitating_a_long_poll() {
+        let mut pieces = vec![(100, 1000), (11_000, 1000)];
+        pieces.extend([(20, 100_000); 10]);
+        assert_eq!(timed(&pieces, 0, false), Some(238));
+        assert_eq!(timed(&pieces, 0, true), None);
     }
 
     #[test]

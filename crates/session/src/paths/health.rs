@@ -11,12 +11,10 @@ use tollgate_protocol::{ByteCount, Rate};
 use super::assign::Connection;
 use super::backoff::Clock;
 use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionId, Stall};
+use super::delivery::MODEST_SPEED;
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
-/// 2 Mbit/s, in bytes a second. A path that has not been timed is expected to give at least this, so a
-/// client that uses only one site still leaves a relay that crawls.
-pub(super) const MODEST_SPEED: f64 = 250_000.0;
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

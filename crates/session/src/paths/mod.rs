@@ -74,7 +74,7 @@ pub struct Pool {
     recent_bytes: (f64, Instant),
     /// The shortest timeout among the sessions, which stands in for that of a relay not yet reached.
     usual_timeout: Duration,
-    /// [`health::MODEST_SPEED`], or less once several paths have shown the user's own link to be slower.
+    /// [`delivery::MODEST_SPEED`], or less once several paths have shown the user's own link to be slower.
     modest_speed: f64,
     good_paths: usize,
     /// After a path is lost, no fee is paid until then unless a user is waiting. The path may come
@@ -338,7 +338,7 @@ impl Pool {
             used: now,
             recent_bytes: (0.0, now),
             usual_timeout: Liveness::MIN_TIMEOUT,
-            modest_speed: health::MODEST_SPEED,
+            modest_speed: delivery::MODEST_SPEED,
             good_paths: 0,
             hold_down: now,
             next_trial: now,
