@@ -284,6 +284,7 @@ impl Paths {
         let roster = self.roster.lock();
         state.pool.set_relays(roster.known.relays.iter().map(|(&id, entry)| {
             let candidate = Candidate {
+                score: entry.score,
                 id,
                 address: entry.contact.address,
                 exit: entry.exit.clone(),

@@ -3,9 +3,12 @@
 //! A site stays on its exit while that path is good, since logins are often tied to an address. A new
 //! site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
+//! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
+//! (`demand.rs`).
 
 use std::collections::BTreeSet;
 
+use rand::seq::IndexedRandom;
 use tollgate_protocol::RelayId;
 use tollgate_runtime::Instant;
 
@@ -98,6 +101,8 @@ impl Pool {
     /// When a path is added, a site that downloads in bulk moves there between connections if it can
     /// expect under this share of that where it is. Three such sites against one just qualify.
     const CROWDED_OUT: f64 = 0.7;
+    /// Expectations that are within this factor differ by chance.
+    const AS_GOOD: f64 = 0.9;
 
     /// Whether a path could take a connection now: to this destination, or to most.
     pub fn has_path(&self, to: Option<&Destination>, besides: &[SessionId]) -> bool {
@@ -129,7 +134,7 @@ impl Pool {
         self.rank(&mut paths, |_| 0);
         paths.truncate(self.settings.paths);
         self.rank(&mut paths, |path| self.rivals(path, &to.site, now));
-        let best = *paths.first()?;
+        let best = self.draw_among_best(&paths, &to.site, now)?;
         let path = match pin.zip(home).filter(|_| is_home_eligible) {
             Some((pin, home)) if self.should_stay(&to.site, pin, home, best, now) => home,
             _ => best,
@@ -172,6 +177,7 @@ impl Pool {
             ConnectionEvent::Answered => connection.is_unanswered = false,
             ConnectionEvent::Timed(transfer) => {
                 connection.active = now;
+                self.demand.record(transfer);
                 if let Some(pin) = self.pins.get_mut(&connection.site) {
                     pin.is_bulk |= transfer.duration >= Stopwatch::LAP;
                 }
@@ -220,9 +226,32 @@ impl Pool {
         paths.sort_by_cached_key(|&path| {
             // Positive floats are ordered as their bits are.
             let share = std::cmp::Reverse(self.share(path, rivals(path)).to_bits());
-            let is_timed = self.speed(path, ServiceRecord::speed).is_some();
-            (self.health(path), share, is_timed, self.hops(path).count(), path)
+            (self.health(path), share, self.is_timed(path), self.hops(path).count(), path)
         });
+    }
+
+    /// The first of these ranked paths, or any other that has been timed as just as good.
+    fn draw_among_best(
+        &mut self,
+        ranked: &[SessionId],
+        site: &str,
+        now: Instant,
+    ) -> Option<SessionId> {
+        let kind = |path| (self.health(path), self.hops(path).count());
+        let share = |path| self.share(path, self.rivals(path, site, now));
+        let &first = ranked.first()?;
+        if !self.is_timed(first) {
+            return Some(first);
+        }
+        let mut equals = ranked.to_vec();
+        equals.retain(|&path| {
+            kind(path) == kind(first) && share(path) >= Self::AS_GOOD * share(first)
+        });
+        equals.choose(&mut self.random).copied()
+    }
+
+    fn is_timed(&self, path: SessionId) -> bool {
+        self.speed(path, ServiceRecord::speed).is_some()
     }
 
     fn eligible(

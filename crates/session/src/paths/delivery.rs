@@ -25,7 +25,7 @@ pub struct ServiceRecord {
 
 impl ServiceRecord {
     /// A half-life of three samples, so three failures in a row make a relay unreliable.
-    const DECAY: f64 = 0.79;
+    pub(super) const DECAY: f64 = 0.79;
     /// Evidence this old is dropped, which gives a relay that was slow another try.
     const LIFE_EPOCHS: u64 = 3;
     /// Less than this, in short transfers, measures round trips rather than a link.
@@ -71,6 +71,8 @@ pub struct Transfer {
     pub bytes: ByteCount,
     /// In how long.
     pub duration: Duration,
+    /// The same as `bytes`, with that of the download's earlier laps.
+    pub download: ByteCount,
 }
 
 /// Times the downloads of one connection, which it sees only as ciphertext.
@@ -93,6 +95,8 @@ struct Lap {
     start: Mark,
     /// When data last arrived.
     end: Mark,
+    /// The path's count when the download's first lap began.
+    origin: ByteCount,
     own_bytes: u64,
     /// Time spent waiting for the relay, and not for the application.
     waited: Duration,
@@ -147,7 +151,10 @@ impl Stopwatch {
         lap.own_bytes += bytes.0;
         lap.end = (now, received);
         if lap.own_bytes >= Self::LEAST_BYTES && lap.duration() >= Self::LAP {
-            return self.restart((now, received), Duration::ZERO);
+            let origin = lap.origin;
+            let finished = self.restart((now, received), Duration::ZERO);
+            self.lap = self.lap.map(|next| Lap { origin, ..next });
+            return finished;
         }
         None
     }
@@ -158,13 +165,20 @@ impl Stopwatch {
         let pause = lap.pause.min(Duration::from_secs_f64(lap.own_bytes as f64 / MODEST_SPEED));
         let duration = pause + lap.duration();
         let is_telling = lap.own_bytes >= Self::LEAST_BYTES && pause + lap.waited > duration / 2;
-        is_telling.then(|| Transfer { bytes: lap.end.1 - lap.start.1, duration })
+        let bytes = lap.end.1 - lap.start.1;
+        is_telling.then(|| Transfer { bytes, duration, download: lap.end.1 - lap.origin })
     }
 
     fn restart(&mut self, mark: Mark, pause: Duration) -> Option<Transfer> {
         let finished = self.finish();
-        self.lap =
-            Some(Lap { start: mark, end: mark, own_bytes: 0, waited: Duration::ZERO, pause });
+        self.lap = Some(Lap {
+            start: mark,
+            end: mark,
+            origin: mark.1,
+            own_bytes: 0,
+            waited: Duration::ZERO,
+            pause,
+        });
         finished
     }
 }

@@ -10,8 +10,8 @@ use tollgate_protocol::{ByteCount, Rate};
 
 use super::assign::Connection;
 use super::backoff::Clock;
-use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionId, Stall};
 use super::delivery::MODEST_SPEED;
+use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionId, Stall};
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
@@ -126,7 +126,8 @@ impl Pool {
 
     /// From 0 to 1. A path that has not been timed counts as being as fast as the best.
     pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
-        let speed = self.relative(self.speed(path, read), read);
+        let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
+        let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
         let reliability = self.relay_of(path).history.delivery.reliability();
         speed
             * reliability
@@ -136,7 +137,11 @@ impl Pool {
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
     pub(super) fn has_poor_record(&self, relay: &Relay) -> bool {
         let delivery = &relay.history.delivery;
-        let speed = self.relative(delivery.conclusive_speed(), ServiceRecord::conclusive_speed);
+        let speed = self.relative(
+            delivery.conclusive_speed(),
+            relay.candidate.score,
+            ServiceRecord::conclusive_speed,
+        );
         speed * delivery.reliability() <= POOR
     }
 
@@ -213,12 +218,13 @@ impl Pool {
         self.hops(path).any(|hop| self.sessions[&hop].status.is_draining)
     }
 
-    /// A speed as a share of the best among the paths that work.
-    fn relative(&self, speed: Option<f64>, read: ReadSpeed) -> f64 {
+    /// A speed as a share of the best among the paths that work, or of a sufficient one if that is less.
+    fn relative(&self, speed: Option<f64>, score: Option<Rate>, read: ReadSpeed) -> f64 {
         let Some(speed) = speed else { return 1.0 };
         let speeds =
             self.working_paths().map(|path| self.speed(path, read).unwrap_or(self.modest_speed));
-        speed / speeds.fold(speed, f64::max)
+        let wanted = speeds.fold(speed, f64::max).min(self.demand.sufficient_speed(score));
+        (speed / wanted).min(1.0)
     }
 
     fn working_paths(&self) -> impl Iterator<Item = SessionId> {

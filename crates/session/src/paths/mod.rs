@@ -7,7 +7,8 @@
 //! into its *quality*:
 //!
 //! ```text
-//! quality = speed / best path's speed × share of connections that went well × (1/2 if draining or credit-blocked)
+//! quality = min(1, speed / min(best path's speed, sufficient speed))
+//!         × share of connections that went well × (1/2 if draining or credit-blocked)
 //! ```
 //!
 //! A path is *good* if it answers pings, has money, and its quality is over 1/2. New connections go
@@ -22,6 +23,7 @@
 mod assign;
 mod backoff;
 mod delivery;
+mod demand;
 mod funds;
 mod health;
 mod plan;
@@ -37,13 +39,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{ByteCount, ExitPolicy, Params, RelayId};
+use tollgate_protocol::{ByteCount, ExitPolicy, Params, Rate, RelayId};
 use tollgate_runtime::Instant;
 
 pub use self::assign::{Assignment, ConnectionEvent, Destination, Stall, WaiterId};
 use self::assign::{Connection, Pin};
 use self::backoff::{Backoff, Clock};
 pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
+use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
 use crate::{Liveness, Responsiveness};
@@ -76,6 +79,7 @@ pub struct Pool {
     usual_timeout: Duration,
     /// [`delivery::MODEST_SPEED`], or less once several paths have shown the user's own link to be slower.
     modest_speed: f64,
+    demand: Demand,
     good_paths: usize,
     /// After a path is lost, no fee is paid until then unless a user is waiting. The path may come
     /// back, and the clients of a blocked relay must not all turn to the ledger at once.
@@ -130,6 +134,8 @@ pub struct Candidate {
     pub is_behind_nat: bool,
     /// Its weight when a new relay is drawn. Zero rules it out.
     pub weight: f64,
+    /// Its published score. It earns nothing here, and only raises the speed that is expected of it.
+    pub score: Option<Rate>,
 }
 
 /// What the client has learnt of a relay at first hand, and keeps across restarts.
@@ -339,6 +345,7 @@ impl Pool {
             recent_bytes: (0.0, now),
             usual_timeout: Liveness::MIN_TIMEOUT,
             modest_speed: delivery::MODEST_SPEED,
+            demand: Demand::default(),
             good_paths: 0,
             hold_down: now,
             next_trial: now,

@@ -81,7 +81,8 @@ fn a_site_stays_on_its_exit_while_that_is_good_and_leaves_when_it_is_not() {
 fn a_relay_that_slows_its_users_loses_their_bytes_and_keeps_its_channel() {
     let mut share = 0.0;
     for seed in 0..10 {
-        let mut world = busy(Hops::Auto, &[exit(6.0), exit(20.0), exit(20.0)], seed);
+        let cheat = world::Relay { mbps: 6.0, ..exit(20.0) };
+        let mut world = busy(Hops::Auto, &[cheat, exit(20.0), exit(20.0)], seed);
         world.delivered.clear();
         for site in 0..40 {
             world.fetch(&format!("{site}.example"), 3 * MB / 2);
@@ -91,6 +92,33 @@ fn a_relay_that_slows_its_users_loses_their_bytes_and_keeps_its_channel() {
         assert!(world.is_prepaid(0));
     }
     assert!(share < 0.05, "it kept {share} of the bytes, where an equal relay would have a third");
+}
+
+#[test]
+fn short_downloads_are_spread_over_all_paths_that_are_fast_enough() {
+    let mut world = busy(Hops::Auto, &[exit(100.0), exit(10.0), exit(10.0)], 0);
+    world.delivered.clear();
+    for site in 0..90 {
+        world.fetch(&format!("{site}.example"), MB);
+    }
+    let megabytes: Vec<_> = world.delivered.values().map(|bytes| bytes / MB).collect();
+    assert!(megabytes.len() == 3 && megabytes[0] < 42, "{megabytes:?}");
+}
+
+#[test]
+fn long_downloads_still_find_the_fastest_path() {
+    for seed in 0..5 {
+        let mut world = busy(Hops::Auto, &[exit(100.0), exit(10.0), exit(10.0)], seed);
+        for site in 0..3 {
+            world.fetch(&format!("{site}.example"), 50 * MB);
+        }
+        for _ in 0..3 {
+            for site in 0..3 {
+                world.fetch(&format!("{site}.example"), 50 * MB);
+                assert_eq!(world.last_exit(), 0, "seed {seed}");
+            }
+        }
+    }
 }
 
 #[test]

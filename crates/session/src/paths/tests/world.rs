@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tollgate_protocol::{Amount, ByteCount, Epoch, ExitPolicy, Params, RelayId};
+use tollgate_protocol::{Amount, ByteCount, Epoch, ExitPolicy, Params, Rate, RelayId};
 use tollgate_runtime::Instant;
 
 use crate::paths::*;
@@ -26,6 +26,7 @@ pub enum State {
 pub struct Relay {
     pub is_exit: bool,
     pub mbps: f64,
+    pub score_mbps: f64,
     pub state: State,
     pub is_known: bool,
     pub port: u16,
@@ -33,7 +34,15 @@ pub struct Relay {
 }
 
 pub fn exit(mbps: f64) -> Relay {
-    Relay { is_exit: true, mbps, state: State::Up, is_known: true, port: 443, reaches_ledger: true }
+    Relay {
+        is_exit: true,
+        mbps,
+        score_mbps: mbps,
+        state: State::Up,
+        is_known: true,
+        port: 443,
+        reaches_ledger: true,
+    }
 }
 
 pub fn volunteer(mbps: f64) -> Relay {
@@ -222,6 +231,7 @@ impl World {
                 exit: relay.is_exit.then(ExitPolicy::default),
                 is_behind_nat: false,
                 weight: 1.0,
+                score: Some(Rate((relay.score_mbps * 1e6) as u64)),
             };
             (candidate, self.pool.history(id(number)).unwrap_or_default())
         })
