@@ -1,0 +1,100 @@
+//! A run's relays and their links. Rates are in bytes a second.
+
+use std::net::Ipv4Addr;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tollgate_directory::Dealer;
+use tollgate_protocol::testing::payout;
+use tollgate_protocol::{ByteCount, Digest, Rate, RelayId, RoutedPrefix};
+
+use crate::attack::{Ring, Sybils};
+use crate::world::World;
+
+pub const BYTES_PER_MBIT: f64 = 125_000.0;
+
+pub struct Relays {
+    /// In order of size.
+    pub all: Vec<Relay>,
+    pub dealer: Dealer,
+    /// The sum of all links when nobody cheats, which sets the demand whatever the ring does.
+    pub honest_capacity: f64,
+    ring: Ring,
+}
+
+pub struct Relay {
+    /// The number of the first relay on its link.
+    pub link: usize,
+    pub link_rate: f64,
+    pub is_ring: bool,
+    /// What it has carried in this epoch, and in all those after the warm-up.
+    pub carried: f64,
+    pub earned: f64,
+    score: f64,
+}
+
+impl Relays {
+    pub fn new(world: &World, ring: Ring, seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let payload = |mbps: f64| World::PAYLOAD_SHARE * BYTES_PER_MBIT * mbps;
+        let mut rates: Vec<_> =
+            (0..world.relays).map(|_| payload(world.relay_mbps.sample(rng))).collect();
+        rates.sort_by(f64::total_cmp);
+        let largest = payload(world.relay_mbps.max);
+        let part = largest / world.identities_per_link as f64;
+        let mut dealer = Dealer::new(Digest::of("secret", &seed));
+        let mut all = Vec::new();
+        for (number, &own) in rates.iter().enumerate() {
+            let is_ring = number % 10 == 5;
+            let shared = number - number % (10 * world.identities_per_link) + 5;
+            let conduct = if is_ring { ring } else { Ring::Honest(1.0) };
+            let (link, link_rate, score) = match conduct {
+                Ring::Honest(share) => (number, share * own, share * own),
+                Ring::Throttles(..) | Ring::Pauses(_) => (number, own, own),
+                Ring::Sybils(Sybils::Separate) => (number, part, part),
+                Ring::Sybils(Sybils::Split | Sybils::OnePrefix) => (shared, largest, part),
+                Ring::Sybils(_) => (shared, largest, largest),
+            };
+            all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score });
+            let block = if conduct == Ring::Sybils(Sybils::OnePrefix) { link } else { number };
+            let prefix = RoutedPrefix::of(Ipv4Addr::from_bits((block as u32) << 16).into());
+            if conduct != Ring::Sybils(Sybils::Single) || link == number {
+                dealer.insert(id_of(number), prefix, true);
+            }
+        }
+        let mut relays = Self { all, dealer, honest_capacity: rates.iter().sum(), ring };
+        relays.settle(world.epoch_s, false);
+        relays
+    }
+
+    pub fn score(&self, id: RelayId) -> Rate {
+        Rate(8 * self.all[number_of(id)].score as u64)
+    }
+
+    /// Tells the dealer of an epoch's scores and traffic.
+    pub fn settle(&mut self, epoch_s: f64, is_judged: bool) {
+        let mut rows = Vec::new();
+        for (number, relay) in self.all.iter_mut().enumerate() {
+            let mut signed = std::mem::take(&mut relay.carried);
+            if is_judged {
+                relay.earned += signed;
+            }
+            if relay.is_ring && self.ring == Ring::Sybils(Sybils::SelfDealing) {
+                signed = relay.score * epoch_s;
+            }
+            let score = Rate(8 * relay.score as u64);
+            rows.push(payout(id_of(number), Some(score), ByteCount(signed as u64)));
+        }
+        self.dealer.settle(&rows, (epoch_s * 1000.0) as u64, |_| true);
+    }
+}
+
+fn id_of(number: usize) -> RelayId {
+    let mut id = [0; 32];
+    id[..2].copy_from_slice(&(number as u16).to_le_bytes());
+    RelayId(id)
+}
+
+pub fn number_of(id: RelayId) -> usize {
+    u16::from_le_bytes([id.0[0], id.0[1]]).into()
+}
