@@ -263,7 +263,8 @@ impl Testbed {
 /// A user who has the network file keeps a socket to each validator, and a process may have only so
 /// many open. Those for whom there is no room reach the ledger through relays, as behind a wall.
 fn users_with_files(setup: &Setup, here: &[Member]) -> anyhow::Result<usize> {
-    const FILES_EACH: usize = 8;
+    /// Three paths, a fourth on trial, an origin's end of each download, a runtime and a wallet.
+    const FILES_EACH: usize = 12;
     const MAX_AT_A_VALIDATOR: usize = 2_000;
     let users: Vec<_> = here
         .iter()
