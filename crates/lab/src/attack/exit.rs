@@ -232,7 +232,12 @@ impl Tampered {
             let link_seconds = flow.bytes[DOWN] as f64 * 8.0 / shared.link_bps;
             self.takes_turns = link_lock.used(now, self.bytes[DOWN], link_seconds);
         }
-        if pace < 1.0 {
+        if let Some(pause_s) = state.strategy.pause_s.filter(|_| pace < 1.0 && way == DOWN) {
+            self.spared = true;
+            state.served.1 += if flow.probe { 0.0 } else { pause_s * shared.link_bps / 8.0 };
+            let until = now + Duration::from_secs_f64(pause_s.max(0.0));
+            self.pause[way] = Some(Box::pin(sleep_until(until.into())));
+        } else if pace < 1.0 {
             // Timers are coarse, so the lane may make up for a few milliseconds that it lost.
             let start = state.free.max(now - Duration::from_millis(5));
             state.free =

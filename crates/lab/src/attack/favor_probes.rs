@@ -15,6 +15,7 @@ pub(super) fn strategy(honest: Strategy, adversary: &Adversary, view: RelayView)
         allowance_s,
         spared_share,
         rest_epochs,
+        pause_s,
         ..
     } = adversary.kind
     else {
@@ -27,7 +28,8 @@ pub(super) fn strategy(honest: Strategy, adversary: &Adversary, view: RelayView)
         user_pace: other_traffic_factor.unwrap_or(0.3).clamp(0.0, 1.0),
         tipped: signals.is_empty() || signals.contains(&Signal::TipOff),
         watchful: *signals != [Signal::TipOff],
-        holds_back: hold_back.unwrap_or(true),
+        holds_back: hold_back.unwrap_or(true) && pause_s.is_none(),
+        pause_s,
         allowance_s: allowance_s.unwrap_or(0.0),
         spared_share: spared_share.unwrap_or(0.0),
         ..honest

@@ -39,6 +39,8 @@ pub struct Strategy {
     pub allowance_s: f64,
     /// The share of each channel's bytes that it sends at full speed all the same, in whole streams.
     pub spared_share: f64,
+    /// The one pause by which it slows a download, if that is how it does so.
+    pub pause_s: Option<f64>,
 }
 
 /// Who is at the other end, for a link model that has no flows to classify.
@@ -63,6 +65,7 @@ impl Strategy {
             holds_back: false,
             allowance_s: 0.0,
             spared_share: 0.0,
+            pause_s: None,
         };
         let Some(adversary) = adversary.filter(|adversary| adversary.from <= view.epoch) else {
             return honest;

@@ -37,7 +37,8 @@ pub enum Attack {
     /// Slows all but suspected probes. It may `hold_back` each answer and then send it at full speed,
     /// give everyone `allowance_s` of its link in an epoch and `spared_share` of its bytes unslowed,
     /// behave for `rest_epochs` after each epoch of cheating, and have its own clients sign for
-    /// `self_deal_share` of its link.
+    /// `self_deal_share` of its link. With `pause_s`, it instead stops each download for that long
+    /// after its first bytes, as a long poll would, and then sends the rest at full speed.
     FavorProbes {
         other_traffic_factor: Option<f64>,
         #[serde(default)]
@@ -46,6 +47,7 @@ pub enum Attack {
         allowance_s: Option<f64>,
         spared_share: Option<f64>,
         rest_epochs: Option<u64>,
+        pause_s: Option<f64>,
         self_deal_share: Option<f64>,
     },
     /// Many relays on one link, each claiming all of it.
