@@ -224,6 +224,9 @@ impl Measurement {
     /// Why the score is what it is, for the relay's operator.
     pub fn explanation(&self) -> &'static str {
         match self.reason {
+            _ if self.is_held_down_by_probers() => {
+                "The probers' own links were full, so the relay may be faster than they could measure."
+            }
             Reason::Sustained => "This is the speed that the relay kept up in most long downloads.",
             Reason::Burst => {
                 "The link is fast for a moment, but this is what it kept up in long downloads."
@@ -267,6 +270,9 @@ impl Measurement {
     /// What the operator can do about it.
     pub fn remedy(&self) -> &'static str {
         match self.reason {
+            _ if self.is_held_down_by_probers() => {
+                "Nothing at your end: the score rises when faster probers are drawn."
+            }
             Reason::Sustained => "If you expected more, check your upload speed and rate limit.",
             Reason::Burst => {
                 "Nothing: many providers allow bursts. If the link has been upgraded, the score follows."
@@ -291,6 +297,14 @@ impl Measurement {
                     .remedy()
             }
         }
+    }
+
+    /// Whether most of the committee could take in no more than they read, and that set the score.
+    fn is_held_down_by_probers(&self) -> bool {
+        let full = self.reports.iter().filter(|report| report.status == ProbeStatus::ProberLimited);
+        let is_measured =
+            matches!(self.reason, Reason::Sustained | Reason::Majority | Reason::SharedLink);
+        is_measured && 2 * full.count() > self.committee.len()
     }
 }
 

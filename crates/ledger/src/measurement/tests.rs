@@ -310,6 +310,50 @@ fn a_rate_that_a_bad_spell_has_lowered_rises_again_at_once_though_the_budget_is_
 }
 
 #[test]
+fn a_newcomer_waits_at_most_two_routine_intervals_behind_a_neighbour_that_spends_the_budget() {
+    let mut world = World::established();
+    world.roster.relays.push(world.roster.relays[0]);
+    let mut waited = 0;
+    for epoch in 0..120 {
+        world.roster.relays[1].id = RelayId([1 + epoch / 3; 32]);
+        if epoch == 60 {
+            let newcomer = RosterRelay { id: RelayId([255; 32]), ..world.roster.relays[0] };
+            world.roster.relays.push(newcomer);
+        }
+        let scored = world.epoch(|relay, _| Some(report(100, [100, 0, 100][relay])));
+        waited +=
+            scored.measurements.iter().skip(2).filter(|row| row.capacity_bps.is_none()).count();
+    }
+    assert!((2..=2 * 24).contains(&waited), "{waited}");
+}
+
+#[test]
+fn fast_neighbours_that_fill_the_probers_links_leave_an_established_relay_most_of_its_score() {
+    let mut world = World::new(&[0]);
+    world.link(20, 20);
+    let first = world.roster.relays[0];
+    world.roster.relays.extend((1..=6).map(|id| RosterRelay { id: RelayId([id; 32]), ..first }));
+    // Probers of 60 Mbps get a seventh from each, and give no figure for the relay that is known to be faster.
+    let crowded = |relay, _| match relay {
+        0 => Some(Report { pull_bps: None, ..report(20, 0) }),
+        _ => Some(report(8, 8)),
+    };
+    let scores = [(); 4].map(|()| verdict(&world.epoch(crowded).measurements[0]).0);
+    assert!(scores.iter().all(|&score| score >= Some(14)), "{scores:?}");
+}
+
+#[test]
+fn a_score_that_slow_probers_hold_down_is_explained_as_theirs() {
+    let mut world = World::established();
+    assert!(world.row(&[25; 9]).explanation().contains("found the relay slower"));
+    let full = Report { status: ProbeStatus::ProberLimited, ..report(25, 25) };
+    let row = world.epoch(|_, _| Some(full)).measurements.remove(0);
+    assert!(
+        row.explanation().contains("own links were full") && row.remedy().starts_with("Nothing")
+    );
+}
+
+#[test]
 fn a_relay_that_moves_to_another_prefix_is_pulled_again() {
     let mut world = World::established();
     world.roster.relays[0].tag = AddressTag([1; 16]);
