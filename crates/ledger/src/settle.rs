@@ -37,8 +37,10 @@ impl BlockRun<'_> {
             earnings.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
-        for &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } in &payouts {
-            scorer.earned(relay, paid_bytes);
+        for row in &payouts {
+            let &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } = row;
+            let carried = row.signed_bytes.saturating_sub(row.probe_bytes);
+            scorer.earned(relay, paid_bytes, carried, length_ms);
             accounts.credit(self.now, relay.account(), amount);
             *fees += fee;
             *burned += burned_bytes.price();

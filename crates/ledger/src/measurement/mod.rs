@@ -233,10 +233,12 @@ impl Scorer {
     }
 
     /// Notes what a relay was paid for the epoch just settled. When probers run short, those that
-    /// earn most are measured first; it touches neither their scores nor their draws.
-    pub fn earned(&mut self, relay: RelayId, paid: ByteCount) {
+    /// earn most are measured first. One whose users signed for more than its pulls showed is pulled
+    /// again. Neither figure enters a score or a draw.
+    pub fn earned(&mut self, relay: RelayId, paid: ByteCount, signed: ByteCount, length_ms: u64) {
         if let Some(record) = Arc::make_mut(&mut self.records).get_mut(&relay) {
             record.earned = paid;
+            record.carried = Rate(signed.0.saturating_mul(8_000) / length_ms.max(1));
         }
     }
 }

@@ -3,7 +3,8 @@
 //! Pulls are ordered until the newest three agree with the sustained rate. So a newcomer gets three, and
 //! one pull that disagrees, a liar's or the first after a real change, brings three more, which outvote
 //! either it or the old ones. A false rate lasts only if three colluders pull in a row: 1 time in 1,000.
-//! Three are also ordered when short probes are much faster or slower than at the time of the pulls.
+//! Three are also ordered when short probes are much faster or slower than at the time of the pulls,
+//! and when the relay carries much more than they showed.
 
 use std::collections::BTreeMap;
 
@@ -100,13 +101,22 @@ pub(super) fn majority(figures: impl Iterator<Item = Rate>, members: usize) -> R
     figures.get(members / 2).copied().unwrap_or(Rate::ZERO)
 }
 
-/// The pulls that a relay with this history and this claim needs.
-pub(super) fn wanted(params: &Params, history: &ScoreHistory, claim: Rate) -> Wanted {
+/// The pulls that a relay needs, given its history, its claim and the rate that it has just carried.
+pub(super) fn wanted(
+    params: &Params,
+    history: &ScoreHistory,
+    claim: Rate,
+    carried: Rate,
+) -> Wanted {
     let sustained = sustained(history);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
     let then = median(history, |pull| pull.probe_bps);
     let now = history.majority_bps.min(claim);
     if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
+        return Wanted::Urgent(QUORUM);
+    }
+    // A distant prober's short probe is over before slow start can show a rise. Users' receipts show it.
+    if carried.min(claim).0 / 5 * 4 > sustained.0 {
         return Wanted::Urgent(QUORUM);
     }
     // Short probes have lowered the score already, but they read a slow link high. If some failed, the

@@ -23,6 +23,8 @@ const FASTEST: Rate = Rate::mbps(10_000);
 pub(super) struct RelayRecord {
     pub history: ScoreHistory,
     pub earned: ByteCount,
+    /// The mean rate that its users signed for in the last epoch.
+    pub carried: Rate,
     /// For how many epochs running too few probers have reported on it.
     left_out: u8,
     /// Whether the last committee with a quorum got anything through it, if there has been one.
@@ -53,7 +55,14 @@ impl RelayRecord {
         };
         let was_pulled = row.reports.iter().any(|report| report.pull_bps.is_some());
         let pulled_in = was_pulled.then_some(tag).or(before.and_then(|record| record.pulled_in));
-        Self { history, earned: ByteCount::ZERO, left_out, answered, pulled_in }
+        Self {
+            history,
+            earned: ByteCount::ZERO,
+            carried: Rate::ZERO,
+            left_out,
+            answered,
+            pulled_in,
+        }
     }
 }
 
@@ -79,7 +88,7 @@ pub(super) fn fill_in(
         let wanted = if has_moved {
             Wanted::Urgent(pulls::QUORUM)
         } else {
-            pulls::wanted(params, history, relay.claim)
+            pulls::wanted(params, history, relay.claim, record.carried)
         };
         relay.pulls = if may_order { budgets.allow(params, relay.tag, wanted) } else { 0 };
 

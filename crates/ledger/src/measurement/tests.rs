@@ -151,6 +151,19 @@ fn a_real_rise_is_noticed_by_short_probes_and_granted_by_pulls() {
 }
 
 #[test]
+fn traffic_over_the_score_brings_pulls_though_short_probes_see_no_rise_but_raises_nothing_itself() {
+    for (carried_mbps, link_mbps, due) in
+        [(110, 200, (0, 100)), (150, 200, (3, 110)), (900, 100, (3, 100))]
+    {
+        let mut world = World::established();
+        let signed = Rate::mbps(carried_mbps).over_ms(600_000);
+        world.scorer.earned(RelayId([0; 32]), signed, signed, 600_000);
+        let row = world.link(110, link_mbps);
+        assert_eq!((pulls(&row), verdict(&row).0.unwrap()), due);
+    }
+}
+
+#[test]
 fn a_gigabit_newcomer_has_its_whole_score_in_its_third_epoch() {
     let mut world = World::new(&[0]);
     let scores = [(); 3].map(|()| verdict(&world.link(950, 950)).0);
@@ -372,7 +385,7 @@ fn probes_are_sized_by_what_was_found_and_not_by_the_claim() {
 fn big_earners_come_before_the_rest_and_bonds_that_answer_nobody_last() {
     let mut world = World::new(&[0, 1, 2]);
     world.epoch(|relay, _| Some(report([0, 100, 100][relay], 100)));
-    world.scorer.earned(RelayId([2; 32]), ByteCount(1 << 30));
+    world.scorer.earned(RelayId([2; 32]), ByteCount(1 << 30), ByteCount(1 << 30), 600_000);
     assert!(world.begin().roster().relays.is_sorted_by(|a, b| a.priority < b.priority));
 }
 
