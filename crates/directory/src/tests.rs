@@ -39,6 +39,7 @@ impl World {
                 address,
                 pin: Digest::ZERO,
                 bridge_secret: BridgeSecret([0; 16]),
+                disguise: Default::default(),
                 via: None,
             },
             exit: Some(Default::default()),
@@ -135,7 +136,12 @@ fn only_a_bonded_relay_is_told_of_meeting_points_and_always_of_the_same_reachabl
     for relay in &world.relays.clone()[5..] {
         let mut hidden = Descriptor { serial: 2, ..world.descriptor(relay) };
         let Contact { address, pin, bridge_secret, .. } = hidden.contact;
-        hidden.contact.via = Some(tollgate_protocol::Rendezvous { address, pin, bridge_secret });
+        hidden.contact.via = Some(tollgate_protocol::Rendezvous {
+            address,
+            pin,
+            bridge_secret,
+            disguise: Default::default(),
+        });
         world.directory.announce(world.sign(relay, hidden), |_| true, NOW).unwrap();
     }
     let ask = |bonded| {

@@ -86,7 +86,8 @@ pub fn contact() -> Contact {
         address,
         pin,
         bridge_secret,
-        via: Some(Rendezvous { address, pin, bridge_secret }),
+        disguise: Default::default(),
+        via: Some(Rendezvous { address, pin, bridge_secret, disguise: Default::default() }),
     }
 }
 

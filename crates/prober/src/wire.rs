@@ -55,7 +55,7 @@ pub(crate) async fn admit(
     credential: &HostCredential,
 ) -> io::Result<(impl Transport + use<>, Purpose)> {
     tcp::tune(&stream, 256 << 10);
-    let mut stream = credential.identity.acceptor().accept(stream).await?;
+    let mut stream = credential.identity.accept_uncovered(stream).await?;
     let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
     // Comparing digests takes no longer for a guess that is nearly right.
     let digest = |password| Digest::of("tollgate/password/1", &password);

@@ -376,7 +376,7 @@ async fn a_host_answers_at_once_however_many_strangers_keep_silent() {
         silent.push(TcpStream::connect(host.address()).await.unwrap());
     }
     let stream = TcpStream::connect(host.address()).await.unwrap();
-    tls::connect(stream, tls::TlsIdentity::of(&key).pin).await.unwrap();
+    tls::connect(stream, tls::TlsIdentity::of(&key).info).await.unwrap();
     // It did not have to wait for their time to run out.
     let is_open = |stream: &&TcpStream| {
         stream.try_read(&mut [0]).is_err_and(|error| error.kind() == WouldBlock)

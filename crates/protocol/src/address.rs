@@ -4,8 +4,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
-    Certified, Digest, Epoch, ExitPolicy, Network, Payout, Proof, RelayId, RowProof, Signed,
-    Statement,
+    Certified, Digest, Disguise, Epoch, ExitPolicy, Network, Payout, Proof, RelayId, RowProof,
+    Signed, Statement,
 };
 
 byte_string! {
@@ -14,7 +14,7 @@ byte_string! {
     AddressTag, 16
 }
 byte_string! {
-    /// A bearer token, shown to a relay inside TLS to get past its decoy, like an obfs4 bridge's secret.
+    /// A client proves in its TLS hello that it knows this. Anyone else reaches the relay's cover site.
     BridgeSecret, 16
 }
 
@@ -38,6 +38,8 @@ message! {
         pub pin: Digest,
         /// Without this it is an ordinary web server.
         pub bridge_secret: BridgeSecret,
+        /// What the handshake should look like.
+        pub disguise: Disguise,
         /// Set if it is behind NAT. `address` then only tells its IP prefix, and takes no connections.
         pub via: Option<Rendezvous>,
     }
@@ -51,6 +53,8 @@ message! {
         pub pin: Digest,
         /// Its bridge secret.
         pub bridge_secret: BridgeSecret,
+        /// What the handshake should look like.
+        pub disguise: Disguise,
     }
 
     /// What a relay tells the directory, under its own key.
@@ -89,6 +93,16 @@ message! {
         pub epoch: Epoch,
         /// Whom it wants.
         pub relays: Vec<RelayId>,
+    }
+}
+
+impl Contact {
+    /// The port that even the strictest firewalls leave open.
+    pub const HTTPS_PORT: u16 = 443;
+
+    /// Whether it takes TCP connections on [`Self::HTTPS_PORT`].
+    pub fn is_on_https_port(&self) -> bool {
+        self.via.is_none() && self.address.port() == Self::HTTPS_PORT
     }
 }
 
@@ -187,7 +201,7 @@ impl Statement for RoutedPrefix {
 }
 
 impl Statement for Descriptor {
-    const DOMAIN: &'static str = "tollgate/descriptor/2";
+    const DOMAIN: &'static str = "tollgate/descriptor/3";
 }
 
 impl Discover {

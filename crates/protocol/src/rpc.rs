@@ -17,7 +17,7 @@ use crate::{
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response.
-pub const VERSION: u8 = 7;
+pub const VERSION: u8 = 8;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole epoch's measurements.
@@ -28,6 +28,7 @@ pub const WAIT_MS: u64 = 10_000;
 
 message! {
     /// What can be asked of a validator.
+    #[allow(clippy::large_enum_variant, reason = "requests are not stored in numbers")]
     pub enum Request {
         /// The genesis, and where the current validators are.
         Network,

@@ -91,8 +91,7 @@ fn key() -> SecretKey {
 }
 
 fn contact(address: SocketAddr) -> Contact {
-    let TlsIdentity { pin, bridge_secret, .. } = TlsIdentity::of(&key());
-    Contact { relay: key().id(), address, pin, bridge_secret, via: None }
+    TlsIdentity::of(&key()).info.contact(key().id(), address)
 }
 
 async fn client(
@@ -185,7 +184,7 @@ async fn origin(mut stream: TcpStream) -> anyhow::Result<()> {
 async fn serve_unmetered(stream: TcpStream) -> anyhow::Result<()> {
     let stream = stream.into();
     tcp::tune(&stream, 128 << 10);
-    let stream = TlsIdentity::of(&key()).acceptor().accept(stream).await?;
+    let stream = TlsIdentity::of(&key()).accept_uncovered(stream).await?;
     let mut connection = h2::server::handshake(stream).await?;
     let (request, mut respond) = connection.accept().await.context("no request came")??;
     tokio::spawn(async move { while connection.accept().await.is_some() {} });

@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tollgate_config::anchor;
 use tollgate_platform::files::FileError;
-use tollgate_protocol::{Params, Rate};
+use tollgate_protocol::{Disguise, Params, Rate};
+use tollgate_transport::padding::Padding;
 
+use crate::disguise::{Browser, CoverSite};
 use crate::{ExitConfig, Hours};
 
 /// A relay's configuration, `relay.toml`. Only `claim_mbps` has no useful default.
@@ -20,7 +22,7 @@ pub struct Config {
     pub key: PathBuf,
     /// Where it keeps everything else.
     pub data: PathBuf,
-    /// Where clients connect.
+    /// Where clients connect. With `0.0.0.0:0` the relay chooses: 443 if it can, or a random port.
     pub listen: SocketAddr,
     /// Where the page, the metrics and the JSON are served, if anywhere.
     pub api: Option<SocketAddr>,
@@ -46,8 +48,16 @@ pub struct Config {
     pub unpaid_cpu_ms_per_s: u16,
     /// How long open streams may take to finish when the relay is stopped.
     pub drain_seconds: u64,
-    /// A file to show unauthenticated peers as the home page of an ordinary web server.
-    pub decoy_page: Option<PathBuf>,
+    /// The HTTPS site that users appear to visit, and that everyone else does.
+    pub cover: Option<CoverSite>,
+    /// Where that site is, as `host:port`, if not where its name leads: for the operator's own server.
+    pub cover_address: Option<String>,
+    /// Whose TLS hello users send.
+    pub browser: Browser,
+    /// Raising this changes the bridge secret, the TLS key, and the port if that is a random one.
+    pub secret_generation: u32,
+    /// How the relay and its users pad and jitter what they send.
+    pub padding: Padding,
     /// Where it will connect.
     pub exit: ExitConfig,
 }
@@ -58,7 +68,7 @@ impl Default for Config {
             network: "network.toml".into(),
             key: "relay.key".into(),
             data: "data".into(),
-            listen: ([0, 0, 0, 0], 8443).into(),
+            listen: ([0, 0, 0, 0], 0).into(),
             api: None,
             source: None,
             public_address: None,
@@ -70,7 +80,11 @@ impl Default for Config {
             max_clients: 4096,
             unpaid_cpu_ms_per_s: 200,
             drain_seconds: 10,
-            decoy_page: None,
+            cover: None,
+            cover_address: None,
+            browser: Browser::default(),
+            secret_generation: 0,
+            padding: Padding::default(),
             exit: ExitConfig::default(),
         }
     }
@@ -80,8 +94,8 @@ impl Config {
     /// Reads a configuration. Its paths count from its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_config::load(path)?;
-        let Self { network, key, data, decoy_page, .. } = &mut config;
-        anchor(path, [network, key, data].into_iter().chain(decoy_page));
+        let Self { network, key, data, .. } = &mut config;
+        anchor(path, [network, key, data]);
         Ok(config)
     }
 
@@ -107,6 +121,14 @@ impl Config {
         rate(self.limit_mbps.unwrap_or(self.claim_mbps))
     }
 
+    /// What its users are told to look like.
+    pub fn disguise(&self) -> Disguise {
+        Disguise {
+            site: self.cover.as_ref().and_then(CoverSite::name),
+            browser: self.browser.into(),
+        }
+    }
+
     /// The first setting that makes no sense, if there is one.
     pub fn validation_error(&self) -> Option<&'static str> {
         const SLOWEST: Rate = Rate(100_000);
@@ -119,6 +141,14 @@ impl Config {
             (
                 self.exit.published().is_none_or(|policy| policy.fits()),
                 "[exit] lists too many ports and allowed hosts: about 100 hosts or 1,000 ports fit",
+            ),
+            (
+                self.cover.is_some() || self.cover_address.is_none(),
+                "cover_address needs cover, the site's name",
+            ),
+            (
+                self.padding == self.padding.bounded(),
+                "[padding] asks for more than clients will do",
             ),
             (self.max_clients > 0, "max_clients must be at least 1"),
             (self.unpaid_cpu_ms_per_s > 0, "unpaid_cpu_ms_per_s must be at least 1"),

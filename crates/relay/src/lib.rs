@@ -1,6 +1,6 @@
 //! A Tollgate relay: it carries users' bytes on credit, and turns their receipts into pay.
 //!
-//! - `carry` serves connections: the decoy, the control stream, metered streams, and the exit.
+//! - `carry` serves connections: the cover site, the control stream, metered streams, and the exit.
 //! - `sessions` holds the state machine of `tollgate_session::relay`, which meters them and checks channels.
 //! - `schedule` shares the link among them, so that a busy relay is still measured fairly.
 //! - `settle` keeps receipts until they are acknowledged, and verifies payouts.
@@ -13,10 +13,13 @@
 
 mod carry;
 mod config;
+mod disguise;
 mod hours;
+mod identity;
 mod maintenance;
 mod overview;
 mod policy;
+mod port;
 mod reachability;
 mod registration;
 mod relay;
@@ -27,8 +30,9 @@ mod status;
 mod tasks;
 mod web;
 
-pub use carry::{Dial, Internet, PayingClient};
+pub use carry::{Dial, Internet, PayingClient, check_cover};
 pub use config::Config;
+pub use disguise::{Browser, CoverSite};
 pub use hours::{BadHours, Hours};
 pub use maintenance::DrainReason;
 pub use overview::{Notice, Overview};

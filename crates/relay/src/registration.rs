@@ -156,6 +156,7 @@ impl Registrar {
         let Host { uplink, config, key, .. } = &self.host;
         let (ip_prefix, certificate) = observed_prefix(uplink, config).await?;
         if self.recorded != Some(ip_prefix) {
+            self.host.server.identity.move_to(ip_prefix);
             match crate::carry::record_public_address(&config.data, ip_prefix) {
                 Ok(()) => self.recorded = Some(ip_prefix),
                 Err(error) => tracing::warn!(%error, "the relay's public address was not saved"),

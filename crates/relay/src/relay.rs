@@ -11,16 +11,16 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_limit::cpu::CpuLimit;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
+use tollgate_protocol::{Contact, IpPrefix, Rate, Receipt, RelayId, SecretKey};
 use tollgate_session::relay::{CreditRule, Sessions};
-use tollgate_transport::tls;
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
 use crate::carry::{
-    self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, Priority, RendezvousService,
+    self, Admission, Control, Cover, LedgerProxy, Lookups, Pipes, Priority, RendezvousService,
     Server, Services,
 };
+use crate::identity::RotatingIdentity;
 use crate::overview::Sources;
 use crate::reachability::Host;
 use crate::schedule::Scheduler;
@@ -32,7 +32,7 @@ use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
 use crate::{
-    Config, Dial, DrainReason, Internet, Overview, PendingClaims, SettledEpoch, maintenance,
+    Config, Dial, DrainReason, Internet, Overview, PendingClaims, SettledEpoch, maintenance, port,
     registration,
 };
 
@@ -84,7 +84,7 @@ pub fn start_with(
     if let Some(error) = config.validation_error() {
         return Err(StartError::Config(error));
     }
-    let listener = tollgate_web::listen(config.listen)?;
+    let listener = port::listen(&config, &key)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let address =
         listener.local_addr().map_err(|error| ListenError::Other(config.listen, error))?;
@@ -104,7 +104,7 @@ pub fn start_with(
     let status = watch::Sender::<Status>::default();
     let registration = watch::Sender::default();
     let claim = watch::Sender::new(config.claim_within_quota(params));
-    let server = assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status)?;
+    let server = assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status);
     let Server { tasks, scheduler, identity, .. } = &*server;
     let sources = Arc::new(Sources {
         id,
@@ -139,6 +139,7 @@ pub fn start_with(
 
     tasks.spawn(scheduler.clone().run());
     tasks.spawn(server.clone().listen(listener));
+    tasks.spawn(server.cover.clone().follow_site());
     tasks.spawn(claimer.run());
     tasks.spawn(payouts.run());
     let traffic = sources.traffic.clone();
@@ -163,7 +164,7 @@ pub fn start_with(
         status.subscribe(),
         registration,
     ));
-    tasks.spawn(carry::reflect(identity.bridge_secret, address));
+    tasks.spawn(carry::reflect(identity.clone(), address));
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
@@ -174,13 +175,7 @@ pub fn start_with(
         sources,
         status,
         claim,
-        local_contact: Contact {
-            relay: id,
-            address,
-            pin: identity.pin,
-            bridge_secret: identity.bridge_secret,
-            via: None,
-        },
+        local_contact: identity.info().contact(id, address),
         api_address,
         drain: Duration::from_secs(config.drain_seconds),
         disk,
@@ -296,9 +291,7 @@ fn assemble_server(
     sessions: &SessionTable,
     earnings: &Earnings,
     status: &watch::Sender<Status>,
-) -> Result<Arc<Server>, FileError> {
-    let read = |path| std::fs::read(path).map_err(FileError::at(path));
-    let home = config.decoy_page.as_deref().map(read).transpose()?;
+) -> Arc<Server> {
     let tasks = Tasks::default();
     let scheduler = Scheduler::new(config.limit());
     let lookups = Lookups {
@@ -322,7 +315,6 @@ fn assemble_server(
     let dial = hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config)));
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let services = Services {
-        decoy: Decoy::new(key, home),
         control,
         pipes: Arc::new(Pipes::new(dial, status.subscribe(), earnings.carried.clone())),
         rendezvous: RendezvousService::new(
@@ -333,19 +325,21 @@ fn assemble_server(
         ),
         ledger,
     };
-    let identity = tls::TlsIdentity::of(key);
+    let ip_prefix = carry::recorded_public_address(&config.data)
+        .unwrap_or_else(|| IpPrefix::of(port::own_ip(config)));
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
-    Ok(Arc::new(Server {
+    Arc::new(Server {
         tickets: Default::default(),
-        token: Server::token_of(&identity),
-        identity,
+        identity: Arc::new(RotatingIdentity::new(key, config, ip_prefix)),
+        cover: Arc::new(Cover::new(config)),
+        padding: config.padding,
         admission: Arc::new(Admission::new(config.max_clients)),
         cpu_limit: CpuLimit::new(unpaid_us_per_s, 5 * unpaid_us_per_s),
         scheduler,
         sessions: sessions.clone(),
         tasks,
         services,
-    }))
+    })
 }
 
 async fn wait_until(longest: Duration, is_done: impl Fn() -> bool) -> bool {

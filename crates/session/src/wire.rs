@@ -1,7 +1,5 @@
 //! What is said inside the tunnel.
 //!
-//! Every request carries the relay's knock as a bearer token; one without it gets the decoy.
-//!
 //! | Request | Purpose |
 //! | --- | --- |
 //! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
@@ -56,6 +54,7 @@ pub const FRAME_BYTES: u32 = 127 << 10;
 
 /// Where a stream goes.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a target lives only while its stream is opened")]
 pub enum Target {
     /// The open internet, which only an exit will reach.
     Host {

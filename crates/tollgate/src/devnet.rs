@@ -49,6 +49,9 @@ pub struct Arguments {
     /// The speed that each relay claims, and holds itself to.
     #[arg(long, default_value_t = 50.0)]
     relay_mbps: f64,
+    /// An HTTPS site for the relays to stand in front of. Its certificate may be self-signed.
+    #[arg(long, value_name = "HOST:PORT")]
+    cover: Option<tollgate_relay::CoverSite>,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -1,15 +1,16 @@
 //! `tollgate relay`: for volunteers.
 
+mod cover;
 mod init;
 mod report;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use tollgate_app::output::Output;
-use tollgate_platform::process;
+use tollgate_platform::{files, process};
 use tollgate_relay::Config;
 
 /// Carry users' traffic, and be paid for it.
@@ -38,6 +39,8 @@ enum Command {
     Run(Overrides),
     /// Show how a running relay is doing.
     Status,
+    /// Change the relay's secret and TLS key from its next start, so that whoever listed it loses it.
+    Rotate,
     /// Show where every byte that it carried has got to.
     Statement {
         /// Print one row for each epoch, for a spreadsheet.
@@ -81,11 +84,24 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
         match command {
             Command::Init(arguments) => init::run(arguments, &path, output).await,
             Command::Run(overrides) => serve(config()?, overrides).await,
+            Command::Rotate => config().and_then(|_| rotate(&path, output)),
             Command::Status => report::status(&config()?, output).await,
             Command::Statement { csv } => report::statement(&config()?, csv, output).await,
             Command::Explain { epoch } => report::explain(&config()?, epoch, output).await,
         }
     })
+}
+
+fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
+    // Editing the document keeps the operator's comments, and the paths as they were written.
+    let mut document: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
+    let generation = Config::load(path)?.secret_generation.wrapping_add(1);
+    document["secret_generation"] = toml_edit::value(i64::from(generation));
+    files::write(path, document.to_string().as_bytes())?;
+    output.show(
+        &serde_json::json!({ "secret_generation": generation }),
+        "Restart the relay to use its new secret. Invitations that name it will no longer reach it.",
+    )
 }
 
 async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {

@@ -1,4 +1,4 @@
-//! A connection to a relay, with no meter: TLS, HTTP/2 and the knock.
+//! A connection to a relay, with no meter: TLS and HTTP/2.
 
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
@@ -9,19 +9,21 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
-use http::{HeaderValue, Method, Request, Response, header};
+use http::{Method, Request, Response};
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
-use tollgate_protocol::{BridgeSecret, Contact, Digest, Rendezvous};
+use tollgate_protocol::{Contact, Rendezvous};
 use tollgate_runtime::net::TcpStream;
 use tollgate_session::wire::{self, Binding};
 use tollgate_session::{Denial, Liveness, Resume, Target};
 
 use crate::error::TunnelError;
 use crate::io::Transport;
+use crate::padding::{Padding, StreamOpenings};
 use crate::resume::{Legs, Resumable};
 use crate::timeout::waking_timeout;
+use crate::tls::ServerInfo;
 use crate::{punch, tcp, tls};
 
 /// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
@@ -29,7 +31,8 @@ use crate::{punch, tcp, tls};
 #[derive(Clone, Debug)]
 pub struct RelayConnection {
     requests: SendRequest<Bytes>,
-    token: HeaderValue,
+    padding: Padding,
+    openings: StreamOpenings,
     binding: Binding,
     heard: Arc<AtomicU64>,
     pub(crate) legs: Legs,
@@ -38,6 +41,14 @@ pub struct RelayConnection {
 
 /// A new TLS connection to a relay, on which a [`RelayConnection`] can go on.
 pub struct Leg(pub(crate) Box<dyn Transport>);
+
+/// How a connection gets to its relay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Direct,
+    /// The first hop pads its own connection, and would charge for this one's padding.
+    ThroughFirstHop,
+}
 
 impl RelayConnection {
     /// Enough for three lost SYNs on a long path.
@@ -52,7 +63,8 @@ impl RelayConnection {
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
-        Self::over(Self::dial(contact, source).await?, contact).await
+        let transport = Self::dial(contact, source).await?;
+        Self::start(transport, contact.into(), Route::Direct, Self::HANDSHAKE_TIMEOUT).await
     }
 
     /// A byte stream to a relay, on which nothing has been said yet.
@@ -62,53 +74,53 @@ impl RelayConnection {
     ) -> Result<Box<dyn Transport>, TunnelError> {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
-            Some(meeting) => {
-                waking_timeout(Self::DIAL_TIMEOUT, punch::call(contact, meeting, source))
-                    .await
-                    .map_err(|_| {
-                        TunnelError::Unreachable("no hole could be punched in time".into())
-                    })?
-            }
+            Some(rendezvous) => waking_timeout(
+                Self::DIAL_TIMEOUT,
+                punch::call(contact, rendezvous, source),
+            )
+            .await
+            .map_err(|_| TunnelError::Unreachable("no hole could be punched in time".into()))?,
         }
     }
 
-    /// Reaches a relay that serves as a rendezvous relay.
-    pub async fn meet(meeting: Rendezvous, source: Option<IpAddr>) -> Result<Self, TunnelError> {
-        Self::start(
-            Self::dial_tcp(meeting.address, source).await?,
-            meeting.pin,
-            meeting.bridge_secret,
-            Self::DIAL_TIMEOUT,
-        )
-        .await
+    /// Reaches a relay that serves as a rendezvous.
+    pub async fn meet(rendezvous: Rendezvous, source: Option<IpAddr>) -> Result<Self, TunnelError> {
+        let transport = Self::dial_tcp(rendezvous.address, source).await?;
+        Self::start(transport, rendezvous.into(), Route::Direct, Self::DIAL_TIMEOUT).await
     }
 
-    /// Speaks to a relay at the far end of a byte stream.
+    /// Speaks to a relay at the far end of a first hop's stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
-        Self::start(transport, contact.pin, contact.bridge_secret, Self::HANDSHAKE_TIMEOUT).await
+        Self::start(transport, contact.into(), Route::ThroughFirstHop, Self::HANDSHAKE_TIMEOUT)
+            .await
     }
 
-    /// Shakes hands with the same relay again, at the far end of another byte stream.
+    /// Shakes hands with the same relay again, at the far end of a first hop's stream.
     pub async fn new_leg(
         &self,
         transport: impl Transport,
         contact: &Contact,
     ) -> Result<Leg, TunnelError> {
-        let heard = self.heard.clone();
-        Ok(Self::handshake_with(
-            transport,
-            contact.pin,
-            contact.bridge_secret,
-            heard,
-            Self::HANDSHAKE_TIMEOUT,
-        )
-        .await?
-        .0)
+        self.leg(transport, contact, Route::ThroughFirstHop).await
+    }
+
+    /// Reaches the same relay again, directly.
+    pub async fn dial_leg(
+        &self,
+        contact: &Contact,
+        source: Option<IpAddr>,
+    ) -> Result<Leg, TunnelError> {
+        self.leg(Self::dial(contact, source).await?, contact, Route::Direct).await
     }
 
     /// What a channel's key has to sign to be used here.
     pub fn binding(&self) -> Binding {
         self.binding
+    }
+
+    /// The relay's scheme for padding and jitter.
+    pub fn padding(&self) -> Padding {
+        self.padding
     }
 
     /// How many bytes have arrived, whether or not they make up a message yet.
@@ -140,6 +152,7 @@ impl RelayConnection {
             }
             format!("{host}:{port}")
         };
+        self.openings.record();
         let request = Request::builder().method(Method::CONNECT);
         self.send(match target {
             Target::Host { host, port } => request.uri(authority(host, *port)),
@@ -199,16 +212,33 @@ impl RelayConnection {
         Ok(stream)
     }
 
+    async fn leg(
+        &self,
+        transport: impl Transport,
+        contact: &Contact,
+        route: Route,
+    ) -> Result<Leg, TunnelError> {
+        let heard = self.heard.clone();
+        let (mut leg, _) =
+            Self::handshake(transport, contact.into(), route, heard, Self::HANDSHAKE_TIMEOUT)
+                .await?;
+        leg.follow(&self.openings);
+        Ok(Leg(Box::new(leg)))
+    }
+
     async fn start(
         transport: impl Transport,
-        pin: Digest,
-        bridge_secret: BridgeSecret,
+        server: ServerInfo,
+        route: Route,
         limit: Duration,
     ) -> Result<Self, TunnelError> {
         let heard = Arc::<AtomicU64>::default();
-        let (Leg(leg), binding) =
-            Self::handshake_with(transport, pin, bridge_secret, heard.clone(), limit).await?;
-        let (stream, legs) = Resumable::client(leg, bridge_secret, Resume::ticket(binding));
+        let openings = StreamOpenings::default();
+        let (mut leg, binding) =
+            Self::handshake(transport, server, route, heard.clone(), limit).await?;
+        leg.follow(&openings);
+        let padding = leg.scheme();
+        let (stream, legs) = Resumable::client(leg, Resume::ticket(binding));
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)
             .initial_connection_window_size(Self::CONNECTION_WINDOW)
@@ -220,19 +250,17 @@ impl RelayConnection {
             .await?;
         // How the connection ended is told to each of its streams.
         let task = tokio::spawn(async move { drop(connection.await) });
-        let token = HeaderValue::try_from(format!("Bearer {bridge_secret}"))
-            .expect("hexadecimal digits are allowed in a header");
         let task = AbortOnDropHandle::new(task).into();
-        Ok(Self { requests, token, binding, heard, legs, task })
+        Ok(Self { requests, padding, openings, binding, heard, legs, task })
     }
 
-    async fn handshake_with(
-        transport: impl Transport,
-        pin: Digest,
-        bridge_secret: BridgeSecret,
+    async fn handshake<T: Transport>(
+        transport: T,
+        server: ServerInfo,
+        route: Route,
         heard: Arc<AtomicU64>,
         limit: Duration,
-    ) -> Result<(Leg, Binding), TunnelError> {
+    ) -> Result<(tls::ClientStream<impl Transport + use<T>>, Binding), TunnelError> {
         // TLS hands nothing over until a whole record is there, which on an overloaded link can take
         // many seconds. Counting beneath it tells a slow relay from one that has gone.
         let is_counted = Arc::new(AtomicBool::new(false));
@@ -245,18 +273,20 @@ impl RelayConnection {
         });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
-        let handshake = waking_timeout(limit, tls::connect_to_relay(transport, pin, bridge_secret));
-        let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
+        let handshake = waking_timeout(limit, tls::connect(transport, server));
+        let (mut stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         is_counted.store(true, Relaxed);
-        Ok((Leg(Box::new(stream)), binding))
+        if route == Route::Direct {
+            stream.start_padding();
+        }
+        Ok((stream, binding))
     }
 
     async fn send(
         &self,
         request: http::request::Builder,
     ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
-        let request = request.header(header::AUTHORIZATION, self.token.clone()).body(());
-        let request = request.map_err(|_| Denial::BadTarget)?;
+        let request = request.body(()).map_err(|_| Denial::BadTarget)?;
         let mut requests = self.requests.clone();
         poll_fn(|cx| requests.poll_ready(cx)).await?;
         Ok(requests.send_request(request, false)?)

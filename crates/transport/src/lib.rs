@@ -12,7 +12,9 @@
 mod connection;
 mod error;
 mod io;
+mod mask;
 pub mod monitor;
+pub mod padding;
 pub mod punch;
 pub mod resume;
 mod stream;

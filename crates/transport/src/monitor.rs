@@ -125,6 +125,9 @@ pub trait Socket: Send + Unpin + 'static {
     /// Called at every sample once the connection has overshot its path, for a transport that does not
     /// see that for itself.
     fn end_slow_start(&self) {}
+
+    /// Has the connection end with a reset when it is dropped, if its transport has such a thing.
+    fn reset_on_drop(&self) {}
 }
 
 /// A connection that reports [`Sample`]s while it is in use.
@@ -161,6 +164,11 @@ impl<S: Socket> Monitored<S> {
             unsent_bytes,
             most_unsent_bytes: unsent_bytes,
         }
+    }
+
+    /// See [`Socket::reset_on_drop`].
+    pub fn reset_on_drop(&self) {
+        self.socket.reset_on_drop();
     }
 
     fn sample_if_due(&mut self) {

@@ -1,6 +1,6 @@
 //! Drives a [`Sequence`] over one TLS connection after another.
 //!
-//! The client opens each leg with the relay's knock and a [`Resume`]. The relay answers a leg that
+//! The client opens each leg with a [`Resume`]. The relay answers a leg that
 //! continues a session with one byte, which says whether it has been taken, and then with 8 for
 //! how much it has received, if the client [asked](Resume::ASK).
 
@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::sync::{Notify, mpsc};
-use tollgate_protocol::{BridgeSecret, Digest, codec};
+use tollgate_protocol::{Digest, codec};
 use tollgate_session::{Expected, Resume, Sequence};
 
 use crate::io::Transport;
@@ -37,7 +37,7 @@ pub struct Resumable {
 }
 
 enum Role {
-    Client { bridge_secret: BridgeSecret, ticket: Digest },
+    Client { ticket: Digest },
     Relay,
 }
 
@@ -98,14 +98,10 @@ impl Legs {
 
 impl Resumable {
     /// The client's end, on the first leg of a session.
-    pub fn client(
-        leg: impl Transport,
-        bridge_secret: BridgeSecret,
-        ticket: Digest,
-    ) -> (Self, Legs) {
-        let (mut stream, legs) = Self::new(leg, Role::Client { bridge_secret, ticket });
+    pub fn client(leg: impl Transport, ticket: Digest) -> (Self, Legs) {
+        let (mut stream, legs) = Self::new(leg, Role::Client { ticket });
         legs.raise_capacity(Sequence::MOST_CAPACITY);
-        stream.preamble = codec::encode(&(bridge_secret, stream.sequence.start_leg(ticket, 0)));
+        stream.preamble = codec::encode(&stream.sequence.start_leg(ticket, 0));
         (stream, legs)
     }
 
@@ -114,18 +110,11 @@ impl Resumable {
         Self::new(leg, Role::Relay)
     }
 
-    /// The preamble at the start of a connection's first bytes, and its length. Anyone who lacks the
-    /// knock is taken to be speaking plain HTTP/2.
-    pub fn read_preamble(
-        first_bytes: &[u8],
-        bridge_secret: BridgeSecret,
-    ) -> Option<(Resume, usize)> {
-        let length = size_of::<BridgeSecret>() + Resume::BYTES;
-        let (shown, resume): (BridgeSecret, _) =
-            codec::decode(first_bytes.get(..length)?, length).ok()?;
-        // Digests are compared, so the time taken says nothing about the knock.
-        let digest = |bridge_secret| Digest::of("tollgate/greeting/1", &bridge_secret);
-        (digest(shown) == digest(bridge_secret)).then_some((resume, length))
+    /// Reads what a client says first on each leg.
+    pub async fn read_preamble(leg: &mut impl Transport) -> Option<Resume> {
+        let mut preamble = [0; Resume::BYTES];
+        leg.read_exact(&mut preamble).await.ok()?;
+        codec::decode(&preamble, Resume::BYTES).ok()
     }
 
     fn new(leg: impl Transport, role: Role) -> (Self, Legs) {
@@ -149,12 +138,9 @@ impl Resumable {
     fn take_offers(&mut self, cx: &mut Context<'_>) {
         while let Poll::Ready(Some((mut leg, resume))) = self.offers.poll_recv(cx) {
             match (&self.role, resume) {
-                (&Role::Client { bridge_secret, ticket }, _) => {
+                (&Role::Client { ticket }, _) => {
                     self.number += 1;
-                    self.preamble = codec::encode(&(
-                        bridge_secret,
-                        self.sequence.start_leg(ticket, self.number),
-                    ));
+                    self.preamble = codec::encode(&self.sequence.start_leg(ticket, self.number));
                     self.answer = Some(Vec::new());
                 }
                 (Role::Relay, Some(resume))

@@ -40,6 +40,10 @@ impl Socket for TcpStream {
         })
     }
 
+    fn reset_on_drop(&self) {
+        let _ = self.set_zero_linger();
+    }
+
     fn limit_unsent(&self, bytes: u32) {
         TcpStream::limit_unsent(self, bytes);
     }

@@ -216,6 +216,15 @@ impl Tunnel {
         self.driver.connection.new_leg(transport, contact).await
     }
 
+    /// See [`RelayConnection::dial_leg`].
+    pub async fn dial_leg(
+        &self,
+        contact: &Contact,
+        source: Option<IpAddr>,
+    ) -> Result<Leg, TunnelError> {
+        self.driver.connection.dial_leg(contact, source).await
+    }
+
     /// Goes on over a new connection, with every stream. If the relay cannot, the tunnel ends.
     pub fn resume(&self, Leg(leg): Leg) {
         let connection = &self.driver.connection;

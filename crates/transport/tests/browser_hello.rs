@@ -1,30 +1,53 @@
-//! Our first packet against that of the Chromium installed here.
+//! Our first packet against real browsers': those recorded in `hellos/`, and with the feature
+//! `installed-browsers`, those installed here.
 //!
-//! When this fails after an upgrade of Chromium, the disguise is out of date: bring
-//! `src/tls/browser.rs` into line with the difference shown.
+//! When the second fails after an upgrade, the disguise is out of date: bring `src/tls/browser.rs` into
+//! line with the difference shown, and record the first packet of a visit to `https://localhost` again.
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::process::Stdio;
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::net::TcpListener;
-use tollgate_protocol::Digest;
+use tollgate_protocol::{BrowserId, Disguise, SecretKey};
+use tollgate_transport::tls::{self, TlsIdentity};
 
 #[tokio::test]
-async fn our_hello_differs_from_chromiums_only_where_chromiums_differ_from_each_other() {
-    let theirs = tokio::time::timeout(Duration::from_secs(120), chromium()).await.unwrap();
+async fn our_hellos_differ_from_the_recorded_only_where_a_browsers_differ_from_each_other() {
+    compare(BrowserId::CHROMIUM, read(&include_bytes!("hellos/chromium-156.bin")[..]).await).await;
+    compare(BrowserId::FIREFOX, read(&include_bytes!("hellos/firefox-153.bin")[..]).await).await;
+}
+
+#[cfg(feature = "installed-browsers")]
+#[tokio::test]
+async fn the_installed_browsers_have_not_moved_on() {
+    let chromium = [
+        "chromium",
+        "--headless",
+        "--no-sandbox",
+        "--disable-gpu",
+        "--no-proxy-server",
+        "--dump-dom",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost",
+    ];
+    compare(BrowserId::CHROMIUM, capture(&chromium).await).await;
+    compare(BrowserId::FIREFOX, capture(&["firefox-esr", "--headless"]).await).await;
+}
+
+async fn compare(browser: BrowserId, theirs: Hello) {
     let mut orders = BTreeSet::new();
     let mut lengths = BTreeSet::new();
     for _ in 0..100 {
-        let ours = ours().await;
+        let ours = ours(browser).await;
         assert_eq!((&ours.fixed, &ours.extensions), (&theirs.fixed, &theirs.extensions));
         orders.insert(ours.order);
         lengths.insert(ours.length);
     }
-    assert!(orders.len() > 90, "Chromium shuffles its extensions");
+    if browser == BrowserId::CHROMIUM {
+        assert!(orders.len() > 90, "Chromium shuffles its extensions");
+    } else {
+        assert_eq!(orders, [theirs.order].into());
+    }
     assert!(lengths.contains(&theirs.length), "{lengths:?} and {}", theirs.length);
 }
 
@@ -36,28 +59,31 @@ struct Hello {
     order: Vec<u16>,
 }
 
-async fn ours() -> Hello {
+async fn ours(browser: BrowserId) -> Hello {
+    let disguise = Disguise { site: "localhost".parse().ok(), browser };
+    let server = TlsIdentity::derive(&SecretKey::generate(), &(), disguise).info;
     let (near, far) = tokio::io::duplex(1 << 16);
     tokio::select! {
-        _ = tollgate_transport::tls::connect(near, Digest::ZERO) => panic!("nobody answered"),
+        _ = tls::connect(near, server) => panic!("nobody answered"),
         hello = read(far) => hello,
     }
 }
 
-async fn chromium() -> Hello {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let profile = tempfile::tempdir().unwrap();
-    let _browser = tokio::process::Command::new("chromium")
-        .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--dump-dom"])
-        .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-        .arg(format!("--user-data-dir={}", profile.path().display()))
-        .arg(format!("https://{}/", listener.local_addr().unwrap()))
-        .stdout(Stdio::null())
-        .stderr(Stdio::null())
+#[cfg(feature = "installed-browsers")]
+async fn capture(command: &[&str]) -> Hello {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let home = tempfile::tempdir().unwrap();
+    let _browser = tokio::process::Command::new(command[0])
+        .args(&command[1..])
+        .arg(format!("https://localhost:{}/", listener.local_addr().unwrap().port()))
+        .env("HOME", home.path())
+        .stdout(std::process::Stdio::null())
+        .stderr(std::process::Stdio::null())
         .kill_on_drop(true)
         .spawn()
-        .expect("this test needs chromium; scripts/install-test-tools installs it");
-    read(listener.accept().await.unwrap().0).await
+        .expect("`scripts/install-test-tools browsers` installs the browsers");
+    let visit = tokio::time::timeout(std::time::Duration::from_secs(120), listener.accept());
+    read(visit.await.unwrap().unwrap().0).await
 }
 
 async fn read(mut stream: impl AsyncRead + Unpin) -> Hello {
@@ -93,8 +119,8 @@ async fn read(mut stream: impl AsyncRead + Unpin) -> Hello {
                 }
                 shape
             }
-            // Its kind and cipher. The rest is noise, in one of four lengths.
-            ENCRYPTED_HELLO => body[..5].to_vec(),
+            // Its kind and hash. Firefox draws its cipher, and the rest is noise.
+            ENCRYPTED_HELLO => body[..4].to_vec(),
             _ => degrease(body),
         };
         extensions.entry(kind).or_default().push(body);

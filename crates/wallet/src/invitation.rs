@@ -95,7 +95,7 @@ impl<'de> Deserialize<'de> for Invitation {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Amount, BridgeSecret, Digest, RelayId};
+    use tollgate_protocol::{Amount, BridgeSecret, Digest, Disguise, RelayId};
 
     use super::*;
 
@@ -105,6 +105,7 @@ mod tests {
             address: ([192, 0, 2, number], 443).into(),
             pin: Digest([number; 32]),
             bridge_secret: BridgeSecret([number; 16]),
+            disguise: Disguise { site: "www.example.org".parse().ok(), ..Disguise::default() },
             via: None,
         };
         Introduction { contact, exit }
@@ -119,7 +120,7 @@ mod tests {
     fn three_relays_and_a_gift_fit_in_a_chat_message_and_survive_line_wrapping() {
         let invitation = invitation();
         let mut link = invitation.to_string();
-        assert!(link.len() < 500, "{} characters", link.len());
+        assert!(link.len() < 600, "{} characters", link.len());
         link.insert_str(72, "\r\n  ");
         assert_eq!(link.parse(), Ok(invitation));
     }

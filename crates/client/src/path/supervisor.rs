@@ -13,9 +13,7 @@ use tollgate_session::Liveness;
 use tollgate_session::paths::{
     Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
 };
-use tollgate_transport::{
-    Ending, Leg, RelayConnection, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus,
-};
+use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
 use tollgate_wallet::ChangeTo;
 
 use super::fund::{self, ChannelFunder};
@@ -292,10 +290,7 @@ impl SessionTask {
                 let stream = first.tunnel().open_early(&Target::Relay(contact.clone())).await?;
                 tunnel.new_leg(stream, contact).await
             }
-            None => {
-                let stream = RelayConnection::dial(contact, self.supervisor.options.source).await?;
-                tunnel.new_leg(stream, contact).await
-            }
+            None => tunnel.dial_leg(contact, self.supervisor.options.source).await,
         }
     }
 

@@ -50,14 +50,14 @@ pub(crate) async fn serve<F>(
 /// What has been done about a request by the time that the application is told of success.
 enum Accepted {
     Connected(Box<Connection>),
-    Optimistic(Target),
+    Optimistic(Box<Target>),
 }
 
 impl Accepted {
     /// Even an optimistic reply waits for there to be a path, so an empty wallet still gets its error.
     async fn new(dialer: &Dialer, target: Target) -> Result<Self, ConnectError> {
         if dialer.is_optimistic {
-            return dialer.ready().await.map(|()| Self::Optimistic(target));
+            return dialer.ready().await.map(|()| Self::Optimistic(Box::new(target)));
         }
         let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
         Ok(Self::Connected(Box::new(connection)))

@@ -21,6 +21,7 @@ const UDP_ASSOCIATE: u8 = 3;
 const LONGEST_REQUEST: usize = 512;
 
 #[derive(Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each connection, briefly")]
 enum Request {
     Connect(Target),
     Associate,

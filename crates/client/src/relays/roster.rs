@@ -134,6 +134,7 @@ mod tests {
             address: ([192, 0, 2, number], 443).into(),
             pin: Digest([number; 32]),
             bridge_secret: BridgeSecret([number; 16]),
+            disguise: Default::default(),
             via: None,
         };
         Introduction { contact, exit }

@@ -9,9 +9,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tollgate_client::{Config, Hops};
-use tollgate_protocol::SecretKey;
 use tollgate_transport::Target;
-use tollgate_transport::tls::TlsIdentity;
 
 use crate::world::{World, listen, signed};
 
@@ -65,7 +63,17 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
 /// Serves a page that only a whole, long script can complete.
 async fn site() -> u16 {
     let listener = listen().await;
-    let tls = TlsIdentity::of(&SecretKey::generate()).acceptor();
+    let site = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let mut config = rustls::ServerConfig::builder_with_provider(
+        rustls::crypto::aws_lc_rs::default_provider().into(),
+    )
+    .with_safe_default_protocol_versions()
+    .unwrap()
+    .with_no_client_auth()
+    .with_single_cert(vec![site.cert.der().clone()], site.signing_key.into())
+    .unwrap();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    let tls = tokio_rustls::TlsAcceptor::from(std::sync::Arc::new(config));
     let port = listener.local_addr().unwrap().port();
     let answer = async |request: Request<Incoming>| {
         let (kind, body) = match request.uri().path() {

@@ -74,7 +74,7 @@ impl Measurer for Remote {
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
         let reach = async {
             let stream = TcpStream::connect(self.address, self.source).await?;
-            let (mut host, _) = tls::connect(stream, self.credential.identity.pin).await?;
+            let (mut host, _) = tls::connect(stream, self.credential.identity.info).await?;
             greet(&mut host, self.credential.password, Purpose::ProbeJob).await?;
             send(&mut host, &job).await.map(|()| host)
         };

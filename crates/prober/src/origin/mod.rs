@@ -14,8 +14,8 @@ use std::net::SocketAddr;
 use async_trait::async_trait;
 use rand::seq::IndexedRandom;
 use tokio::io::AsyncReadExt;
-use tollgate_protocol::{ByteCount, Contact, ProbeStatus, SecretKey};
-use tollgate_transport::tls::{self, TlsIdentity};
+use tollgate_protocol::{ByteCount, ProbeStatus, SecretKey};
+use tollgate_transport::tls;
 use tollgate_transport::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
@@ -65,8 +65,7 @@ impl OwnHosts {
 
     fn target(&self) -> Option<Target> {
         let &address = self.addresses.choose(&mut tollgate_runtime::rng())?;
-        let TlsIdentity { pin, bridge_secret, .. } = self.credential.identity;
-        let contact = Contact { relay: self.key.id(), address, pin, bridge_secret, via: None };
+        let contact = self.credential.identity.info.contact(self.key.id(), address);
         Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
     }
 }
@@ -84,7 +83,7 @@ impl Origin for OwnHosts {
             Err(_) if !self.as_relay => return self.as_relays().connect(tunnel, largest).await,
             opened => opened?,
         };
-        let (mut stream, _) = tls::connect(stream, self.credential.identity.pin)
+        let (mut stream, _) = tls::connect(stream, self.credential.identity.info)
             .await
             .or(Err(ProbeStatus::Corrupt))?;
         greet(&mut stream, self.credential.password, Purpose::Download)

@@ -137,12 +137,7 @@ impl Internet {
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
             let handshake = async {
-                tls::connect_to_relay(
-                    RelayConnection::dial(next, self.source).await?,
-                    next.pin,
-                    next.bridge_secret,
-                )
-                .await
+                tls::connect(RelayConnection::dial(next, self.source).await?, next.into()).await
             };
             let (stream, _) = tokio::try_join!(RelayConnection::dial(next, self.source), handshake)
                 .map_err(|_| Denial::Refused)?;

@@ -4,8 +4,8 @@
 
 mod admission;
 mod control;
+mod cover;
 mod datagram;
-mod decoy;
 mod egress;
 mod ledger;
 mod meter;
@@ -20,11 +20,12 @@ mod write_through;
 
 pub(crate) use admission::Admission;
 pub(crate) use control::{Control, Lookups};
-pub(crate) use decoy::Decoy;
+pub(crate) use cover::Cover;
+pub use cover::check_cover;
 pub use egress::{Dial, Internet};
 pub(crate) use ledger::LedgerProxy;
 pub use meter::PayingClient;
-pub(crate) use own_network::record_public_address;
+pub(crate) use own_network::{record_public_address, recorded_public_address};
 pub(crate) use pipe::Pipes;
 pub(crate) use priority::Priority;
 pub(crate) use rendezvous::{RendezvousService, reflect};

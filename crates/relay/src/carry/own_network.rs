@@ -23,6 +23,11 @@ pub(crate) fn record_public_address(data: &Path, ip_prefix: IpPrefix) -> Result<
     files::save(&data.join(FILE), FORMAT, &ip_prefix)
 }
 
+/// What [`record_public_address`] last wrote.
+pub(crate) fn recorded_public_address(data: &Path) -> Option<IpPrefix> {
+    files::load(&data.join(FILE), FORMAT).ok()?
+}
+
 /// This host's addresses, its on-link prefixes, its gateways and its public address, at one moment.
 #[derive(Debug, Default)]
 pub(super) struct OwnNetwork {
@@ -39,7 +44,7 @@ impl OwnNetwork {
                 prefixes.extend(gateway.ipv6.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
             }
         }
-        if let Ok(Some(ip_prefix)) = files::load::<IpPrefix>(&data.join(FILE), FORMAT) {
+        if let Some(ip_prefix) = recorded_public_address(data) {
             prefixes.push(ip_prefix.first_address().into());
         }
         Self { prefixes }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tollgate_limit::connections::ConnectionCap;
-use tollgate_protocol::{BridgeSecret, RelayId, Role, codec};
+use tollgate_protocol::{RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::punch::{
     Callback, FromRendezvous, PunchRequest, Registration, ToRendezvous, stun,
@@ -29,6 +29,7 @@ use tollgate_uplink::Uplink;
 use super::LedgerProxy;
 use super::server::{Peer, read_body};
 use crate::Config;
+use crate::identity::RotatingIdentity;
 use crate::status::Status;
 
 /// Five times a fair share, if only one relay in fifty can be reached.
@@ -50,7 +51,7 @@ type Offer = (PunchRequest, IpAddr, oneshot::Sender<u16>);
 struct StandbyTable(Mutex<HashMap<RelayId, (mpsc::Sender<Offer>, ConnectionCap)>>);
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
-pub(crate) async fn reflect(bridge_secret: BridgeSecret, address: SocketAddr) {
+pub(crate) async fn reflect(identity: Arc<RotatingIdentity>, address: SocketAddr) {
     let Ok(socket) = net::bind_udp(address).await else {
         return tracing::warn!(
             "UDP port {} is taken, so this relay is a poor rendezvous",
@@ -60,7 +61,8 @@ pub(crate) async fn reflect(bridge_secret: BridgeSecret, address: SocketAddr) {
     let mut datagram = [0; stun::LONGEST_MESSAGE];
     loop {
         if let Ok((size, from)) = socket.recv_from(&mut datagram).await
-            && let Some(answer) = stun::answer(&datagram[..size], from, bridge_secret)
+            && let Some(answer) =
+                stun::answer_masked(&mut datagram[..size], from, identity.info().bridge_secret)
         {
             let _ = socket.send_to(&answer, from).await;
         }
@@ -103,7 +105,7 @@ impl RendezvousService {
 
     /// Tries the asker's own port, and no other.
     pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
-        let (port, pin, bridge_secret): Callback = admit(peer, body).await?;
+        let (port, server): Callback = admit(peer, body).await?;
         let address = SocketAddr::new(peer.address.to_canonical(), port);
         let config = &self.config;
         if !config.exit.may_contact(address.ip()) {
@@ -111,7 +113,7 @@ impl RendezvousService {
         }
         let handshake = async {
             let stream = TcpStream::connect(address, config.source).await.ok()?;
-            tls::connect_to_relay(stream, pin, bridge_secret).await.ok()
+            tls::connect(stream, server).await.ok()
         };
         let connected = timeout(TIMEOUT / 2, handshake).await.ok().flatten();
         connected.map(|_| Vec::new()).ok_or(Denial::Refused)

@@ -7,11 +7,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWriteExt};
-use tokio_util::either::Either;
-use tollgate_protocol::{BridgeSecret, ByteCount, Digest};
+use tokio::io::{AsyncBufRead, AsyncWriteExt};
+use tollgate_protocol::{ByteCount, Digest};
 use tollgate_session::{Resume, Sequence};
 use tollgate_transport::Transport;
+use tollgate_transport::padding::{Padded, StreamOpenings};
 use tollgate_transport::resume::{Legs, REFUSED, Resumable};
 use tollgate_transport::wire::Binding;
 
@@ -19,7 +19,7 @@ use super::write_through::WriteThrough;
 
 /// The sessions that can be resumed, by ticket. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Tickets(Arc<Mutex<HashMap<Digest, Legs>>>);
+pub(crate) struct Tickets(Arc<Mutex<HashMap<Digest, (Legs, StreamOpenings)>>>);
 
 /// One session's entry, until it is dropped.
 #[derive(Debug)]
@@ -27,35 +27,32 @@ pub(super) struct Ticket {
     tickets: Tickets,
     name: Digest,
     legs: Legs,
+    pub openings: StreamOpenings,
 }
 
 impl Tickets {
-    /// Looks at a new connection's first bytes. It returns the stream for a new session, and nothing
-    /// if the connection belonged to an older one.
+    /// Reads a new connection's preamble. It returns the stream for a new session, and nothing if the
+    /// connection belonged to an older one.
     pub(super) async fn receive<T: Transport + AsyncBufRead>(
         &self,
-        mut stream: T,
+        mut stream: Padded<T>,
         binding: Binding,
-        bridge_secret: BridgeSecret,
-    ) -> Option<(impl Transport + use<T>, Option<Ticket>)> {
-        let Some((resume, length)) =
-            Resumable::read_preamble(stream.fill_buf().await.ok()?, bridge_secret)
-        else {
-            return Some((Either::Left(WriteThrough(stream)), None));
-        };
-        stream.consume(length);
+    ) -> Option<(Resumable, Ticket)> {
+        let resume = Resumable::read_preamble(&mut stream).await?;
         if resume.leg == 0 {
+            let openings = StreamOpenings::default();
+            stream.follow(&openings);
             let (stream, legs) = Resumable::relay(WriteThrough(stream));
             let name = Resume::ticket(binding);
-            self.0.lock().insert(name, legs.clone());
-            return Some((
-                Either::Right(stream),
-                Some(Ticket { tickets: self.clone(), name, legs }),
-            ));
+            self.0.lock().insert(name, (legs.clone(), openings.clone()));
+            return Some((stream, Ticket { tickets: self.clone(), name, legs, openings }));
         }
         let session = self.0.lock().get(&resume.ticket).cloned();
         match session {
-            Some(legs) => legs.offer(WriteThrough(stream), Some(resume)),
+            Some((legs, openings)) => {
+                stream.follow(&openings);
+                legs.offer(WriteThrough(stream), Some(resume));
+            }
             None => {
                 stream.write_u8(REFUSED).await.ok()?;
                 stream.shutdown().await.ok()?;

@@ -15,28 +15,29 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use h2::RecvStream;
 use h2::server::{Connection, SendResponse};
-use http::{Method, Request, Response, StatusCode, header};
+use http::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
-use tollgate_protocol::{Digest, IpPrefix};
+use tollgate_protocol::IpPrefix;
 use tollgate_runtime::net::TcpListener;
-use tollgate_transport::monitor::Socket;
+use tollgate_transport::monitor::{Monitored, Socket};
+use tollgate_transport::padding::Padding;
 use tollgate_transport::wire::{self, Binding};
-use tollgate_transport::{Denial, Ending, Transport, tcp, tls};
+use tollgate_transport::{Denial, Ending, Transport, tcp};
 
 use super::admission::Slot;
+use super::cover::HANDSHAKE_TIMEOUT;
 use super::meter::Meter;
 use super::resume::Ticket;
-use super::{Admission, Control, Decoy, LedgerProxy, Pipes, RendezvousService, Tickets};
+use super::{Admission, Control, Cover, LedgerProxy, Pipes, RendezvousService, Tickets};
+use crate::identity::RotatingIdentity;
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
 
-/// On an overloaded link, the relay's own half of a handshake can be lost a dozen times.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a connection with no control stream is kept, like any web server's.
 const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(75);
@@ -51,9 +52,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The relay's public server.
 pub(crate) struct Server {
-    pub identity: tls::TlsIdentity,
-    /// What an authenticated request has in its `authorization` header.
-    pub token: Digest,
+    pub identity: Arc<RotatingIdentity>,
+    pub cover: Arc<Cover>,
+    pub padding: Padding,
     pub admission: Arc<Admission>,
     /// The processor time that unpaid connections may take.
     pub cpu_limit: Arc<CpuLimit>,
@@ -66,7 +67,6 @@ pub(crate) struct Server {
 
 /// What answers each kind of request.
 pub(crate) struct Services {
-    pub decoy: Decoy,
     pub control: Control,
     pub pipes: Arc<Pipes>,
     pub ledger: Arc<LedgerProxy>,
@@ -85,7 +85,7 @@ pub(super) struct Peer {
     pub requests: Mutex<Bucket>,
     pub open_dials: Semaphore,
     pub open_requests: Semaphore,
-    ticket: Option<Ticket>,
+    ticket: Ticket,
     connected: Instant,
     has_control: AtomicBool,
 }
@@ -106,9 +106,7 @@ impl Peer {
         let (credit, tuned) = self
             .meter
             .with(|sessions, id| (sessions.window(id), sessions.upload_window(id, Instant::now())));
-        if let Some(ticket) = &self.ticket {
-            ticket.handle_credit(credit);
-        }
+        self.ticket.handle_credit(credit);
         let allowed = credit.0.saturating_mul(2).min(WIDEST) as u32;
         if allowed > 0 && allowed / 2 >= windows.widest_stream {
             connection.set_target_window_size(2 * allowed);
@@ -130,11 +128,6 @@ struct UploadWindows {
 }
 
 impl Server {
-    /// The [`Self::token`] of a relay with this identity.
-    pub fn token_of(identity: &tls::TlsIdentity) -> Digest {
-        token_digest(format!("Bearer {}", identity.bridge_secret).as_bytes())
-    }
-
     /// Accepts connections for ever.
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
         loop {
@@ -169,27 +162,20 @@ impl Server {
 
     async fn serve(
         &self,
-        transport: impl Transport,
+        mut transport: Monitored<impl Socket>,
         address: IpAddr,
         slot: Arc<Slot>,
         cpu: CpuAccount,
     ) -> Option<()> {
-        let handshake = Box::pin(self.identity.acceptor().accept(transport));
-        let mut stream = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok()?);
+        let identity = self.identity.current();
+        let hello = Box::pin(self.cover.screen(&mut transport, &identity)).await?;
+        let shape = self.cover.imitate(identity.info.bridge_secret).await;
+        let handshake = Box::pin(identity.accept(transport, hello, &shape, self.padding));
+        let (mut stream, binding) = timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
-        let tls = stream.get_mut().1;
-        if tls.alpn_protocol() != Some(b"h2") {
-            return timeout(
-                UNAUTHENTICATED_TIMEOUT,
-                Box::pin(self.services.decoy.serve_http1(stream)),
-            )
-            .await
-            .ok();
-        }
-        tls.set_buffer_limit(Some(queue_bytes));
-        let binding = tls::binding(tls).ok()?;
-        let greeting = self.tickets.receive(stream, binding, self.identity.bridge_secret);
-        let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, greeting).await.ok()??;
+        stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
+        let preamble = Box::pin(self.tickets.receive(stream, binding));
+        let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, preamble).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_header_list_size(16 << 10)
@@ -259,18 +245,10 @@ impl Server {
         request: Request<RecvStream>,
         mut respond: SendResponse<Bytes>,
     ) -> Option<BoxFuture<'a, bool>> {
-        let Services { decoy, control, pipes, ledger, rendezvous } = &self.services;
-        // Digests are compared, so the time taken says nothing about the bridge secret.
-        let token = request
-            .headers()
-            .get(header::AUTHORIZATION)
-            .map(|value| token_digest(value.as_bytes()));
-        if token != Some(self.token) {
-            decoy.serve_http2(&request, &mut respond);
-            return None;
-        }
+        let Services { control, pipes, ledger, rendezvous } = &self.services;
         match (request.method(), request.uri().path()) {
             (&Method::CONNECT, _) => {
+                peer.ticket.openings.record();
                 Some(pipes.serve(peer, request, respond).map(|()| false).boxed())
             }
             (&Method::POST, wire::LEDGER_PATH) => {
@@ -341,9 +319,4 @@ pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<
         Ok(whole)
     };
     timeout(BODY_TIMEOUT, read).await.map_err(|_| Denial::TimedOut)?
-}
-
-/// Stands for the value of an `authorization` header.
-fn token_digest(token: &[u8]) -> Digest {
-    Digest::of("tollgate/token/1", token)
 }

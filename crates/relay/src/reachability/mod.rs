@@ -23,9 +23,9 @@ use tollgate_transport::punch::{self, Callback, stun};
 use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
 
-use crate::Config;
 use crate::carry::Server;
 use crate::registration::{self, RegistrationError};
+use crate::{Config, port};
 
 /// How users get to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,13 +75,16 @@ impl std::fmt::Display for Reachability {
 /// How a relay would be reached, as far as can be told before it has a stake and may ask for help.
 pub async fn check_reachability(
     config: &Config,
+    key: &SecretKey,
     uplink: &Uplink,
 ) -> Result<Reachability, CallError> {
     let (ip_prefix, _) = registration::observed_prefix(uplink, config).await?;
     if config.public_address.is_some() || own_address(config, config.listen, ip_prefix).is_some() {
         return Ok(Reachability::Direct);
     }
-    let mapping = Mapping::request(config, config.listen.port(), ip_prefix).await;
+    let listening = port::listen(config, key).ok().and_then(|listener| listener.local_addr().ok());
+    let port = listening.unwrap_or(config.listen).port();
+    let mapping = Mapping::request(config, port, ip_prefix).await;
     Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
 }
 
@@ -114,9 +117,8 @@ impl Ingress {
         let config = &relay.config;
         let closed = CancellationToken::new();
         let ingress = |address, via, reachability| {
-            let pin = relay.server.identity.pin;
-            let bridge_secret = relay.server.identity.bridge_secret;
-            let contact = Contact { relay: relay.key.id(), address, pin, bridge_secret, via };
+            let contact =
+                Contact { via, ..relay.server.identity.info().contact(relay.key.id(), address) };
             Self {
                 contact,
                 reachability,
@@ -217,6 +219,7 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
             address: contact.address,
             pin: contact.pin,
             bridge_secret: contact.bridge_secret,
+            disguise: contact.disguise,
         })
         .collect()
 }
@@ -224,7 +227,7 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
 /// Whether anyone can connect to this port from outside, if any helper tried.
 async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool> {
     const TIMEOUT: Duration = Duration::from_secs(4);
-    let callback: Callback = (port, relay.server.identity.pin, relay.server.identity.bridge_secret);
+    let callback: Callback = (port, relay.server.identity.info());
     let ask = async |helper| {
         let link = RelayConnection::meet(helper, relay.config.source).await?;
         link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await

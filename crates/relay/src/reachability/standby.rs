@@ -59,13 +59,13 @@ impl Standby {
         let calls = ConnectionCap::new(MAX_CALLS);
         let (picked_up, mut pick_ups) = mpsc::channel(MAX_CALLS);
         let mut heard = Instant::now();
-        let mut pinged = Instant::now();
+        let mut next_ping = Instant::now() + PING_EVERY;
         loop {
             tokio::select! {
                 message = self.receive() => {
                     heard = Instant::now();
                     if let FromRendezvous::Offer(number, call, caller) = message?
-                        && call.knows(relay.server.identity.bridge_secret)
+                        && call.knows(relay.server.identity.info().bridge_secret)
                         && relay.config.exit.may_contact(caller)
                     {
                         let picked_up = picked_up.clone();
@@ -78,8 +78,8 @@ impl Standby {
                     }
                 }
                 Some(pick_up) = pick_ups.recv() => self.send(pick_up)?,
-                () = sleep_until(pinged + PING_EVERY) => {
-                    pinged = Instant::now();
+                () = sleep_until(next_ping) => {
+                    next_ping = Instant::now() + PING_EVERY.mul_f32(tollgate_runtime::random_range(0.5..1.0));
                     self.send(ToRendezvous::Ping)?;
                 }
                 () = sleep_until(heard + PING_EVERY + TIMEOUT) => return Err(TunnelError::Silent),
@@ -105,7 +105,7 @@ async fn answer(
 ) -> Option<()> {
     let hole = PunchSocket::open(rendezvous, relay.config.source).await.ok()?;
     pick_up(hole.port)?;
-    let answered = hole.answer(&call, caller, &relay.server.identity).await;
+    let answered = hole.answer(&call, caller, &relay.server.identity.current()).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;
     relay.server.admit(transport, caller);
     Some(())

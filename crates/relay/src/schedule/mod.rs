@@ -19,7 +19,6 @@ use round_robin::{FlowId, NEW_BYTES, RoundRobin};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::Rate;
-use tollgate_transport::Transport;
 use tollgate_transport::monitor::{Monitored, Sample, Socket};
 
 /// The rates that a relay keeps to.
@@ -83,7 +82,7 @@ impl Scheduler {
         &self,
         socket: S,
         is_paying: F,
-    ) -> impl Transport + use<S, F> {
+    ) -> Monitored<S> {
         let scheduler = self.clone();
         Monitored::new(socket, queue_bytes(self.limit()), move |mut sample| {
             sample.signal = sample.signal.filter(|_| is_paying());

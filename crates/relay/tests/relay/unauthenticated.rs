@@ -1,32 +1,155 @@
 //! What a censor who connects can see.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 use tollgate_protocol::{BridgeSecret, Contact};
-use tollgate_transport::{Tunnel, TunnelError, TunnelOptions, tls};
+use tollgate_relay::{Config, Relay, check_cover};
+use tollgate_transport::tls::UnfitSite;
+use tollgate_transport::{Tunnel, TunnelError, TunnelOptions};
 
 use crate::world::*;
 
-#[tokio::test]
-async fn without_the_knock_there_is_only_a_web_site() {
-    let world = World::new().await;
-    let relay = world.relay().await;
-    let contact = relay.contact();
-    let stream = TcpStream::connect(contact.address).await.unwrap();
-    let (stream, _) = tls::connect(stream, contact.pin).await.unwrap();
-    let (mut requests, connection) = h2::client::handshake(stream).await.unwrap();
-    tokio::spawn(connection);
-    for (method, target, status) in [
-        ("GET", "https://a/", 200),
-        ("POST", "https://a/v3/session", 404),
-        ("POST", "https://a/anything", 404),
-        ("CONNECT", "example.org:443", 405),
-    ] {
-        let request = http::Request::builder().method(method).uri(target).body(()).unwrap();
-        let response = requests.send_request(request, true).unwrap().0.await.unwrap();
-        assert_eq!(response.status(), status);
-        assert_eq!(response.headers()["content-type"], "text/html");
+async fn relay_before(world: &World, site: SocketAddr) -> Relay {
+    world.relay_with(0, |config| cover_with(config, site)).await
+}
+
+fn cover_with(config: &mut Config, site: SocketAddr) {
+    config.cover = "site.example".parse().ok();
+    config.cover_address = Some(site.to_string());
+}
+
+/// A TLS server with a long certificate, whose signatures all have one length.
+async fn tls_site(protocol: &[u8]) -> SocketAddr {
+    let names: Vec<_> = (0..100).map(|number| format!("www{number}.site.example")).collect();
+    let key = rcgen::KeyPair::generate_rsa_for(&rcgen::PKCS_RSA_SHA256, rcgen::RsaKeySize::_2048)
+        .unwrap();
+    let certificate = rcgen::CertificateParams::new(names).unwrap().self_signed(&key).unwrap();
+    let mut config = rustls::ServerConfig::builder_with_provider(
+        rustls::crypto::aws_lc_rs::default_provider().into(),
+    )
+    .with_safe_default_protocol_versions()
+    .unwrap()
+    .with_no_client_auth()
+    .with_single_cert(vec![certificate.der().clone()], key.into())
+    .unwrap();
+    config.alpn_protocols = vec![protocol.to_vec()];
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let handshake = acceptor.accept(stream);
+            tokio::spawn(async { handshake.await?.read_to_end(&mut Vec::new()).await });
+        }
+    });
+    address
+}
+
+/// Pays for a small download, and returns what the user sent and what the relay did.
+async fn recorded_session(world: &World, relay: &Relay) -> [Vec<u8>; 2] {
+    let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tapped = Contact { address: tap.local_addr().unwrap(), ..relay.contact() };
+    let record = async {
+        let mut sent = Vec::new();
+        let mut received = Vec::new();
+        let user = tap.accept().await.unwrap().0;
+        let far = TcpStream::connect(relay.contact().address).await.unwrap();
+        let mut user = tokio_util::io::InspectReader::new(user, |bytes: &[u8]| sent.extend(bytes));
+        let mut far =
+            tokio_util::io::InspectReader::new(far, |bytes: &[u8]| received.extend(bytes));
+        tokio::io::copy_bidirectional(&mut user, &mut far).await.ok();
+        [sent, received]
+    };
+    let session = async {
+        let tunnel = Tunnel::connect(&tapped, &TunnelOptions::default()).await.unwrap();
+        tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
+        world.download(&tunnel, 10_000).await;
+        tunnel.close().await;
+    };
+    tokio::join!(record, session).0
+}
+
+fn record_sizes(mut stream: &[u8]) -> Vec<usize> {
+    let mut sizes = Vec::new();
+    while let [_, _, _, high, low, rest @ ..] = stream {
+        let size = usize::from(u16::from_be_bytes([*high, *low]));
+        sizes.push(size);
+        stream = rest.get(size..).unwrap_or_default();
     }
+    sizes
+}
+
+fn first_record(stream: &[u8]) -> &[u8] {
+    &stream[..5 + record_sizes(stream)[0]]
+}
+
+/// Sends these bytes, and returns all that comes back.
+async fn answer(server: SocketAddr, sent: &[u8]) -> Vec<u8> {
+    let mut stream = TcpStream::connect(server).await.unwrap();
+    stream.write_all(sent).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let mut answer = Vec::new();
+    stream.read_to_end(&mut answer).await.ok();
+    answer
+}
+
+#[tokio::test]
+async fn all_but_a_fresh_proof_crosses_to_the_site_unchanged() {
+    let echo = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = echo.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = echo.accept().await {
+            tokio::spawn(async move {
+                // It speaks only when a hello's worth of time has passed, or its peer has finished.
+                let mut heard = Vec::new();
+                timeout(Duration::from_secs(2), stream.read_to_end(&mut heard)).await.ok();
+                stream.write_all(&heard).await
+            });
+        }
+    });
+    let world = World::new().await;
+    let relay = relay_before(&world, site).await;
+    let address = relay.contact().address;
+    let [session, _] = recorded_session(&world, &relay).await;
+    let hello = first_record(&session);
+    let mut changed = hello.to_vec();
+    changed[20] ^= 1;
+    let junk: Vec<u8> = (0..100_000u32).map(|at| (at % 251) as u8).collect();
+    for sent in [hello, &session, &changed, &hello[..900], b"GET / HTTP/1.1\r\n\r\n", &junk, b""] {
+        assert_eq!(answer(address, sent).await, sent);
+    }
+
+    let mut stalled = TcpStream::connect(address).await.unwrap();
+    stalled.write_all(&hello[..6]).await.unwrap();
+    let mut told = Vec::new();
+    stalled.read_to_end(&mut told).await.unwrap();
+    assert_eq!(told, hello[..6], "the site decides how long half a hello may take");
+}
+
+#[tokio::test]
+async fn a_users_handshake_names_the_site_and_has_its_sizes() {
+    let site = tls_site(b"h2").await;
+    let world = World::new().await;
+    let relay = relay_before(&world, site).await;
+    let mut config = Config::default();
+    cover_with(&mut config, site);
+    // Two measurements in a row end after the relay's first.
+    check_cover(&config).await.unwrap();
+    let shape = check_cover(&config).await.unwrap();
+    let [sent, received] = recorded_session(&world, &relay).await;
+    let hello = first_record(&sent);
+    assert!(String::from_utf8_lossy(hello).contains("site.example"));
+
+    let flight = record_sizes(&answer(site, hello).await)[..3].to_vec();
+    assert!(flight[2] > 2000 && !shape.afterwards.is_empty());
+    let tickets = shape.afterwards.iter().map(|size| usize::from(*size));
+    let expected: Vec<_> = flight.into_iter().chain(tickets).collect();
+    assert_eq!(record_sizes(&received)[..expected.len()], expected);
 
     let guess = Contact { bridge_secret: BridgeSecret([1; 16]), ..relay.contact() };
     let refused = Tunnel::connect(&guess, &TunnelOptions::default()).await;
@@ -34,47 +157,25 @@ async fn without_the_knock_there_is_only_a_web_site() {
 }
 
 #[tokio::test]
-async fn a_recorded_session_shows_no_name_and_replaying_it_gets_no_service() {
-    let world = World::new().await;
-    let relay = world.relay().await;
-    let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = relay.contact().address;
-    let tapped = Contact { address: tap.local_addr().unwrap(), ..relay.contact() };
-    let recording = tokio::spawn(async move {
-        let user = tap.accept().await.unwrap().0;
-        let far = TcpStream::connect(address).await.unwrap();
-        let (mut from_user, mut to_user) = user.into_split();
-        let (mut from_far, mut to_far) = far.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_user).await });
-        let mut recording = Vec::new();
-        let mut seen = 0;
-        while from_user.read_buf(&mut recording).await.is_ok_and(|bytes| bytes > 0) {
-            to_far.write_all(&recording[seen..]).await.unwrap();
-            seen = recording.len();
-        }
-        recording
-    });
-    let tunnel = Tunnel::connect(&tapped, &TunnelOptions::default()).await.unwrap();
-    tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
-    let moved = world.download(&tunnel, 10_000).await;
-    tunnel.close().await;
-    let recording = recording.await.unwrap();
-    assert!(!String::from_utf8_lossy(&recording).to_lowercase().contains("tollgate"));
-
-    let mut replay = TcpStream::connect(address).await.unwrap();
-    replay.write_all(&recording).await.unwrap();
-    let _ = replay.read_to_end(&mut Vec::new()).await;
-    assert_eq!(relay.overview().statement.carried_bytes.0, moved);
+async fn a_site_without_http_2_is_unfit() {
+    let mut config = Config::default();
+    cover_with(&mut config, tls_site(b"http/1.1").await);
+    assert!(matches!(check_cover(&config).await, Err(UnfitSite::NoHttp2)));
 }
 
 #[tokio::test]
-async fn an_http_1_client_gets_the_operators_own_page() {
+async fn users_are_served_while_the_site_is_down() {
     let world = World::new().await;
-    let page = world.folder.path().join("home.html");
-    std::fs::write(&page, "<h1>Our allotment</h1>").unwrap();
-    let relay = world.relay_with(0, |config| config.decoy_page = Some(page)).await;
-    let mut curl = tokio::process::Command::new("curl");
-    curl.args(["--silent", "--insecure", "--http1.1", "--noproxy", "*"]);
-    let fetched = curl.arg(format!("https://{}/", relay.contact().address)).output().await.unwrap();
-    assert_eq!(fetched.stdout, b"<h1>Our allotment</h1>");
+    let relay = relay_before(&world, ([127, 0, 0, 1], 1).into()).await;
+    let [_, received] = recorded_session(&world, &relay).await;
+    assert!(received.len() > 10_000);
+}
+
+#[tokio::test]
+async fn with_no_site_a_replayed_session_gets_only_an_alert() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let [session, _] = recorded_session(&world, &relay).await;
+    assert!(!String::from_utf8_lossy(&session).to_lowercase().contains("tollgate"));
+    assert_eq!(record_sizes(&answer(relay.contact().address, first_record(&session)).await), [2]);
 }

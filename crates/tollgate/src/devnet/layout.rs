@@ -122,6 +122,7 @@ impl Layout {
             api: Some(api),
             claim_mbps: wanted.relay_mbps,
             drain_seconds: 2,
+            cover: wanted.cover.clone(),
             exit: ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() },
             ..Default::default()
         };

@@ -9,13 +9,15 @@ use serde_json::json;
 use tollgate_app::output::{Output, spinner};
 use tollgate_platform::files;
 use tollgate_protocol::{Amount, RelayId};
-use tollgate_relay::{Config, ExitConfig, Hours};
+use tollgate_relay::{Config, CoverSite, ExitConfig, Hours};
 use tollgate_uplink::{Uplink, find_validators};
+
+use super::cover;
 
 /// Make a relay's key and configuration, and check that it can join.
 #[derive(Args)]
 #[command(after_help = "Example:\n  tollgate relay init --network network.toml --mbps 50 \
-    --monthly-quota-gb 500 --hours 22:00-07:00")]
+    --cover www.example.org --monthly-quota-gb 500 --hours 22:00-07:00")]
 pub struct Arguments {
     /// The network to join.
     #[arg(long, value_name = "FILE")]
@@ -23,9 +25,15 @@ pub struct Arguments {
     /// The upload speed to give, in megabits a second.
     #[arg(long, value_name = "MBPS")]
     mbps: f64,
-    /// Where clients connect.
-    #[arg(long, default_value = "0.0.0.0:8443", value_name = "ADDRESS")]
-    listen: SocketAddr,
+    /// Where clients connect. Without it, the relay takes port 443 if it can, or else a random port.
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// The HTTPS site that users will appear to visit. Without it, you are asked for one.
+    #[arg(long, value_name = "HOST[:PORT]")]
+    cover: Option<CoverSite>,
+    /// Where that site is, if it is your own server behind the relay.
+    #[arg(long, requires = "cover", value_name = "HOST:PORT")]
+    cover_address: Option<String>,
     /// Where to serve the relay's page.
     #[arg(long, default_value = "127.0.0.1:7402", value_name = "ADDRESS")]
     api: SocketAddr,
@@ -47,9 +55,11 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         path.display()
     );
     let (network, endpoints) = find_validators(&arguments.network, None).await?;
-    let settings = Config {
+    let mut settings = Config {
         network: std::path::absolute(&arguments.network)?,
-        listen: arguments.listen,
+        listen: arguments.listen.unwrap_or(Config::default().listen),
+        cover: arguments.cover,
+        cover_address: arguments.cover_address,
         api: Some(arguments.api),
         claim_mbps: arguments.mbps,
         monthly_quota_gb: arguments.monthly_quota_gb,
@@ -58,6 +68,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         ..Config::default()
     };
     ensure!(settings.validation_error().is_none(), "--mbps must be at least 0.1");
+    let cover = cover::choose(&mut settings).await?;
     let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
     files::create_folder(&folder)?;
     let key_path = folder.join(&settings.key);
@@ -69,7 +80,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let uplink = Uplink::direct(network, &endpoints, None);
     let account = uplink.account(id.account()).await;
     progress.set_message("looking for a way in");
-    let reachability = tollgate_relay::check_reachability(&settings, &uplink).await;
+    let reachability = tollgate_relay::check_reachability(&settings, &key, &uplink).await;
     progress.finish_and_clear();
     let account =
         account.context("check your connection, and the endpoints in the network file")?;
@@ -90,6 +101,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let text = format!(
         "Made relay {id:.8}. Back up {}: it is the relay's name, and holds its earnings.\n\
          Users should reach it {reachability}. It has other relays test that when it runs.\n\
+         {cover}\n\
          {funding}\n\
          Then start it, and open http://{}:\n  tollgate relay run --config {}",
         key_path.display(),
@@ -97,7 +109,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         path.display(),
     );
     output.show(
-        &json!({ "id": id, "config": path, "reach": reachability, "missing_stake": missing }),
+        &json!({ "id": id, "config": path, "reach": reachability, "cover": settings.cover, "missing_stake": missing }),
         text,
     )
 }

@@ -10,6 +10,7 @@ use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout_at};
 use tollgate_protocol::{BridgeSecret, Digest, IpPrefix};
 
+use super::datagram::DatagramMask;
 use super::stun::LONGEST_MESSAGE;
 
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -32,6 +33,7 @@ pub(super) async fn punch(
     nonce: u128,
 ) -> io::Result<SocketAddr> {
     let local = socket.local_addr()?;
+    let mask = DatagramMask::new(bridge_secret);
     let is_caller = side == Side::Caller;
     let mut agent = IceAgent::new(credentials(bridge_secret, nonce, is_caller));
     agent.set_remote_credentials(credentials(bridge_secret, nonce, !is_caller));
@@ -51,7 +53,7 @@ pub(super) async fn punch(
         agent.handle_timeout(Instant::now().into_std());
         while let Some(transmit) = agent.poll_transmit() {
             // A firewall may refuse one datagram and pass the next.
-            let _ = socket.send_to(&transmit.contents, transmit.destination).await;
+            let _ = socket.send_to(&mask.wrap(&transmit.contents), transmit.destination).await;
         }
         while let Some(event) = agent.poll_event() {
             if let (IceAgentEvent::NominatedSend { destination, .. }, Side::Caller) = (event, side)
@@ -67,7 +69,7 @@ pub(super) async fn punch(
         let (size, source) = peeked?;
         // A relay is scored for its line, so it may not answer from another.
         let is_peer = !is_caller || IpPrefix::of(source.ip()) == IpPrefix::of(peer.ip());
-        match StunMessage::parse(&datagram[..size]) {
+        match StunMessage::parse(mask.unmask(&mut datagram[..size])) {
             Ok(message) if is_peer => {
                 let packet =
                     StunPacket { proto: Protocol::Udp, source, destination: local, message };

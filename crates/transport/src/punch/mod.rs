@@ -11,12 +11,15 @@
 //!     │════════════ QUIC, with one stream in it ═════════════▶│   then the usual tunnel
 //! ```
 //!
+//! Every datagram is masked, so an observer sees neither STUN nor QUIC.
+//!
 //! Nobody names an address, only a port. The rendezvous relay says where the caller is, and the contact
 //! says where the relay is, so neither can be turned on a third party. A call must prove that the
-//! caller knows the relay's knock, or knowing a rendezvous relay would reveal all who are registered there.
+//! caller knows the relay's bridge secret, or knowing a rendezvous relay would reveal all who are registered there.
 
 #[allow(clippy::disallowed_types, reason = "quinn hands its controllers its own time")]
 mod congestion;
+mod datagram;
 mod ice;
 mod quic;
 mod socket;
@@ -37,7 +40,7 @@ use crate::connection::RelayConnection;
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::monitor::Socket;
-use crate::tls::{Pinned, TlsIdentity};
+use crate::tls::{ServerInfo, TlsIdentity};
 
 /// The body of a `POST` to [`wire::CALL_PATH`]. The answer is the relay's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,12 +51,12 @@ pub struct PunchRequest {
     pub port: u16,
     /// Makes this call's ICE credentials its own.
     pub nonce: u128,
-    /// Shows that the caller knows the relay's knock.
+    /// Shows that the caller knows the relay's bridge secret.
     pub proof: Digest,
 }
 
 impl PunchRequest {
-    /// Whether the caller knew this knock.
+    /// Whether the caller knew this bridge secret.
     pub fn knows(&self, bridge_secret: BridgeSecret) -> bool {
         self.proof == proof(bridge_secret, self.nonce)
     }
@@ -88,7 +91,7 @@ impl Statement for Registration {
 }
 
 /// The body of a `POST` to [`wire::CALLBACK_PATH`]: connect to this port of mine, and find this relay.
-pub type Callback = (u16, Digest, BridgeSecret);
+pub type Callback = (u16, ServerInfo);
 
 /// A UDP socket that is ready for one call.
 #[derive(Debug)]
@@ -101,9 +104,9 @@ pub struct PunchSocket {
 impl PunchSocket {
     /// Opens a socket, and asks the rendezvous relay what its port looks like. With no answer it guesses
     /// that the port is unchanged, as most routers leave it.
-    pub async fn open(meeting: Rendezvous, source: Option<IpAddr>) -> io::Result<Self> {
-        let socket = bind_toward(meeting.address, source).await?;
-        let seen = stun::ask(&socket, meeting).await;
+    pub async fn open(rendezvous: Rendezvous, source: Option<IpAddr>) -> io::Result<Self> {
+        let socket = bind_toward(rendezvous.address, source).await?;
+        let seen = stun::ask(&socket, rendezvous).await;
         Ok(Self { port: seen.unwrap_or(socket.local_addr()?).port(), socket })
     }
 
@@ -115,7 +118,7 @@ impl PunchSocket {
         identity: &TlsIdentity,
     ) -> io::Result<impl Socket + use<>> {
         let caller = SocketAddr::new(caller, call.port);
-        ice::punch(&self.socket, ice::Side::Relay, caller, identity.bridge_secret, call.nonce)
+        ice::punch(&self.socket, ice::Side::Relay, caller, identity.info.bridge_secret, call.nonce)
             .await?;
         quic::accept(self.socket, identity).await
     }
@@ -132,12 +135,14 @@ pub async fn bind_toward(peer: SocketAddr, source: Option<IpAddr>) -> io::Result
 
 pub(crate) async fn call(
     contact: &Contact,
-    meeting: Rendezvous,
+    rendezvous: Rendezvous,
     source: Option<IpAddr>,
 ) -> Result<Box<dyn Transport>, TunnelError> {
     let unreachable = |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
-    let (connection, socket) =
-        tokio::join!(RelayConnection::meet(meeting, source), PunchSocket::open(meeting, source));
+    let (connection, socket) = tokio::join!(
+        RelayConnection::meet(rendezvous, source),
+        PunchSocket::open(rendezvous, source)
+    );
     let PunchSocket { socket, port } = socket.map_err(|error| unreachable(&error))?;
     let nonce = tollgate_runtime::random();
     let call = PunchRequest {
@@ -152,12 +157,7 @@ pub(crate) async fn call(
         let relay = SocketAddr::new(contact.address.ip(), port);
         let relay =
             ice::punch(&socket, ice::Side::Caller, relay, contact.bridge_secret, nonce).await?;
-        quic::connect(
-            socket,
-            relay,
-            Pinned { pin: contact.pin, bridge_secret: Some(contact.bridge_secret) },
-        )
-        .await
+        quic::connect(socket, relay, contact.into()).await
     };
     Ok(Box::new(connect.await.map_err(|error| unreachable(&error))?))
 }

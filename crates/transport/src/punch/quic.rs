@@ -12,12 +12,14 @@ use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
 use tokio::io::Join;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
+use tollgate_protocol::BridgeSecret;
 
 use super::congestion::AckCounter;
-use super::socket::Unbatched;
+use super::datagram::DatagramMask;
+use super::socket::MaskedSocket;
 use crate::io::Transport;
 use crate::monitor::{Socket, SocketTotals};
-use crate::tls::{Pinned, TlsIdentity};
+use crate::tls::{ServerInfo, TlsIdentity};
 
 const ALPN: &[u8] = b"h3";
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -28,26 +30,30 @@ const SEND_WINDOW: u64 = 2 << 20;
 pub(super) async fn connect(
     socket: UdpSocket,
     relay: SocketAddr,
-    pinned: Pinned,
+    server: ServerInfo,
 ) -> io::Result<impl Transport> {
-    let mut tls = pinned.client_config();
+    let mut tls = server.undisguised_config();
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = quinn::ClientConfig::new(Arc::new(tls));
     config.transport_config(transport(0, BbrConfig::default()));
-    let connecting = endpoint(socket, None)?.connect_with(config, relay, &relay.ip().to_string());
+    let connecting = endpoint(socket, server.bridge_secret, None)?.connect_with(
+        config,
+        relay,
+        &relay.ip().to_string(),
+    );
     let (send, receive) = connecting.map_err(io::Error::other)?.await?.open_bi().await?;
     Ok(tokio::io::join(receive, send))
 }
 
 pub(super) async fn accept(socket: UdpSocket, identity: &TlsIdentity) -> io::Result<Accepted> {
-    let mut tls = identity.server_config();
+    let mut tls = identity.undisguised_config();
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(tls));
     let acked = AckCounter::default();
     config.transport_config(transport(1, acked.clone())).max_incoming(4);
-    let endpoint = endpoint(socket, Some(config))?;
+    let endpoint = endpoint(socket, identity.info.bridge_secret, Some(config))?;
     let first_stream = async {
         let connecting =
             endpoint.accept().await.ok_or(io::ErrorKind::ConnectionAborted)?.accept()?;
@@ -88,10 +94,14 @@ impl Socket for Accepted {
     }
 }
 
-fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Result<Endpoint> {
+fn endpoint(
+    socket: UdpSocket,
+    secret: BridgeSecret,
+    server: Option<quinn::ServerConfig>,
+) -> io::Result<Endpoint> {
     // The usual 200 kB overflows whenever this process is a few milliseconds late.
     let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(2 << 20);
-    let socket = Arc::new(Unbatched::new(socket.into_std()?)?);
+    let socket = Arc::new(MaskedSocket::new(socket.into_std()?, DatagramMask::new(secret))?);
     Endpoint::new_with_abstract_socket(
         EndpointConfig::default(),
         server,
@@ -113,7 +123,9 @@ fn transport(
         .datagram_receive_buffer_size(None)
         .stream_receive_window(RECEIVE_WINDOW.into())
         .send_window(SEND_WINDOW)
-        .keep_alive_interval(Some(Duration::from_secs(12)));
+        .keep_alive_interval(Some(Duration::from_millis(tollgate_runtime::random_range(
+            8_000..12_000,
+        ))));
     Arc::new(config)
 }
 
@@ -131,9 +143,8 @@ mod tests {
         let far = bind().await;
         let identity = TlsIdentity::of(&SecretKey::generate());
         let relay = far.local_addr().unwrap();
-        let pinned = Pinned { pin: identity.pin, bridge_secret: None };
         let call = async {
-            let mut caller = connect(near, relay, pinned).await.unwrap();
+            let mut caller = connect(near, relay, identity.info).await.unwrap();
             caller.write_u8(0).await.unwrap();
             caller
         };

@@ -1,4 +1,4 @@
-//! A UDP socket for QUIC that needs little memory.
+//! A UDP socket for QUIC that masks its datagrams, and needs little memory.
 //!
 //! Quinn sizes an endpoint's receive buffer for the kernel merging 64 datagrams into one, which comes
 //! to 3 MB. That suits a server with one endpoint, but here each caller has its own. With merging off
@@ -8,33 +8,51 @@ use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
 
-#[derive(Debug)]
-pub(super) struct Unbatched(Arc<dyn AsyncUdpSocket>);
+use super::datagram::DatagramMask;
 
-impl Unbatched {
-    pub fn new(socket: UdpSocket) -> io::Result<Self> {
+#[derive(Debug)]
+pub(super) struct MaskedSocket {
+    socket: Arc<dyn AsyncUdpSocket>,
+    mask: DatagramMask,
+}
+
+impl MaskedSocket {
+    pub fn new(socket: UdpSocket, mask: DatagramMask) -> io::Result<Self> {
         let wrapped = TokioRuntime.wrap_udp_socket(socket.try_clone()?)?;
         #[cfg(target_os = "linux")]
         if wrapped.max_receive_segments() > 1 {
             use nix::sys::socket::{setsockopt, sockopt};
             setsockopt(&socket, sockopt::UdpGroSegment, &false)?;
         }
-        Ok(Self(wrapped))
+        Ok(Self { socket: wrapped, mask })
     }
 }
 
-impl AsyncUdpSocket for Unbatched {
+impl AsyncUdpSocket for MaskedSocket {
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.0.clone().create_io_poller()
+        self.socket.clone().create_io_poller()
     }
 
     fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
-        self.0.try_send(transmit)
+        let stride = transmit.segment_size.unwrap_or(transmit.contents.len()).max(1);
+        if !transmit.contents.chunks(stride).any(DatagramMask::needs_wrapping) {
+            let mut contents = transmit.contents.to_vec();
+            for packet in contents.chunks_mut(stride) {
+                self.mask.mask_short_header(packet);
+            }
+            return self.socket.try_send(&Transmit { contents: &contents, ..*transmit });
+        }
+        // If the socket fills halfway, quinn sends the batch again, and the peer drops the duplicates.
+        for datagram in transmit.contents.chunks(stride) {
+            let contents = &self.mask.wrap(datagram);
+            self.socket.try_send(&Transmit { contents, segment_size: None, ..*transmit })?;
+        }
+        Ok(())
     }
 
     fn poll_recv(
@@ -43,18 +61,22 @@ impl AsyncUdpSocket for Unbatched {
         buffers: &mut [IoSliceMut<'_>],
         meta: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        self.0.poll_recv(cx, buffers, meta)
+        let count = ready!(self.socket.poll_recv(cx, buffers, meta))?;
+        for (buffer, meta) in buffers.iter_mut().zip(meta).take(count) {
+            meta.len = self.mask.unmask(&mut buffer[..meta.len]).len();
+        }
+        Poll::Ready(Ok(count))
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.socket.local_addr()
     }
 
     fn max_transmit_segments(&self) -> usize {
-        self.0.max_transmit_segments()
+        self.socket.max_transmit_segments()
     }
 
     fn may_fragment(&self) -> bool {
-        self.0.may_fragment()
+        self.socket.may_fragment()
     }
 }

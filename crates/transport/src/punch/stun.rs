@@ -1,5 +1,5 @@
 //! Learning how a UDP port looks from outside. A relay answers only requests that are keyed with its
-//! knock, so to a scanner its port is as silent as a closed one behind a firewall.
+//! bridge secret, so to a scanner its port is as silent as a closed one behind a firewall.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,10 +10,23 @@ use tokio::net::UdpSocket;
 use tokio::time::timeout;
 use tollgate_protocol::{BridgeSecret, Rendezvous};
 
-/// Longer than any message that is used here.
-pub const LONGEST_MESSAGE: usize = 512;
+use super::datagram::{self, DatagramMask};
 
-/// The answer to a datagram, if it deserves one. It is shorter than the request.
+/// No message that is used here is longer, even when it is masked.
+pub const LONGEST_MESSAGE: usize = datagram::LONGEST_SHORT_DATAGRAM;
+
+/// The masked answer to a masked datagram, if it deserves one. It is no longer than the request.
+pub fn answer_masked(
+    datagram: &mut [u8],
+    from: SocketAddr,
+    bridge_secret: BridgeSecret,
+) -> Option<Vec<u8>> {
+    let mask = DatagramMask::new(bridge_secret);
+    let longest = datagram.len();
+    Some(mask.wrap_within(&answer(mask.unmask(datagram), from, bridge_secret)?, longest))
+}
+
+/// The answer to a message, if it deserves one. It is shorter than the request.
 pub fn answer(datagram: &[u8], from: SocketAddr, bridge_secret: BridgeSecret) -> Option<Vec<u8>> {
     let request = StunMessage::parse(datagram).ok().filter(StunMessage::is_binding_request)?;
     let reply = StunMessage::binding_reply(request.trans_id(), from);
@@ -21,27 +34,28 @@ pub fn answer(datagram: &[u8], from: SocketAddr, bridge_secret: BridgeSecret) ->
 }
 
 /// The address at which a rendezvous relay sees this socket, if it answers within a second.
-pub async fn ask(socket: &UdpSocket, meeting: Rendezvous) -> Option<SocketAddr> {
+pub async fn ask(socket: &UdpSocket, rendezvous: Rendezvous) -> Option<SocketAddr> {
+    let mask = DatagramMask::new(rendezvous.bridge_secret);
     let id = TransId::new();
     let [ours, theirs] = tollgate_runtime::random::<[u16; 2]>();
     let username = format!("{theirs:04x}:{ours:04x}");
     let request =
         StunMessage::binding_request(&username, id, true, tollgate_runtime::random(), 1, false);
-    let request = encode(request, meeting.bridge_secret)?;
+    let request = encode(request, rendezvous.bridge_secret)?;
     let reply = async || {
         let mut datagram = [0; LONGEST_MESSAGE];
         loop {
             let size = socket.recv(&mut datagram).await.ok()?;
-            if let Ok(reply) = StunMessage::parse(&datagram[..size])
+            if let Ok(reply) = StunMessage::parse(mask.unmask(&mut datagram[..size]))
                 && reply.trans_id() == id
-                && reply.verify(&meeting.bridge_secret.0, hmac)
+                && reply.verify(&rendezvous.bridge_secret.0, hmac)
             {
                 return reply.mapped_address();
             }
         }
     };
     for timeout_ms in [200, 300, 500] {
-        socket.send_to(&request, meeting.address).await.ok()?;
+        socket.send_to(&mask.wrap(&request), rendezvous.address).await.ok()?;
         if let Ok(seen) = timeout(Duration::from_millis(timeout_ms), reply()).await {
             return seen;
         }
@@ -65,7 +79,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_request_with_the_knock_is_answered_and_never_at_greater_length() {
+    fn only_a_request_with_the_secret_is_answered_and_never_at_greater_length() {
         let bridge_secret = BridgeSecret([1; 16]);
         let from = ([192, 0, 2, 1], 9).into();
         let request = StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, false);

@@ -1,98 +1,180 @@
-//! The client's side of the handshake, as Chromium 156 does it and with Chromium's own TLS library.
+//! Browsers' hellos, filled in with our key shares. They are templates, like uTLS's.
 //!
-//! A censor can tell rustls from a browser by the first packet alone. This offers what Chromium
-//! offers to a server that it knows only by address: the same suites, groups, key shares and
-//! extensions, shuffled and greased the same way. `tests/browser_hello.rs` holds it against the
-//! real thing, and so says when a new Chromium has moved on.
+//! `tests/browser_hello.rs` holds each against the real browser, and so says when that has moved on.
 
-use std::io;
-use std::sync::LazyLock;
+use rand::Rng as _;
+use rand::seq::SliceRandom;
+use rustls::crypto::SupportedKxGroup;
+use rustls::crypto::aws_lc_rs::kx_group;
+use tollgate_protocol::{BrowserId, Disguise};
+use tollgate_runtime::{random, random_range, rng};
 
-use rama_boring::error::ErrorStack;
-use rama_boring::ssl::{
-    CertificateCompressionAlgorithm, CertificateCompressor, Ssl, SslAlert, SslContext, SslMethod,
-    SslSignatureAlgorithm, SslVerifyError, SslVerifyMode, SslVersion,
+use super::hello::{
+    ClientHello, ClientShares, Extension, KEY_SHARE, SUPPORTED_VERSIONS, X25519, X25519_MLKEM768,
+    counted, encode_list,
 };
-use rama_boring_tokio::SslStreamBuilder;
-use tollgate_session::wire::Binding;
-use tollgate_tls::CertificateCheck;
 
-use super::{EXPORTER_LABEL, Pinned};
-use crate::error::TunnelError;
-use crate::io::Transport;
+// IANA's registry of TLS ExtensionType values has the rest.
+const SERVER_NAME: u16 = 0x00;
+pub const STATUS_REQUEST: u16 = 0x05;
+pub const SUPPORTED_GROUPS: u16 = 0x0a;
+pub const POINT_FORMATS: u16 = 0x0b;
+pub const SIGNATURE_ALGORITHMS: u16 = 0x0d;
+const ALPN: u16 = 0x10;
+const CERTIFICATE_TIMESTAMPS: u16 = 0x12;
+pub const EXTENDED_MASTER_SECRET: u16 = 0x17;
+const COMPRESS_CERTIFICATE: u16 = 0x1b;
+const RECORD_SIZE_LIMIT: u16 = 0x1c;
+const DELEGATED_CREDENTIAL: u16 = 0x22;
+const SESSION_TICKET: u16 = 0x23;
+pub const PSK_MODES: u16 = 0x2d;
+const APPLICATION_SETTINGS: u16 = 0x44cd;
+const TRUST_ANCHORS: u16 = 0xca34;
+const ENCRYPTED_HELLO: u16 = 0xfe0d;
+const RENEGOTIATION_INFO: u16 = 0xff01;
 
-pub(super) async fn handshake_with<T: Transport>(
-    transport: T,
-    pinned: Pinned,
-) -> Result<(impl Transport, Binding), TunnelError> {
-    let failed = |error: &dyn std::fmt::Display| TunnelError::Handshake(error.to_string());
-    let ssl = connection(pinned).map_err(|error| failed(&error))?;
-    let stream =
-        SslStreamBuilder::new(ssl, transport).connect().await.map_err(|error| failed(&error))?;
-    let ssl = stream.ssl();
-    let mut binding = [0; 32];
-    // TLS 1.2 is offered only for show: its exported secrets need not be unique to a connection.
-    if ssl.version() != Some(SslVersion::TLS1_3) {
-        return Err(failed(&"the server chose an old version of TLS"));
-    }
-    ssl.export_keying_material(&mut binding, EXPORTER_LABEL, None)
-        .map_err(|error| failed(&error))?;
-    Ok((stream, Binding(binding)))
-}
+const P256: u16 = 0x17;
+const P384: u16 = 0x18;
+const AES_128_GCM: u8 = 1;
+const CHACHA20_POLY1305: u8 = 3;
 
-fn connection(pinned: Pinned) -> Result<Ssl, ErrorStack> {
-    static CONTEXT: LazyLock<SslContext> =
-        LazyLock::new(|| context().expect("BoringSSL has everything that Chromium offers"));
-    let mut ssl = Ssl::new(&CONTEXT)?;
-    ssl.set_enable_ech_grease(true);
-    ssl.set_alps_use_new_codepoint(true);
-    ssl.add_application_settings(b"h2")?;
-    ssl.set_custom_verify_callback(SslVerifyMode::PEER, move |ssl| {
-        let certificate = ssl.peer_certificate().and_then(|leaf| leaf.to_der().ok());
-        let accepted = certificate.is_some_and(|der| pinned.accepts(&der.into()));
-        accepted.then_some(()).ok_or(SslVerifyError::Invalid(SslAlert::CERTIFICATE_UNKNOWN))
+/// The hello that this disguise calls for. Its session id is left as zeros.
+pub fn hello(disguise: Disguise, shares: &ClientShares) -> ClientHello {
+    let name = disguise.site.map(|site| {
+        let host_name = [&[0][..], &counted(site.as_str().as_bytes())].concat();
+        (SERVER_NAME, counted(&host_name))
     });
-    Ok(ssl)
+    let (suites, extensions) = match disguise.browser {
+        BrowserId::FIREFOX => firefox(name, shares),
+        _ => chromium(name, shares),
+    };
+    ClientHello { random: shares.random, session_id: [0; 32], suites, extensions }
 }
 
-fn context() -> Result<SslContext, ErrorStack> {
-    use SslSignatureAlgorithm as Scheme;
-    let mut context = SslContext::builder(SslMethod::tls())?;
-    context.set_min_proto_version(Some(SslVersion::TLS1_2))?;
-    context.set_cipher_list(
-        "ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-RSA-AES128-GCM-SHA256:\
-         ECDHE-ECDSA-AES256-GCM-SHA384:ECDHE-RSA-AES256-GCM-SHA384:\
-         ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-CHACHA20-POLY1305:\
-         ECDHE-RSA-AES128-SHA:ECDHE-RSA-AES256-SHA:\
-         AES128-GCM-SHA256:AES256-GCM-SHA384:AES128-SHA:AES256-SHA",
-    )?;
-    context.set_curves_list("X25519MLKEM768:X25519:P-256:P-384")?;
-    context.set_verify_algorithm_prefs(&[
-        Scheme::ML_DSA_44,
-        Scheme::ML_DSA_65,
-        Scheme::ML_DSA_87,
-        Scheme::ECDSA_SECP256R1_SHA256,
-        Scheme::RSA_PSS_RSAE_SHA256,
-        Scheme::RSA_PKCS1_SHA256,
-        Scheme::ECDSA_SECP384R1_SHA384,
-        Scheme::RSA_PSS_RSAE_SHA384,
-        Scheme::RSA_PKCS1_SHA384,
-        Scheme::RSA_PSS_RSAE_SHA512,
-        Scheme::RSA_PKCS1_SHA512,
-    ])?;
-    context.set_alpn_protos(b"\x02h2\x08http/1.1")?;
-    context.set_requested_trust_anchors(&trust_anchors())?;
-    context.add_certificate_compression_algorithm(Brotli)?;
-    context.enable_ocsp_stapling();
-    context.enable_signed_cert_timestamps();
-    context.set_grease_enabled(true);
-    context.set_grease_sigalgs_enabled(true);
-    context.set_permute_extensions(true);
-    Ok(context.build())
+/// Whether the browser's X25519 share is the same key as the one inside its hybrid share.
+pub fn reuses_x25519_key(browser: BrowserId) -> bool {
+    browser == BrowserId::FIREFOX
+}
+
+/// Chromium 156. It shuffles its extensions, and adds GREASE (RFC 8701).
+fn chromium(name: Option<Extension>, shares: &ClientShares) -> (Vec<u8>, Vec<Extension>) {
+    let grease = || 0x0a0a + 0x1010 * random_range(0..16u16);
+    let suites = [
+        grease(),
+        0x1301,
+        0x1302,
+        0x1303,
+        0xc02b,
+        0xc02f,
+        0xc02c,
+        0xc030,
+        0xcca9,
+        0xcca8,
+        0xc013,
+        0xc014,
+        0x009c,
+        0x009d,
+        0x002f,
+        0x0035,
+    ];
+    let signatures = [
+        grease(),
+        0x0904,
+        0x0905,
+        0x0906,
+        0x0403,
+        0x0804,
+        0x0401,
+        0x0503,
+        0x0805,
+        0x0501,
+        0x0806,
+        0x0601,
+    ];
+    let group = grease();
+    let shares = [
+        (group, vec![0]),
+        (X25519_MLKEM768, shares.hybrid.clone()),
+        (X25519, shares.x25519.clone()),
+    ];
+    let mut extensions = vec![
+        (STATUS_REQUEST, vec![1, 0, 0, 0, 0]),
+        (SUPPORTED_GROUPS, counted(&words(&[group, X25519_MLKEM768, X25519, P256, P384]))),
+        (POINT_FORMATS, vec![1, 0]),
+        (SIGNATURE_ALGORITHMS, counted(&words(&signatures))),
+        (ALPN, counted(b"\x02h2\x08http/1.1")),
+        (CERTIFICATE_TIMESTAMPS, vec![]),
+        (EXTENDED_MASTER_SECRET, vec![]),
+        (COMPRESS_CERTIFICATE, vec![2, 0, 2]),
+        (SESSION_TICKET, vec![]),
+        (SUPPORTED_VERSIONS, [vec![6], words(&[grease(), 0x0304, 0x0303])].concat()),
+        (PSK_MODES, vec![1, 1]),
+        (KEY_SHARE, encode_list(&shares)),
+        (APPLICATION_SETTINGS, counted(b"\x02h2")),
+        (TRUST_ANCHORS, counted(&chromium_trust_anchors())),
+        grease_ech(AES_128_GCM, 144 + 32 * random_range(0..4)),
+        (RENEGOTIATION_INFO, vec![0]),
+    ];
+    extensions.extend(name);
+    extensions.shuffle(&mut rng());
+    let first = grease();
+    let last = grease();
+    extensions.insert(0, (first, vec![]));
+    extensions.push((if last == first { last ^ 0x1010 } else { last }, vec![0]));
+    (words(&suites), extensions)
+}
+
+/// Firefox 153, whose extensions have a fixed order.
+fn firefox(name: Option<Extension>, shares: &ClientShares) -> (Vec<u8>, Vec<Extension>) {
+    let suites = [
+        0x1301, 0x1303, 0x1302, 0xc02b, 0xc02f, 0xcca9, 0xcca8, 0xc02c, 0xc030, 0xc00a, 0xc013,
+        0xc014, 0x009c, 0x009d, 0x002f, 0x0035,
+    ];
+    let groups = [X25519_MLKEM768, X25519, P256, P384, 0x0019, 0x0100, 0x0101];
+    let signatures =
+        [0x0403, 0x0503, 0x0603, 0x0804, 0x0805, 0x0806, 0x0401, 0x0501, 0x0601, 0x0203, 0x0201];
+    let shares = [
+        (X25519_MLKEM768, shares.hybrid.clone()),
+        (X25519, shares.x25519.clone()),
+        (P256, unused_key(kx_group::SECP256R1)),
+    ];
+    let extensions = [
+        (EXTENDED_MASTER_SECRET, vec![]),
+        (RENEGOTIATION_INFO, vec![0]),
+        (SUPPORTED_GROUPS, counted(&words(&groups))),
+        (POINT_FORMATS, vec![1, 0]),
+        (SESSION_TICKET, vec![]),
+        (ALPN, counted(b"\x02h2\x08http/1.1")),
+        (STATUS_REQUEST, vec![1, 0, 0, 0, 0]),
+        (DELEGATED_CREDENTIAL, counted(&words(&[0x0403, 0x0503, 0x0603, 0x0203]))),
+        (CERTIFICATE_TIMESTAMPS, vec![]),
+        (KEY_SHARE, encode_list(&shares)),
+        (SUPPORTED_VERSIONS, vec![4, 3, 4, 3, 3]),
+        (SIGNATURE_ALGORITHMS, counted(&words(&signatures))),
+        (PSK_MODES, vec![1, 1]),
+        (RECORD_SIZE_LIMIT, words(&[0x4001])),
+        (COMPRESS_CERTIFICATE, vec![6, 0, 1, 0, 2, 0, 3]),
+        grease_ech(if random() { AES_128_GCM } else { CHACHA20_POLY1305 }, 239),
+    ];
+    (words(&suites), name.into_iter().chain(extensions).collect())
+}
+
+/// What a browser sends for Encrypted Client Hello to a site that has not published a key for it.
+fn grease_ech(cipher: u8, payload_bytes: usize) -> Extension {
+    let mut payload = vec![0; payload_bytes];
+    rng().fill_bytes(&mut payload);
+    let outer_with_sha256 = [0, 0, 1, 0, cipher, random()];
+    let key = counted(&unused_key(kx_group::X25519));
+    (ENCRYPTED_HELLO, [&outer_with_sha256[..], &key, &counted(&payload)].concat())
+}
+
+/// Random bytes would not do, since anyone can check that a key is on its curve.
+fn unused_key(group: &dyn SupportedKxGroup) -> Vec<u8> {
+    group.start().expect("the system has randomness").pub_key().to_vec()
 }
 
 /// The roots that Chromium names: each is an authority's object identifier and one more number.
-fn trust_anchors() -> Vec<u8> {
+fn chromium_trust_anchors() -> Vec<u8> {
     const AUTHORITIES: [(&[u8], &[u8]); 3] = [
         (b"\x82\xdf\x13\x02", &[1, 6, 13, 14, 15, 18, 19, 20]),
         (b"\x83\x9a\x64\x8c\x9b\x2d\x01", &[7, 8, 9, 10, 11, 12, 13, 18, 19]),
@@ -104,15 +186,6 @@ fn trust_anchors() -> Vec<u8> {
     ids.flatten().collect()
 }
 
-/// Offered because Chromium offers it. No relay takes it up.
-struct Brotli;
-
-impl CertificateCompressor for Brotli {
-    const ALGORITHM: CertificateCompressionAlgorithm = CertificateCompressionAlgorithm::BROTLI;
-    const CAN_COMPRESS: bool = false;
-    const CAN_DECOMPRESS: bool = true;
-
-    fn decompress<W: io::Write>(&self, _: &[u8], _: &mut W) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
+pub fn words(words: &[u16]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_be_bytes()).collect()
 }

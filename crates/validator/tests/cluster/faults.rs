@@ -160,7 +160,8 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     let relay = rig.relay.id();
     let pin = Digest::ZERO;
     let bridge_secret = BridgeSecret([0; 16]);
-    let contact = Contact { relay, address, pin, bridge_secret, via: None };
+    let contact =
+        Contact { relay, address, pin, bridge_secret, disguise: Default::default(), via: None };
     let descriptor = Signed::new(
         id,
         &rig.relay,

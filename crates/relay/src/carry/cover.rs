@@ -1,0 +1,243 @@
+//! Stands in front of a real web site: whoever does not prove the bridge secret talks to that site.
+//!
+//! The relay never answers such a peer itself, so there is no imitation to catch out. Junk, old
+//! versions of TLS, half a hello and replays all cross unchanged, and the site decides when to hang up.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tollgate_limit::rate::Bucket;
+use tollgate_protocol::{BridgeSecret, Disguise};
+use tollgate_runtime::net::{self, TcpStream};
+use tollgate_transport::monitor::{Monitored, Socket};
+use tollgate_transport::tls::{ProvedHello, Recognition, Shape, TlsIdentity, UnfitSite};
+
+use crate::Config;
+
+/// On an overloaded link, either half of a handshake can be lost a dozen times.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A hello that takes longer than this is shown to the site as it comes, in case the site objects.
+const HELLO_GRACE: Duration = Duration::from_millis(200);
+/// For connecting to the site, and for measuring it.
+const SITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Certificates are renewed every few months, and stapled responses every few days.
+const MEASURE_EVERY: Duration = Duration::from_secs(3600);
+/// An ECDSA signature has three usual lengths, so one sample would look too steady.
+const SAMPLES: usize = 6;
+/// The most that a distant site may slow a user's handshake down.
+const LONGEST_DELAY: Duration = Duration::from_millis(200);
+/// Nobody pays for the site's traffic, so it gets 1/20 of the relay's speed, after a burst of a few pages.
+const SPEED_DIVISOR: u64 = 20;
+const BURST_BYTES: f64 = 8e6;
+/// What nginx sends with `ssl_reject_handshake`: a fatal `unrecognized_name` alert.
+const REJECTION: [u8; 7] = [21, 3, 3, 0, 2, 2, 112];
+
+/// The site that a relay stands in front of, if it has one.
+pub(crate) struct Cover {
+    /// As `host:port`.
+    address: Option<String>,
+    source: Option<IpAddr>,
+    disguise: Disguise,
+    /// `None` until the first attempt to measure the site is over.
+    shapes: watch::Sender<Option<Vec<Shape>>>,
+    hellos: Mutex<SeenHellos>,
+    allowance: Mutex<Bucket>,
+    started: Instant,
+}
+
+/// Tries the configuration's cover site, and returns one of its handshakes.
+pub async fn check_cover(config: &Config) -> Result<Shape, UnfitSite> {
+    Cover::new(config).measure().await
+}
+
+impl Cover {
+    pub fn new(config: &Config) -> Self {
+        let address =
+            config.cover_address.clone().or_else(|| Some(config.cover.as_ref()?.address()));
+        let bytes_per_second = (config.limit().0 / 8 / SPEED_DIVISOR) as f64;
+        Self {
+            shapes: watch::Sender::new(address.is_none().then(Vec::new)),
+            address,
+            source: config.source,
+            disguise: config.disguise(),
+            hellos: Mutex::default(),
+            allowance: Mutex::new(Bucket::full(bytes_per_second, BURST_BYTES, Duration::ZERO)),
+            started: Instant::now(),
+        }
+    }
+
+    /// Measures the site's handshake, now and every so often.
+    pub async fn follow_site(self: Arc<Self>) {
+        if self.address.is_none() {
+            return tracing::warn!(
+                "no `cover` site is set, so a censor can tell that this is not a web server"
+            );
+        }
+        loop {
+            let mut pause = MEASURE_EVERY;
+            for _ in 0..SAMPLES {
+                let measured = self.measure().await;
+                self.shapes.send_modify(|shapes| {
+                    let shapes = shapes.get_or_insert_default();
+                    shapes.splice(..0, measured.as_ref().ok().cloned());
+                    shapes.truncate(SAMPLES);
+                });
+                if let Err(error) = measured {
+                    tracing::warn!("the cover site is of no use just now: {error}");
+                    pause /= 12;
+                    break;
+                }
+            }
+            sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
+        }
+    }
+
+    /// The shape for one handshake, once as much time has passed as the site would have taken.
+    pub(super) async fn imitate(&self, secret: BridgeSecret) -> Shape {
+        // Just after a start, a short wait is better than a handshake that is not the site's.
+        let mut shapes = self.shapes.subscribe();
+        let _ = timeout_at(self.started + SITE_TIMEOUT / 4, shapes.wait_for(Option::is_some)).await;
+        let chosen = shapes
+            .borrow()
+            .as_deref()
+            .unwrap_or_default()
+            .choose(&mut tollgate_runtime::rng())
+            .cloned();
+        let Some(shape) = chosen else { return Shape::made_up(secret) };
+        sleep(shape.delay.min(LONGEST_DELAY)).await;
+        shape
+    }
+
+    /// Reads a new connection's hello, and returns it if it proves the secret for the first time. Any
+    /// other connection is served here to its end.
+    pub(super) async fn screen(
+        &self,
+        peer: &mut Monitored<impl Socket>,
+        identity: &TlsIdentity,
+    ) -> Option<ProvedHello> {
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        let mut early_dial = pin!(sleep(HELLO_GRACE).then(|()| self.dial()).fuse());
+        let mut site: Option<BufReader<TcpStream>> = None;
+        let mut received = Vec::with_capacity(TlsIdentity::LONGEST_HELLO);
+        let mut forwarded = 0;
+        loop {
+            match identity.recognize(&received) {
+                Recognition::Proved(hello) if self.hellos.lock().insert(hello.id()) => {
+                    return Some(hello);
+                }
+                Recognition::Proved(_) | Recognition::Foreign => break,
+                Recognition::Incomplete => {}
+            }
+            if let Some(site) = &mut site {
+                // A failure shows when the site is read.
+                let _ = site.write_all(&received[forwarded..]).await;
+                forwarded = received.len();
+            }
+            let has_site = site.is_some();
+            tokio::select! {
+                biased;
+                read = peer.read_buf(&mut received) => if read.ok()? == 0 { break },
+                dialled = &mut early_dial => site = dialled.ok().map(BufReader::new),
+                Some(()) = async { site.as_mut()?.fill_buf().map(|_| Some(())).await } => break,
+                () = sleep_until(deadline), if !has_site => return None,
+            }
+        }
+
+        if self.address.is_none() {
+            if received.first() == Some(&22) {
+                peer.write_all(&REJECTION).await.ok()?;
+            }
+            return None;
+        }
+        let site = match site {
+            Some(site) => site,
+            None => BufReader::new(self.dial().await.ok()?),
+        };
+        if self.pass_through(peer, site, &received[forwarded..]).await.is_err() {
+            peer.reset_on_drop();
+        }
+        None
+    }
+
+    /// It ends in an error if the site resets the connection, and not if the site only stops reading.
+    async fn pass_through(
+        &self,
+        peer: &mut Monitored<impl Socket>,
+        site: BufReader<TcpStream>,
+        unforwarded: &[u8],
+    ) -> io::Result<()> {
+        let (from_peer, to_peer) = tokio::io::split(peer);
+        let (from_site, mut to_site) = tokio::io::split(site);
+        let upload = async {
+            if self.copy(unforwarded.chain(from_peer), &mut to_site).await.is_err() {
+                let _ = to_site.shutdown().await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(biased; upload, self.copy(from_site, to_peer)).map(drop)
+    }
+
+    async fn copy(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; 16 << 10];
+        loop {
+            let size = from.read(&mut buffer).await?;
+            if size == 0 {
+                return to.shutdown().await;
+            }
+            let wait = {
+                let mut allowance = self.allowance.lock();
+                allowance.charge(size as f64);
+                allowance.wait(self.started.elapsed())
+            };
+            if !wait.is_zero() {
+                sleep(wait).await;
+            }
+            to.write_all(&buffer[..size]).await?;
+        }
+    }
+
+    async fn measure(&self) -> Result<Shape, UnfitSite> {
+        let measured = timeout(SITE_TIMEOUT, Shape::measure(|| self.dial(), self.disguise)).await;
+        measured.map_err(io::Error::from)?
+    }
+
+    async fn dial(&self) -> io::Result<TcpStream> {
+        let address = self.address.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        timeout(SITE_TIMEOUT, net::connect_to_host(address, self.source)).await?
+    }
+}
+
+/// The hellos that were accepted lately. There is no timestamp to bound it by, since a user whose
+/// clock is wrong must still get in. An older replay gets a flight of the site's sizes, and no more.
+#[derive(Default)]
+struct SeenHellos {
+    newer: HashSet<u64>,
+    older: HashSet<u64>,
+}
+
+impl SeenHellos {
+    /// Over a day's worth at one handshake a second, in about 2 MB.
+    const GENERATION: usize = 100_000;
+
+    /// Whether it is new.
+    fn insert(&mut self, hello: u64) -> bool {
+        if self.newer.len() >= Self::GENERATION {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        !self.older.contains(&hello) && self.newer.insert(hello)
+    }
+}

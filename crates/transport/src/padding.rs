@@ -1,0 +1,325 @@
+//! Pads short writes inside TLS, so that receipts, pings and an inner handshake have no fixed sizes.
+//!
+//! ```text
+//! payload length: u24 | padding length: u16 | padding | payload
+//! ```
+//!
+//! As in AnyTLS, the server tells the client the scheme, so an operator can change it without a
+//! release. Nothing is delayed, and no record is added. Padding lies below HTTP/2, so its relay does
+//! not meter it. A first hop would meter a second hop's, so a client leaves that off, and a server
+//! pads only for a client that does.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tollgate_runtime::random_range;
+
+const HEADER_BYTES: usize = 5;
+const LONGEST_PAYLOAD: usize = (1 << 24) - 1;
+
+/// How both ends blur sizes and times. Each amount of padding is uniform from zero to its bound.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(default, deny_unknown_fields)]
+pub struct Padding {
+    /// A write of fewer bytes than this is short.
+    pub short_write_bytes: u16,
+    /// The most padding on a short write.
+    pub short_padding_bytes: u16,
+    /// This many writes of any length are padded after a connection or a stream opens.
+    pub opening_writes: u8,
+    /// The most padding on each of those.
+    pub opening_padding_bytes: u16,
+    /// How far the intervals between receipts, and between pings, vary each way.
+    pub jitter_percent: u8,
+}
+
+impl Default for Padding {
+    fn default() -> Self {
+        Self {
+            short_write_bytes: 512,
+            short_padding_bytes: 256,
+            opening_writes: 6,
+            opening_padding_bytes: 512,
+            jitter_percent: 30,
+        }
+    }
+}
+
+impl Padding {
+    /// Holds a scheme to what a client will do, since a relay could spend a user's mobile data.
+    pub fn bounded(self) -> Self {
+        Self {
+            short_write_bytes: self.short_write_bytes.min(1400),
+            short_padding_bytes: self.short_padding_bytes.min(1400),
+            opening_writes: self.opening_writes.min(16),
+            opening_padding_bytes: self.opening_padding_bytes.min(4096),
+            jitter_percent: self.jitter_percent.min(40),
+        }
+    }
+}
+
+/// Tells a session's [`Padded`] connections that a stream has opened. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct StreamOpenings {
+    writes_since: Arc<AtomicU8>,
+}
+
+impl StreamOpenings {
+    /// A stream has opened, so the next writes probably carry an inner handshake.
+    pub fn record(&self) {
+        self.writes_since.store(0, Relaxed);
+    }
+
+    /// Counts a write, and returns how many came before it since the last opening.
+    fn count_write(&self) -> u8 {
+        self.writes_since.update(Relaxed, Relaxed, |writes| writes.saturating_add(1))
+    }
+}
+
+/// A byte stream in padded frames.
+pub struct Padded<T> {
+    inner: T,
+    scheme: Padding,
+    openings: StreamOpenings,
+    mode: Mode,
+    /// What is still to be written of the current frame's header and padding, and of its payload.
+    unwritten_prefix: Vec<u8>,
+    unwritten_payload: usize,
+    /// What has been read of the next frame's header, and what is still to come of the current frame.
+    header: Vec<u8>,
+    unread_padding: usize,
+    unread_payload: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    Off,
+    UntilPeerPads,
+    On,
+}
+
+impl<T> Padded<T> {
+    pub(crate) fn client(inner: T, scheme: Padding) -> Self {
+        Self::new(inner, scheme, Mode::Off)
+    }
+
+    pub(crate) fn server(inner: T, scheme: Padding) -> Self {
+        Self::new(inner, scheme, Mode::UntilPeerPads)
+    }
+
+    /// Has a client pad from now on, and so its server too.
+    pub fn start_padding(&mut self) {
+        self.mode = Mode::On;
+    }
+
+    /// Takes word of new streams from here.
+    pub fn follow(&mut self, openings: &StreamOpenings) {
+        openings.record();
+        self.openings = openings.clone();
+    }
+
+    /// The server's scheme.
+    pub fn scheme(&self) -> Padding {
+        self.scheme
+    }
+
+    /// The stream beneath.
+    pub fn get_mut(&mut self) -> &mut T {
+        &mut self.inner
+    }
+
+    fn new(inner: T, scheme: Padding, mode: Mode) -> Self {
+        Self {
+            inner,
+            scheme: scheme.bounded(),
+            openings: StreamOpenings::default(),
+            mode,
+            unwritten_prefix: Vec::new(),
+            unwritten_payload: 0,
+            header: Vec::with_capacity(HEADER_BYTES),
+            unread_padding: 0,
+            unread_payload: 0,
+        }
+    }
+
+    fn padding_for(&self, payload: usize) -> u16 {
+        if self.mode != Mode::On {
+            return 0;
+        }
+        let most = if self.openings.count_write() < self.scheme.opening_writes {
+            self.scheme.opening_padding_bytes
+        } else if payload < self.scheme.short_write_bytes.into() {
+            self.scheme.short_padding_bytes
+        } else {
+            return 0;
+        };
+        random_range(0..=most)
+    }
+}
+
+impl<T: AsyncWrite + Unpin> Padded<T> {
+    /// Writes a frame of this length that carries nothing, in a record of its own.
+    pub(crate) async fn send_filler(&mut self, length: usize) -> io::Result<()> {
+        let padding = length.saturating_sub(HEADER_BYTES) as u16;
+        self.inner.write_all(&frame_prefix(0, padding)).await?;
+        self.inner.flush().await
+    }
+}
+
+fn frame_prefix(payload: usize, padding: u16) -> Vec<u8> {
+    let mut prefix = [&(payload as u32).to_be_bytes()[1..], &padding.to_be_bytes()].concat();
+    prefix.resize(HEADER_BYTES + usize::from(padding), 0);
+    prefix
+}
+
+impl<T: AsyncBufRead + Unpin> AsyncBufRead for Padded<T> {
+    fn poll_fill_buf(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
+        let this = self.get_mut();
+        while this.unread_padding > 0 || this.unread_payload == 0 {
+            let bytes = ready!(Pin::new(&mut this.inner).poll_fill_buf(cx))?;
+            if bytes.is_empty() {
+                return Poll::Ready(Ok(&[]));
+            }
+            let taken;
+            if this.unread_padding > 0 {
+                taken = bytes.len().min(this.unread_padding);
+                this.unread_padding -= taken;
+            } else {
+                taken = bytes.len().min(HEADER_BYTES - this.header.len());
+                this.header.extend(&bytes[..taken]);
+            }
+            Pin::new(&mut this.inner).consume(taken);
+            if let [a, b, c, d, e] = this.header[..] {
+                this.header.clear();
+                this.unread_payload = u32::from_be_bytes([0, a, b, c]) as usize;
+                this.unread_padding = u16::from_be_bytes([d, e]).into();
+                if this.unread_padding > 0 && this.mode == Mode::UntilPeerPads {
+                    this.mode = Mode::On;
+                }
+            }
+        }
+        let bytes = ready!(Pin::new(&mut this.inner).poll_fill_buf(cx))?;
+        Poll::Ready(Ok(&bytes[..bytes.len().min(this.unread_payload)]))
+    }
+
+    fn consume(mut self: Pin<&mut Self>, bytes: usize) {
+        self.unread_payload -= bytes;
+        Pin::new(&mut self.inner).consume(bytes);
+    }
+}
+
+impl<T: AsyncBufRead + Unpin> AsyncRead for Padded<T> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        crate::io::poll_read_buffered(self, cx, buffer)
+    }
+}
+
+impl<T: AsyncWrite + Unpin> AsyncWrite for Padded<T> {
+    /// Padding comes before its payload, so none is left to write when the caller's bytes are taken.
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let this = self.get_mut();
+        if bytes.is_empty() {
+            return Poll::Ready(Ok(0));
+        }
+        if this.unwritten_payload == 0 {
+            this.unwritten_payload = bytes.len().min(LONGEST_PAYLOAD);
+            this.unwritten_prefix =
+                frame_prefix(this.unwritten_payload, this.padding_for(bytes.len()));
+        }
+        let payload = &bytes[..bytes.len().min(this.unwritten_payload)];
+        loop {
+            let slices = [IoSlice::new(&this.unwritten_prefix), IoSlice::new(payload)];
+            let written = ready!(Pin::new(&mut this.inner).poll_write_vectored(cx, &slices))?;
+            let of_prefix = written.min(this.unwritten_prefix.len());
+            this.unwritten_prefix.drain(..of_prefix);
+            this.unwritten_payload -= written - of_prefix;
+            if written == 0 || written > of_prefix {
+                return Poll::Ready(Ok(written - of_prefix));
+            }
+        }
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tokio::io::{AsyncReadExt, BufReader};
+
+    use super::*;
+
+    /// What each of these writes adds on the wire.
+    async fn overheads(
+        stream: &mut Padded<Vec<u8>>,
+        length: usize,
+        writes: usize,
+    ) -> BTreeSet<usize> {
+        let mut overheads = BTreeSet::new();
+        for _ in 0..writes {
+            stream.write_all(&vec![1; length]).await.unwrap();
+            overheads.insert(std::mem::take(stream.get_mut()).len() - length - HEADER_BYTES);
+        }
+        overheads
+    }
+
+    #[tokio::test]
+    async fn short_and_opening_writes_vary_in_size_and_bulk_is_not_padded() {
+        let mut stream = Padded::client(Vec::new(), Padding::default());
+        let openings = StreamOpenings::default();
+        stream.follow(&openings);
+        assert_eq!(overheads(&mut stream, 138, 10).await, [0].into());
+        stream.start_padding();
+        assert!(overheads(&mut stream, 138, 300).await.len() > 100);
+        assert_eq!(overheads(&mut stream, 1800, 300).await, [0].into());
+        openings.record();
+        assert!(overheads(&mut stream, 1800, 6).await.len() > 2);
+        assert_eq!(overheads(&mut stream, 1800, 1).await, [0].into());
+    }
+
+    #[tokio::test]
+    async fn bytes_arrive_whole_through_any_pipe_and_a_server_pads_only_if_its_client_does() {
+        for (pipe_bytes, is_padding) in [(1, true), (7, false), (7, true), (5000, true)] {
+            let (near, far) = tokio::io::duplex(pipe_bytes);
+            let mut client = Padded::client(near, Padding::default());
+            let mut server = Padded::server(BufReader::new(far), Padding::default());
+            if is_padding {
+                client.start_padding();
+            }
+            let sent: Vec<u8> = (0..5000).map(|at| (at % 251) as u8).collect();
+            let send = async {
+                for piece in sent.chunks(333) {
+                    client.write_all(piece).await.unwrap();
+                }
+                client.shutdown().await.unwrap();
+            };
+            let mut received = Vec::new();
+            tokio::join!(send, server.read_to_end(&mut received)).1.unwrap();
+            assert_eq!(received, sent);
+            assert_eq!(server.mode == Mode::On, is_padding);
+        }
+    }
+}

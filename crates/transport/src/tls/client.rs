@@ -1,0 +1,132 @@
+//! The client's side of the handshake.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::{Connect, TlsConnector};
+use tollgate_protocol::{BridgeSecret, Digest, Disguise};
+use tollgate_session::wire::Binding;
+
+use super::flight::FlightKey;
+use super::hello::{CHANGE_CIPHER_SPEC, ClientHello, ServerHello, read_record};
+use super::identity::ServerInfo;
+use super::{binding, browser, inner};
+use crate::error::TunnelError;
+use crate::io::Transport;
+use crate::padding::Padded;
+
+/// The client's end of a connection.
+pub type ClientStream<T> = Padded<TlsStream<Prefixed<T>>>;
+
+/// Shakes hands with a server. It succeeds only with one that has both the pinned key and the bridge
+/// secret, so no ordinary web site passes for a relay, whatever key is pinned.
+pub async fn connect<T: Transport>(
+    transport: T,
+    server: ServerInfo,
+) -> Result<(ClientStream<T>, Binding), TunnelError> {
+    handshake(transport, server).await.map_err(|error| TunnelError::Handshake(error.to_string()))
+}
+
+/// A hello like any other in this disguise, whose proof no server accepts.
+pub(super) fn sample_hello(disguise: Disguise) -> io::Result<Vec<u8>> {
+    let bridge_secret = BridgeSecret(tollgate_runtime::random());
+    let nobody = ServerInfo { pin: Digest::ZERO, bridge_secret, disguise };
+    Ok(begin(tokio::io::empty(), nobody)?.1.encode())
+}
+
+async fn handshake<T: Transport>(
+    transport: T,
+    server: ServerInfo,
+) -> io::Result<(ClientStream<T>, Binding)> {
+    let (mut connecting, hello) = begin(transport, server)?;
+    let Prefixed { prefix, transport } = connecting.get_mut().ok_or_else(unexpected)?;
+    let sent = hello.encode();
+    transport.write_all(&sent).await?;
+    transport.flush().await?;
+
+    let received = read_record(transport).await?;
+    let answer = ServerHello::decode(&received).ok_or_else(unexpected)?;
+    if read_record(transport).await? != CHANGE_CIPHER_SPEC {
+        return Err(unexpected());
+    }
+    let flight = FlightKey::new(server.bridge_secret, &sent, &received).open(transport).await?;
+    *prefix = [inner::server_hello(answer, hello.random).encode(), flight.records].concat().into();
+
+    let stream = connecting.await?;
+    let binding = binding::export(stream.get_ref().1)?;
+    Ok((Padded::client(stream, flight.padding), binding))
+}
+
+/// Has rustls write its hello, keeps that off the wire, and returns the one to send in its place.
+fn begin<T: Transport>(
+    transport: T,
+    server: ServerInfo,
+) -> io::Result<(Connect<Prefixed<T>>, ClientHello)> {
+    let provider = inner::client_provider(browser::reuses_x25519_key(server.disguise.browser));
+    let mut config = tollgate_tls::client_config(provider, server);
+    config.cert_decompressors.clear();
+    let transport = Prefixed { prefix: Bytes::new(), transport };
+    let mut written = Vec::new();
+    let connecting = inner::with_fresh_random(|| {
+        let connector = TlsConnector::from(Arc::new(config));
+        connector.connect_with(Ipv4Addr::UNSPECIFIED.into(), transport, |tls| {
+            tls.write_tls(&mut written).expect("a vector takes any bytes");
+        })
+    });
+    let shares = ClientHello::decode(&written).and_then(|hello| hello.shares());
+    let shares = shares.ok_or_else(|| io::Error::other("rustls wrote no hello"))?;
+    let mut hello = browser::hello(server.disguise, &shares);
+    hello.session_id = server.proof(&hello);
+    Ok((connecting, hello))
+}
+
+fn unexpected() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the answer is not a relay's")
+}
+
+/// A transport that first gives its reader some bytes that never crossed it.
+pub struct Prefixed<T> {
+    prefix: Bytes,
+    transport: T,
+}
+
+impl<T: Transport> AsyncRead for Prefixed<T> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.prefix.is_empty() {
+            return Pin::new(&mut self.transport).poll_read(cx, buffer);
+        }
+        let size = self.prefix.len().min(buffer.remaining());
+        buffer.put_slice(&self.prefix.split_to(size));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<T: Transport> AsyncWrite for Prefixed<T> {
+    crate::write_through_vectored!();
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.transport).poll_write_vectored(cx, slices)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.transport).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.transport).poll_shutdown(cx)
+    }
+}

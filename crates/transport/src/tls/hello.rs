@@ -1,0 +1,173 @@
+//! Reads and writes TLS's two plaintext messages, and the records around them (RFC 8446, 4.1 and 5.1).
+
+use std::io;
+
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+pub const HEADER_BYTES: usize = 5;
+/// The longest payload of an encrypted record.
+pub const LONGEST_RECORD: usize = (16 << 10) + 256;
+pub const APPLICATION_DATA: [u8; 3] = [23, 3, 3];
+pub const CHANGE_CIPHER_SPEC: [u8; 6] = [20, 3, 3, 0, 1, 1];
+/// The first record from a client claims to be of TLS 1.0.
+pub const FIRST_RECORD: [u8; 3] = [22, 3, 1];
+const HANDSHAKE: [u8; 3] = [22, 3, 3];
+const CLIENT_HELLO: u8 = 1;
+const SERVER_HELLO: u8 = 2;
+
+pub const SUPPORTED_VERSIONS: u16 = 0x2b;
+pub const KEY_SHARE: u16 = 0x33;
+pub const X25519: u16 = 0x1d;
+pub const X25519_MLKEM768: u16 = 0x11ec;
+
+/// An extension's type and body. A key share has the same form, with its group as the type.
+pub type Extension = (u16, Vec<u8>);
+
+/// A `ClientHello` of TLS 1.3 in middlebox compatibility mode, in one record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientHello {
+    pub random: [u8; 32],
+    pub session_id: [u8; 32],
+    pub suites: Vec<u8>,
+    pub extensions: Vec<Extension>,
+}
+
+/// The parts of a [`ClientHello`] that the key exchange depends on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientShares {
+    pub random: [u8; 32],
+    pub hybrid: Vec<u8>,
+    pub x25519: Vec<u8>,
+}
+
+impl ClientHello {
+    pub fn encode(&self) -> Vec<u8> {
+        let no_compression = [1, 0];
+        let rest = [&counted(&self.suites), &no_compression[..], &encode_list(&self.extensions)];
+        encode_hello(FIRST_RECORD, CLIENT_HELLO, self.random, self.session_id, &rest.concat())
+    }
+
+    /// It accepts only what [`Self::encode`] writes, so no two records give the same hello.
+    pub fn decode(record: &[u8]) -> Option<Self> {
+        let (random, session_id, mut rest) = decode_hello(record)?;
+        let suites = take_counted(&mut rest)?.to_vec();
+        let extensions = decode_list(rest.get(2..)?)?;
+        Some(Self { random, session_id, suites, extensions })
+            .filter(|hello| hello.encode() == record)
+    }
+
+    pub fn shares(&self) -> Option<ClientShares> {
+        let shares = decode_list(find(&self.extensions, KEY_SHARE)?)?;
+        Some(ClientShares {
+            random: self.random,
+            hybrid: find(&shares, X25519_MLKEM768)?.to_vec(),
+            x25519: find(&shares, X25519)?.to_vec(),
+        })
+    }
+}
+
+/// A `ServerHello` of TLS 1.3 that resumes no session, in one record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ServerHello {
+    pub random: [u8; 32],
+    pub session_id: [u8; 32],
+    pub suite: u16,
+    pub share: Extension,
+    /// Its two extensions come in an order that tells TLS libraries apart.
+    pub has_version_first: bool,
+}
+
+impl ServerHello {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut extensions =
+            [(KEY_SHARE, encode_extension(&self.share)), (SUPPORTED_VERSIONS, vec![3, 4])];
+        if self.has_version_first {
+            extensions.reverse();
+        }
+        let no_compression = [0];
+        let rest = [&self.suite.to_be_bytes(), &no_compression[..], &encode_list(&extensions)];
+        encode_hello(HANDSHAKE, SERVER_HELLO, self.random, self.session_id, &rest.concat())
+    }
+
+    /// It accepts only what [`Self::encode`] writes.
+    pub fn decode(record: &[u8]) -> Option<Self> {
+        let (random, session_id, mut rest) = decode_hello(record)?;
+        let suite = take_u16(&mut rest)?;
+        let extensions = decode_list(rest.get(1..)?)?;
+        let share = take_extension(&mut find(&extensions, KEY_SHARE)?)?;
+        let has_version_first = extensions[0].0 == SUPPORTED_VERSIONS;
+        Some(Self { random, session_id, suite, share, has_version_first })
+            .filter(|hello| hello.encode() == record)
+    }
+}
+
+/// The length of the record that these bytes begin with, header included, once that is known.
+pub fn record_length(bytes: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + usize::from(take_u16(&mut bytes.get(3..)?)?))
+}
+
+/// Reads one record with its header, and no byte more.
+pub async fn read_record(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut record = vec![0; HEADER_BYTES];
+    from.read_exact(&mut record).await?;
+    let length = record_length(&record)
+        .filter(|length| record[1] == 3 && *length <= HEADER_BYTES + LONGEST_RECORD)
+        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the peer does not speak TLS"))?;
+    record.resize(length, 0);
+    from.read_exact(&mut record[HEADER_BYTES..]).await?;
+    Ok(record)
+}
+
+/// The bytes after their length in 16 bits.
+pub fn counted(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u16).to_be_bytes(), bytes].concat()
+}
+
+pub fn encode_list(list: &[Extension]) -> Vec<u8> {
+    counted(&list.iter().flat_map(encode_extension).collect::<Vec<_>>())
+}
+
+pub fn decode_list(mut bytes: &[u8]) -> Option<Vec<Extension>> {
+    let mut rest = take_counted(&mut bytes)?;
+    let mut list = Vec::new();
+    while !rest.is_empty() {
+        list.push(take_extension(&mut rest)?);
+    }
+    Some(list)
+}
+
+fn encode_hello(header: [u8; 3], kind: u8, random: [u8; 32], id: [u8; 32], rest: &[u8]) -> Vec<u8> {
+    let body = [&[3, 3][..], &random, &[32], &id, rest].concat();
+    let message = [&[kind, 0][..], &counted(&body)].concat();
+    [&header[..], &counted(&message)].concat()
+}
+
+/// The random, the session id and what follows them.
+fn decode_hello(record: &[u8]) -> Option<([u8; 32], [u8; 32], &[u8])> {
+    const MESSAGE_HEADER_AND_VERSION: usize = 4 + 2;
+    let body = record.get(HEADER_BYTES + MESSAGE_HEADER_AND_VERSION..)?;
+    let (random, rest) = body.split_first_chunk()?;
+    let (session_id, rest) = rest.get(1..)?.split_first_chunk()?;
+    Some((*random, *session_id, rest))
+}
+
+fn encode_extension((kind, body): &Extension) -> Vec<u8> {
+    [&kind.to_be_bytes()[..], &counted(body)].concat()
+}
+
+fn find(list: &[Extension], wanted: u16) -> Option<&[u8]> {
+    list.iter().find(|(kind, _)| *kind == wanted).map(|(_, body)| &body[..])
+}
+
+fn take_extension(bytes: &mut &[u8]) -> Option<Extension> {
+    Some((take_u16(bytes)?, take_counted(bytes)?.to_vec()))
+}
+
+fn take_counted<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::from(take_u16(bytes)?);
+    bytes.split_off(..length)
+}
+
+fn take_u16(bytes: &mut &[u8]) -> Option<u16> {
+    Some(u16::from_be_bytes(bytes.split_off(..2)?.try_into().ok()?))
+}

@@ -1,0 +1,157 @@
+//! What an observer sees of a server's half of a handshake, and how to measure that on a real site.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::ClientConnection;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, timeout};
+use tollgate_protocol::{BridgeSecret, Digest, Disguise};
+use tollgate_tls::CertificateCheck;
+
+use super::client::sample_hello;
+use super::flight::{MOST_BYTES, SHORTEST_RECORD};
+use super::hello::{
+    APPLICATION_DATA, CHANGE_CIPHER_SPEC, HEADER_BYTES, ServerHello, X25519_MLKEM768, read_record,
+};
+use super::inner;
+use crate::io::Transport;
+
+/// One handshake of a server, as seen on the wire.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// The cipher suite that it chose.
+    pub suite: u16,
+    /// The key exchange that it chose.
+    pub group: u16,
+    /// Whether `supported_versions` comes before `key_share` in its hello.
+    pub has_version_first: bool,
+    /// The lengths of the encrypted records of its first flight.
+    pub flight: Vec<u16>,
+    /// The lengths of the records that follow the client's `Finished`: session tickets, mostly.
+    pub afterwards: Vec<u16>,
+    /// How long it took to connect to it and get its hello.
+    pub delay: Duration,
+}
+
+/// Why a site cannot serve as cover.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum UnfitSite {
+    #[error("the connection failed: {0}")]
+    Connection(#[from] io::Error),
+    #[error("it does not answer a browser with TLS 1.3 and X25519 or X25519MLKEM768")]
+    Handshake,
+    #[error("it does not speak HTTP/2, so a long connection to it would stand out")]
+    NoHttp2,
+}
+
+impl Shape {
+    /// A pause this long is taken for the end of a flight. It is longer than most round trips, since
+    /// a long flight waits for an acknowledgement halfway.
+    const QUIET: Duration = Duration::from_millis(500);
+
+    /// For a server with no site to copy: OpenSSL's four records, with a small ECDSA certificate whose
+    /// size differs from server to server.
+    pub fn made_up(secret: BridgeSecret) -> Self {
+        let [certificate] = Digest::of("tollgate/shape/1", &secret).prefix();
+        let signature = 95 + tollgate_runtime::random_range(0..3);
+        Self {
+            suite: 0x1301,
+            group: X25519_MLKEM768,
+            has_version_first: true,
+            flight: vec![32, 400 + u16::from(certificate), signature, 53],
+            afterwards: Vec::new(),
+            delay: Duration::ZERO,
+        }
+    }
+
+    /// Measures a site on two connections. The first sends the disguise's own hello, which decides how
+    /// the site compresses and staples its certificate. The second completes a plain handshake.
+    pub async fn measure<T: Transport, Connecting: Future<Output = io::Result<T>>>(
+        connect: impl Fn() -> Connecting,
+        disguise: Disguise,
+    ) -> Result<Self, UnfitSite> {
+        let began = Instant::now();
+        let mut site = connect().await?;
+        site.write_all(&sample_hello(disguise)?).await?;
+        let hello = read_record(&mut site).await?;
+        let delay = began.elapsed();
+        let ServerHello { suite, share: (group, _), has_version_first, .. } =
+            ServerHello::decode(&hello).ok_or(UnfitSite::Handshake)?;
+        inner::server_provider(suite, group).ok_or(UnfitSite::Handshake)?;
+        if read_record(&mut site).await? != CHANGE_CIPHER_SPEC {
+            return Err(UnfitSite::Handshake);
+        }
+        let flight = Self::read_sizes(&mut site).await?;
+        if flight.is_empty() {
+            return Err(UnfitSite::Handshake);
+        }
+        let mut site = connect().await?;
+        finish_plain_handshake(&mut site, disguise).await?;
+        let afterwards = Self::read_sizes(&mut site).await?;
+        Ok(Self { suite, group, has_version_first, flight, afterwards, delay })
+    }
+
+    async fn read_sizes(site: &mut impl Transport) -> Result<Vec<u16>, UnfitSite> {
+        let mut sizes = Vec::new();
+        let mut total = 0;
+        while let Ok(record) = timeout(Self::QUIET, read_record(site)).await {
+            let record = record?;
+            let size = record.len() - HEADER_BYTES;
+            total += size;
+            if !record.starts_with(&APPLICATION_DATA)
+                || size < SHORTEST_RECORD
+                || total > MOST_BYTES
+            {
+                return Err(UnfitSite::Handshake);
+            }
+            sizes.push(size as u16);
+        }
+        Ok(sizes)
+    }
+}
+
+/// Returns once our `Finished` is sent, and whatever the site sent without waiting for it is read.
+async fn finish_plain_handshake(
+    site: &mut impl Transport,
+    disguise: Disguise,
+) -> Result<(), UnfitSite> {
+    let mut config = tollgate_tls::client_config(aws_lc_rs::default_provider().into(), AnySite);
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    let name = disguise.site.and_then(|site| ServerName::try_from(site.as_str().to_owned()).ok());
+    let name = name.unwrap_or(std::net::Ipv4Addr::UNSPECIFIED.into());
+    let mut tls = ClientConnection::new(Arc::new(config), name).or(Err(UnfitSite::Handshake))?;
+    loop {
+        let mut outgoing = Vec::new();
+        while tls.wants_write() {
+            tls.write_tls(&mut outgoing)?;
+        }
+        if !tls.is_handshaking() {
+            Shape::read_sizes(site).await?;
+            site.write_all(&outgoing).await?;
+            break;
+        }
+        site.write_all(&outgoing).await?;
+        let record = read_record(site).await?;
+        let mut unread = &record[..];
+        while !unread.is_empty() {
+            tls.read_tls(&mut unread)?;
+            tls.process_new_packets().or(Err(UnfitSite::Handshake))?;
+        }
+    }
+    if tls.alpn_protocol() == Some(b"h2") { Ok(()) } else { Err(UnfitSite::NoHttp2) }
+}
+
+/// Only sizes are taken from the site, so it does not matter who signed its certificate.
+#[derive(Debug)]
+struct AnySite;
+
+impl CertificateCheck for AnySite {
+    fn accepts(&self, _: &CertificateDer<'_>) -> bool {
+        true
+    }
+}
