@@ -8,6 +8,7 @@ use tollgate_protocol::{
 };
 use tollgate_runtime::Instant;
 
+use crate::jitter::Jitter;
 use crate::liveness::Due;
 use crate::wire::{Attach, FromClient, FromRelay, Highest};
 use crate::{Ending, Liveness, Payer, Rejection, Responsiveness};
@@ -91,6 +92,13 @@ impl ClientSession {
             is_overloaded: false,
             deliveries: BTreeMap::new(),
         }
+    }
+
+    /// The same, with its receipts and pings at irregular intervals.
+    pub fn with_jitter(mut self, jitter: Jitter) -> Self {
+        self.payer.jitter = jitter;
+        self.liveness.jitter = jitter.fork();
+        self
     }
 
     /// Offers a channel. The answer is an [`Output::Attached`].
@@ -206,7 +214,12 @@ impl ClientSession {
         self.pay(now);
         match self.liveness.handle_timeout(now, heard) {
             None => {}
-            Some(Due::Ping) => self.send_ping(now, heard, false),
+            Some(Due::Ping) => {
+                // A receipt that would soon be due shares the ping's record.
+                self.payer.handle_end();
+                self.pay(now);
+                self.send_ping(now, heard, false);
+            }
             Some(Due::Tick) => self.outputs.push_back(Output::Changed),
             Some(Due::IdleTimeout) => return Err(SessionError::Silent),
         }

@@ -15,6 +15,7 @@
 
 mod client;
 mod delivery;
+mod jitter;
 mod liveness;
 pub mod paths;
 mod payer;
@@ -23,6 +24,7 @@ mod sequence;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
+pub use jitter::Jitter;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};
 pub use sequence::{Expected, Resume, Sequence};

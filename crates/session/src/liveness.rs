@@ -16,6 +16,8 @@ use std::time::Duration;
 
 use tollgate_runtime::Instant;
 
+use crate::jitter::Jitter;
+
 /// Decides when to ping one relay, and says how long it has been silent.
 #[derive(Debug)]
 pub struct Liveness {
@@ -28,6 +30,7 @@ pub struct Liveness {
     deadline: Instant,
     /// The session has been used since the last ping was sent.
     is_used: bool,
+    pub(crate) jitter: Jitter,
     /// The transport's count of bytes received, at the last tick.
     heard: u64,
     silent_ticks: u32,
@@ -80,6 +83,7 @@ impl Liveness {
             stale_pings: 0,
             deadline: now,
             is_used: false,
+            jitter: Jitter::default(),
             heard: 0,
             silent_ticks: 0,
             fruitless: Duration::ZERO,
@@ -97,7 +101,7 @@ impl Liveness {
     /// Something was asked of the relay.
     pub(crate) fn handle_use(&mut self, now: Instant) {
         if !self.is_used && self.pings.is_empty() {
-            self.deadline = self.deadline.min(now + Self::MIN_TIMEOUT);
+            self.deadline = self.deadline.min(now + self.busy_interval());
         }
         self.is_used = true;
     }
@@ -148,7 +152,9 @@ impl Liveness {
         }
         self.fruitless = Duration::ZERO;
         if self.pings.is_empty() {
-            self.deadline = now + if self.is_used { Self::MIN_TIMEOUT } else { Self::KEEPALIVE };
+            self.jitter.redraw();
+            let keepalive = self.jitter.shorten(Self::KEEPALIVE);
+            self.deadline = now + if self.is_used { self.busy_interval() } else { keepalive };
         }
         Some(elapsed)
     }
@@ -170,6 +176,11 @@ impl Liveness {
         self.fruitless += self.tick();
         self.deadline = now + self.tick();
         Some(if self.fruitless >= Self::IDLE_TIMEOUT { Due::IdleTimeout } else { Due::Tick })
+    }
+
+    /// From use to the ping that follows it.
+    fn busy_interval(&self) -> Duration {
+        Self::MIN_TIMEOUT.mul_f64(self.jitter.factor())
     }
 
     fn timeout(&self) -> Duration {
@@ -261,6 +272,20 @@ mod tests {
         assert_eq!(notice(&[80, 90, 85]), ms(2000));
         assert!((ms(3500)..ms(5000)).contains(&notice(&[300, 1500, 600, 2000])));
         assert_eq!(notice(&[80, 30_000]), ms(6000));
+    }
+
+    #[test]
+    fn with_jitter_keepalives_are_irregular_and_never_late() {
+        let mut now = Instant::now();
+        let mut liveness = Liveness { jitter: Jitter::new(30, 1), ..Liveness::new(now) };
+        let mut seconds = std::collections::BTreeSet::new();
+        for _ in 0..1000 {
+            liveness.handle_ping(now, 0);
+            liveness.handle_pong(now);
+            seconds.insert((liveness.poll_timeout() - now).as_secs());
+            now = liveness.poll_timeout();
+        }
+        assert_eq!(seconds, (10..25).collect());
     }
 
     #[test]

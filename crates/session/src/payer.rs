@@ -18,6 +18,7 @@ use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, NetworkId, Receipt, 
 use tollgate_runtime::Instant;
 
 use crate::SessionError;
+use crate::jitter::Jitter;
 use crate::wire::{Payment, Revoke};
 
 /// Counts one connection's bytes and signs for them.
@@ -33,6 +34,7 @@ pub struct Payer {
     /// When the oldest and the newest of the unsigned bytes were counted.
     counted: Option<(Instant, Instant)>,
     urgent: bool,
+    pub(crate) jitter: Jitter,
     /// When the payments made in a hurry would have been over, had they come one to a pause.
     urgent_until: Option<Instant>,
 }
@@ -149,7 +151,7 @@ impl Payer {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let (oldest, newest) = self.counted.filter(|_| self.can_sign())?;
         let step = (self.signed.0 / 64).clamp(Self::FIRST_STEP, Self::LARGEST_STEP);
-        if self.unsigned.0 >= step {
+        if self.unsigned.0 as f64 >= step as f64 * self.jitter.factor() {
             return Some(oldest);
         }
         if self.urgent {
@@ -158,7 +160,8 @@ impl Payer {
                 .and_then(|until| until.checked_sub(Self::URGENT_BURST * Self::PAUSE));
             return Some(allowed.map_or(oldest, |allowed| allowed.max(oldest)));
         }
-        Some((oldest + Self::LONGEST_WAIT).min(newest + Self::PAUSE))
+        let pause = Self::PAUSE.mul_f64(self.jitter.factor());
+        Some((oldest + self.jitter.shorten(Self::LONGEST_WAIT)).min(newest + pause))
     }
 
     /// Signs for what is owed, if it is due.
@@ -168,6 +171,7 @@ impl Payer {
             self.urgent_until =
                 Some(self.urgent_until.map_or(now, |until| until.max(now)) + Self::PAUSE);
         }
+        self.jitter.redraw();
         let mut receipts = Vec::new();
         for paying in self.channels.iter_mut().filter(|paying| !paying.is_revoked) {
             let part = self.unsigned.min(paying.usage.remaining());

@@ -21,7 +21,7 @@ use tollgate_protocol::{
 };
 use tollgate_session::wire::{self, Attach, Deframer};
 use tollgate_session::{
-    ChannelUse, ClientSession, Offer, Output, Rejection, Responsiveness, Target,
+    ChannelUse, ClientSession, Jitter, Offer, Output, Rejection, Responsiveness, Target,
 };
 
 use crate::connection::{Leg, RelayConnection};
@@ -110,12 +110,13 @@ impl Tunnel {
         let (answer, mut control) = connection.session().await?;
         control.reserve_capacity(Self::CONTROL_RESERVE);
         let now = Instant::now();
+        let jitter = Jitter::new(connection.padding().jitter_percent, tollgate_runtime::random());
         let driver = Arc::new(Driver {
             relay: contact.relay,
             connection,
             observer: options.observer.clone(),
             state: Mutex::new(State {
-                session: ClientSession::new(now),
+                session: ClientSession::new(now).with_jitter(jitter),
                 control,
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
