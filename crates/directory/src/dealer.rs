@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Digest, Payout, PublicKey, Rate, RelayId, RoutedPrefix};
+use tollgate_protocol::{Digest, Discover, Payout, PublicKey, Rate, RelayId, RoutedPrefix};
 
 use crate::sample::{Candidate, HashRing};
 use crate::weights::{Knee, RelayLoad};
@@ -11,6 +11,8 @@ use crate::weights::{Knee, RelayLoad};
 #[derive(Debug)]
 pub struct Dealer {
     ring: HashRing,
+    /// The relays on port 443, in the same order.
+    https_ring: HashRing,
     relays: BTreeMap<RelayId, Weighted>,
     /// Each scored relay's score and traffic in the newest settled epoch.
     scored: BTreeMap<RelayId, (Rate, Rate)>,
@@ -38,6 +40,7 @@ impl Dealer {
     pub fn new(secret: Digest) -> Self {
         Self {
             ring: HashRing::new(secret),
+            https_ring: HashRing::new(secret),
             relays: BTreeMap::new(),
             scored: BTreeMap::new(),
             knee: Knee::default(),
@@ -48,10 +51,8 @@ impl Dealer {
 
     /// Deals by another secret from now on.
     pub(crate) fn set_secret(&mut self, secret: Digest) {
-        self.ring = HashRing::new(secret);
-        for relay in self.relays.keys() {
-            self.ring.insert(*relay);
-        }
+        self.ring.set_secret(secret);
+        self.https_ring.set_secret(secret);
     }
 
     /// Adds a relay, or updates one.
@@ -70,10 +71,20 @@ impl Dealer {
         }
     }
 
+    /// Says whether a relay takes connections on port 443.
+    pub fn set_on_https_port(&mut self, relay: RelayId, is_on_https_port: bool) {
+        if is_on_https_port {
+            self.https_ring.insert(relay);
+        } else {
+            self.https_ring.remove(relay);
+        }
+    }
+
     /// Takes a settled epoch's scores and traffic, and drops the relays that are not to be kept.
     pub fn settle(&mut self, payouts: &[Payout], length_ms: u64, keep: impl Fn(RelayId) -> bool) {
         self.relays.retain(|relay, _| keep(*relay));
         self.ring.retain(|relay| self.relays.contains_key(&relay));
+        self.https_ring.retain(|relay| self.relays.contains_key(&relay));
         self.scored.clear();
         for row in payouts {
             let Some(score) = row.capacity_bps else { continue };
@@ -92,12 +103,24 @@ impl Dealer {
     }
 
     /// The relays that a pass reveals. One that is not fresh is dealt only when there are no others.
+    ///
+    /// Some firewalls pass only port 443. If no relay that was drawn is on it, the last gives way to one.
     pub fn deal(&self, pass: PublicKey, is_fresh: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
-        self.ring.pick(pass, |relay| {
+        let describe = |relay| {
             let Weighted { is_exit, weight, exit_weight, .. } = *self.relays.get(&relay)?;
             let exit_weight = is_exit.then_some(exit_weight);
             Some(Candidate { weight, exit_weight, fresh: is_fresh(relay) })
-        })
+        };
+        let mut dealt = self.ring.pick(pass, describe);
+        if !dealt.iter().any(|relay| self.https_ring.contains(*relay)) {
+            let fresh = |relay| describe(relay).filter(|candidate| candidate.fresh);
+            let by_weight = |relay| Some(Candidate { exit_weight: None, ..fresh(relay)? });
+            if let Some(&relay) = self.https_ring.pick(pass, by_weight).first() {
+                dealt.truncate(Discover::RELAYS - 1);
+                dealt.push(relay);
+            }
+        }
+        dealt
     }
 
     /// A few relays for another to meet at. `describe` says which are eligible, and if they are fresh.

@@ -196,6 +196,7 @@ impl Directory {
         let Descriptor { contact, exit, prefix, .. } = entry.descriptor.unverified();
         let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
         self.dealer.insert(contact.relay, *prefix.unverified(), is_exit);
+        self.dealer.set_on_https_port(contact.relay, contact.is_on_https_port());
         self.entries.insert(contact.relay, entry);
     }
 

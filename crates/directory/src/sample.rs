@@ -43,6 +43,21 @@ impl HashRing {
         self.relays.insert(self.hash("place", &relay), relay);
     }
 
+    pub fn remove(&mut self, relay: RelayId) {
+        self.relays.remove(&self.hash("place", &relay));
+    }
+
+    pub fn contains(&self, relay: RelayId) -> bool {
+        self.relays.contains_key(&self.hash("place", &relay))
+    }
+
+    /// Puts the same relays in another secret's order.
+    pub fn set_secret(&mut self, secret: Digest) {
+        for relay in std::mem::replace(self, Self::new(secret)).relays.into_values() {
+            self.insert(relay);
+        }
+    }
+
     pub fn retain(&mut self, keep: impl Fn(RelayId) -> bool) {
         self.relays.retain(|_, relay| keep(*relay));
     }

@@ -155,3 +155,20 @@ fn only_a_bonded_relay_is_told_of_meeting_points_and_always_of_the_same_reachabl
     };
     assert!(told.len() == 4 && world.relays[1..5].iter().all(is_told));
 }
+
+#[test]
+fn every_pass_shows_a_relay_on_port_443_though_only_one_is() {
+    let mut world = World::new();
+    for relay in &world.relays.clone()[1..] {
+        let mut moved = Descriptor { serial: 2, ..world.descriptor(relay) };
+        moved.contact.address.set_port(20_000);
+        world.directory.announce(world.sign(relay, moved), |_| true, NOW).unwrap();
+    }
+    for seed in 0..10 {
+        let owner = SecretKey::from_seed([100 + seed; 32]);
+        let shown =
+            world.directory.discover(&world.sign(&owner, world.pass(&owner, 1)), NOW).unwrap();
+        let on_443 = shown.iter().filter(|shown| shown.unverified().contact.is_on_https_port());
+        assert_eq!((shown.len(), on_443.count()), (Discover::RELAYS, 1));
+    }
+}
