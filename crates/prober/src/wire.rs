@@ -19,7 +19,7 @@ const VERSION: u8 = 5;
 #[derive(Clone)]
 pub(crate) struct HostCredential {
     pub identity: TlsIdentity,
-    /// Not the identity's knock, which a relay is told when it forwards to a host.
+    /// Not the identity's bridge secret, which a relay is told when it forwards to a host.
     pub password: Password,
 }
 

@@ -137,8 +137,10 @@ impl Access {
     }
 
     /// An invitation to up to three known relays, or `None` if none is known. It prefers relays that
-    /// have not failed, leads with an exit, and is shortest when none is behind NAT.
+    /// have not failed, leads with an exit, has one on port 443 if any is, and is shortest when none is
+    /// behind NAT.
     pub fn invitation(&self) -> Option<Invitation> {
+        const RELAYS: usize = 3;
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         relays.shuffle(&mut tollgate_runtime::rng());
         relays.sort_by_key(|entry| {
@@ -146,9 +148,13 @@ impl Access {
         });
         let exit = relays.iter().position(Entry::is_general_exit).unwrap_or(0);
         relays.get_mut(..=exit)?.rotate_right(1);
+        let on_https_port = relays.iter().position(|entry| entry.contact.is_on_https_port());
+        if let Some(place) = on_https_port.filter(|place| *place >= RELAYS) {
+            relays.swap(RELAYS - 1, place);
+        }
         let introduce =
             |entry: Entry| Introduction { exit: entry.exit.is_some(), contact: entry.contact };
-        let relays = relays.into_iter().take(3).map(introduce).collect();
+        let relays = relays.into_iter().take(RELAYS).map(introduce).collect();
         Some(Invitation { network: self.uplink.network().genesis_hash(), relays, gift: None })
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Discover, Listing, RelayId};
+use tollgate_protocol::{Discover, Listing, RelayId, Signed, Timestamp};
 use tollgate_session::Liveness;
 use tollgate_session::paths::Discovery;
 use tollgate_wallet::Wallet;
@@ -81,13 +81,16 @@ pub(crate) struct Directory {
 impl Directory {
     const REFRESH_PAUSE: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
+    /// Asking by every route is costly, so only the newest passes are.
+    const SURVEYED_PASSES: usize = 3;
+
     pub fn new(treasury: Arc<Treasury>, paths: Arc<Paths>) -> Self {
         let wallet = treasury.wallet.clone();
         Self { treasury, wallet, paths, passes: Default::default(), refreshed: Default::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.meet_demand(), self.follow_moves(), self.survey());
+        tokio::join!(self.meet_demand(), self.follow_moves(), self.survey(), self.keep_spares());
     }
 
     /// Looks for relays that are not known yet, unless that was tried very lately. The first pass is
@@ -115,10 +118,7 @@ impl Directory {
             }
         }
         if passes.may_buy(Instant::now(), epoch) {
-            self.treasury.ready().await?;
-            let pass = self.wallet.buy_pass().await?;
-            self.paths.roster.lock().keep_pass(pass.clone());
-            self.paths.roster_changed.notify_one();
+            let pass = self.buy_pass().await?;
             let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
             let news = shown.as_deref().map(|shown| self.learn(shown)).unwrap_or_default();
             passes.asked = Some(Instant::now());
@@ -183,7 +183,7 @@ impl Directory {
         loop {
             sleep(self.epoch().mul_f32(tollgate_runtime::random_range(1.5..4.0))).await;
             let passes = self.paths.roster.lock().known.passes.clone();
-            for pass in passes {
+            for pass in passes.into_iter().take(Self::SURVEYED_PASSES) {
                 let responses = self.wallet.uplink().ask_all(&Request::Discover(pass)).await;
                 for response in responses.into_iter().flatten() {
                     if let Response::Listings(listings) = response {
@@ -192,6 +192,41 @@ impl Directory {
                 }
             }
         }
+    }
+
+    /// Buys a pass now and then while few known relays are likely to outlast an absence. The pause
+    /// doubles each time that a pass shows nothing new, as on a small network.
+    async fn keep_spares(&self) {
+        const PAUSE: Duration = Duration::from_secs(600);
+        const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
+        /// A spare pass never takes more than this part of the credit.
+        const DIVISOR: u64 = 100;
+        let mut pause = PAUSE;
+        loop {
+            sleep(pause.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
+            let is_affordable =
+                self.wallet.pass_size().value().0 <= self.wallet.balance().free().0 / DIVISOR;
+            if !is_affordable || !self.paths.roster.lock().needs_spares(self.now()) {
+                continue;
+            }
+            let Ok(pass) = self.buy_pass().await else { continue };
+            let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
+            let has_news = shown.is_ok_and(|shown| !self.learn(&shown).is_empty());
+            pause = if has_news { PAUSE } else { (2 * pause).min(LONGEST_PAUSE) };
+        }
+    }
+
+    async fn buy_pass(&self) -> Result<Signed<Discover>, ConnectError> {
+        self.treasury.ready().await?;
+        let pass = self.wallet.buy_pass().await?;
+        self.paths.roster.lock().keep_pass(pass.clone());
+        self.paths.roster_changed.notify_one();
+        Ok(pass)
+    }
+
+    /// The ledger's time, or this machine's until the ledger has been heard.
+    fn now(&self) -> Timestamp {
+        self.wallet.uplink().now().unwrap_or_else(tollgate_platform::clock::now)
     }
 
     fn epoch(&self) -> Duration {
@@ -206,6 +241,7 @@ impl Directory {
         const FRESH_EPOCHS: u64 = 4;
         let network = self.wallet.network();
         let epoch = self.wallet.epoch().unwrap_or_default();
+        let now = self.now();
         let mut news = Vec::new();
         for (descriptor, row) in
             listings.iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
@@ -214,7 +250,8 @@ impl Directory {
             let row = row.filter(|row| {
                 row.measured_epoch.is_some_and(|measured| measured.plus(life) >= epoch)
             });
-            if self.paths.roster.lock().learn(descriptor, row.and_then(|row| row.capacity_bps)) {
+            if self.paths.roster.lock().learn(descriptor, row.and_then(|row| row.capacity_bps), now)
+            {
                 news.push(descriptor.contact.relay);
             }
         }

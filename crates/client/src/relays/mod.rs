@@ -5,6 +5,7 @@ mod dial_log;
 pub(crate) mod directory;
 mod greeting;
 mod links;
+mod longevity;
 pub(crate) mod roster;
 
 use tollgate_session::paths::{EndCause, Stall};

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId, Signed};
+use tollgate_protocol::{
+    Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId, Signed, Timestamp,
+};
 use tollgate_session::paths::History;
 use tollgate_wallet::Introduction;
 
 use super::dial_log::DialLog;
 use crate::relays::FailureReason;
+use crate::relays::longevity::{ABSENCE_MS, Sightings};
 
 /// A relay's weight when a client draws one from those that it knows.
 ///
@@ -36,6 +39,8 @@ pub(crate) struct Entry {
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
+    /// One known only from an invitation has none.
+    pub sightings: Option<Sightings>,
     pub history: History,
     #[borsh(skip)]
     pub is_in_use: bool,
@@ -45,6 +50,12 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// The chance that it can be reached at `then`. Behind NAT, its rendezvous has to last as well.
+    fn survival(&self, then: Timestamp) -> f64 {
+        let own = self.sightings.map_or(0.0, |sightings| sightings.survival(then));
+        if self.contact.via.is_some() { own * own } else { own }
+    }
+
     pub fn is_general_exit(&self) -> bool {
         self.exit.as_ref().is_some_and(ExitPolicy::is_general)
     }
@@ -56,8 +67,18 @@ pub(crate) struct RelayTable {
 }
 
 impl RelayTable {
-    const MAX_RELAYS: usize = 64;
-    const MAX_PASSES: usize = 3;
+    /// A seized device gives away no more than this.
+    const MAX_RELAYS: usize = 32;
+    /// A pass is what brings a relay's new address, so there are enough for a full table.
+    const MAX_PASSES: usize = Self::MAX_RELAYS / Discover::RELAYS;
+    /// At 5% churn an hour, one of 16 contacts outlasts two days with probability 1 - (1 - e^-2.4)^16 = 0.78.
+    const WANTED_WORKING: f64 = 16.0;
+
+    /// Whether too few contacts are likely to be working for one to outlast an absence.
+    pub fn needs_spares(&self, now: Timestamp) -> bool {
+        let working: f64 = self.known.relays.values().map(|entry| entry.survival(now)).sum();
+        working < Self::WANTED_WORKING
+    }
 
     /// What is known of a relay at first hand.
     pub fn history(&self, entry: &Entry) -> History {
@@ -73,14 +94,20 @@ impl RelayTable {
     }
 
     /// Takes a verified listing, and says whether it gives something new to try.
-    pub fn learn(&mut self, descriptor: &Descriptor, score: Option<Rate>) -> bool {
+    pub fn learn(&mut self, descriptor: &Descriptor, score: Option<Rate>, now: Timestamp) -> bool {
         let old = self.known.relays.get(&descriptor.contact.relay);
         if old.is_some_and(|old| old.serial > Some(descriptor.serial)) {
             return false;
         }
         let is_new =
             old.is_none_or(|old| old.contact != descriptor.contact || old.exit != descriptor.exit);
+        // A serial is the time of an announcement, in the relay's own word.
+        let last = Timestamp(descriptor.serial).min(now);
+        let earlier =
+            old.filter(|old| old.contact == descriptor.contact).and_then(|old| old.sightings);
+        let first = earlier.map_or(now, |earlier| earlier.first);
         let entry = self.insert(descriptor.contact.clone(), descriptor.exit.clone());
+        entry.sightings = Some(Sightings { first, last });
         entry.serial = Some(descriptor.serial);
         entry.score = score;
         is_new
@@ -103,7 +130,12 @@ impl RelayTable {
         let relays = &mut self.known.relays;
         if relays.len() >= Self::MAX_RELAYS && !relays.contains_key(&contact.relay) {
             let unused = relays.values().filter(|entry| !entry.is_in_use);
-            let worst = unused.min_by_key(|entry| (entry.avoided.is_none(), entry.score));
+            let latest = relays.values().filter_map(|entry| Some(entry.sightings?.last.0)).max();
+            let then = Timestamp(latest.unwrap_or(0).saturating_add(ABSENCE_MS));
+            // An invitation's relays stay until they fail. Positive floats sort as their bits do.
+            let worst = unused.min_by_key(|entry| {
+                (entry.avoided.is_none(), entry.sightings.is_none(), entry.survival(then).to_bits())
+            });
             if let Some(worst) = worst.map(|entry| entry.contact.relay) {
                 relays.remove(&worst);
             }
@@ -113,6 +145,7 @@ impl RelayTable {
             exit: None,
             score: None,
             serial: None,
+            sightings: None,
             history: History::default(),
             is_in_use: false,
             avoided: None,
@@ -147,5 +180,59 @@ mod tests {
         (1..200).for_each(|number| roster.introduce(introduction(number, false)));
         assert_eq!(roster.known.relays.len(), RelayTable::MAX_RELAYS);
         assert!(roster.known.relays.contains_key(&RelayId([0; 32])));
+    }
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    fn see(table: &mut RelayTable, number: u8, first_hour: u64, last_hour: u64) {
+        let [first, last] = [first_hour, last_hour].map(|hour| Timestamp(hour * HOUR_MS));
+        let entry = table.insert(introduction(number, false).contact, None);
+        entry.sightings = Some(Sightings { first, last });
+    }
+
+    #[test]
+    fn a_contact_that_has_lasted_outstays_newer_ones_until_it_has_long_been_unseen() {
+        let mut table = RelayTable { known: Known::default(), dial_log: None };
+        see(&mut table, 0, 0, 100);
+        for number in 1..100 {
+            see(&mut table, number, 124, 124);
+        }
+        assert!(table.known.relays.contains_key(&RelayId([0; 32])));
+        for number in 100..200 {
+            see(&mut table, number, 1000, 1000);
+        }
+        assert!(!table.known.relays.contains_key(&RelayId([0; 32])));
+    }
+
+    #[test]
+    fn a_full_table_takes_all_of_a_new_invitation() {
+        let mut table = RelayTable { known: Known::default(), dial_log: None };
+        for number in 0..32 {
+            see(&mut table, number, 0, 100);
+        }
+        for number in 100..103 {
+            table.introduce(introduction(number, false));
+        }
+        assert!((100..103).all(|number| table.known.relays.contains_key(&RelayId([number; 32]))));
+    }
+
+    #[test]
+    fn keeping_spares_takes_about_5_passes_a_day_and_makes_a_return_after_two_days_likely() {
+        let mut table = RelayTable { known: Known::default(), dial_log: None };
+        let mut numbers = 0..=u8::MAX;
+        let mut passes = 0;
+        for hour in 0..7 * 24 {
+            while table.needs_spares(Timestamp(hour * HOUR_MS)) {
+                passes += 1;
+                for number in numbers.by_ref().take(Discover::RELAYS) {
+                    see(&mut table, number, hour, hour);
+                }
+            }
+            let back = Timestamp(hour * HOUR_MS + ABSENCE_MS);
+            let all_dead: f64 =
+                table.known.relays.values().map(|entry| 1.0 - entry.survival(back)).product();
+            assert!(all_dead < 0.25, "{all_dead} at hour {hour}");
+        }
+        assert!((35..56).contains(&passes), "{passes} in a week");
     }
 }

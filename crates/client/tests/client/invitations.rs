@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tollgate_client::{Client, Config, Hooks, StartError};
+use tollgate_client::{Access, Client, Config, Hooks, StartError};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{NetworkId, SecretKey};
+use tollgate_protocol::{Contact, NetworkId, RelayId, SecretKey};
 use tollgate_uplink::Route;
-use tollgate_wallet::{Invitation, WalletError};
+use tollgate_wallet::{Introduction, Invitation, WalletError};
 
 use crate::world::{GIFT, World, until};
 
@@ -116,4 +116,29 @@ async fn altered_answers_only_delay_a_newcomer() {
             && balance.total() + supply.fees + tollgate_protocol::Amount(100_008) == GIFT
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_whose_relays_have_moved_comes_back_by_the_one_contact_that_still_works() {
+    let mut world = World::new(&[true, false]).await;
+    let client = world.client(world.config(), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    client.stop().await.unwrap();
+    drop(client);
+
+    // The only exit has moved. Besides it and a relay that is no exit, the user holds 30 dead contacts.
+    let mut config = world.config();
+    let known = world.relays[0].introduction.contact.clone();
+    world.move_relay(known.relay).await;
+    let dead = |number| {
+        let address = ([127, 0, 0, 1], if number == 0 { 443 } else { 1 }).into();
+        let contact = Contact { relay: RelayId([number; 32]), address, ..known.clone() };
+        Introduction { contact, exit: true }
+    };
+    config.invite.as_mut().unwrap().relays = (0..30).map(dead).collect();
+    let passed_on = Access::find(&config, None, None).await.unwrap().invitation().unwrap();
+    assert!(passed_on.relays.iter().any(|relay| relay.contact.is_on_https_port()));
+
+    let client = world.client(config, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
 }

@@ -59,12 +59,12 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
     let rendezvous = world.relay_with(1, |_| {}).await;
     let relay = start_hidden(&world).await;
     // The rendezvous relay waits for calls that the relay ignores, and the relay for those that it takes.
-    for knows_the_knock in [false, true] {
+    for knows_the_secret in [false, true] {
         let flooder = links(&rendezvous.contact(), 40).await;
         let call = async |link: &RelayConnection| {
             let nonce: u128 = rand::random();
             let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().bridge_secret, nonce));
-            let ticket = if knows_the_knock { ticket } else { Digest::ZERO };
+            let ticket = if knows_the_secret { ticket } else { Digest::ZERO };
             let call = PunchRequest { relay: relay.id(), port: 9, nonce, proof: ticket };
             link.exchange(wire::CALL_PATH, codec::encode(&call).into()).await
         };
