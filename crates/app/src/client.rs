@@ -1,7 +1,7 @@
 //! `tollgate client`: the local proxy.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,6 +101,31 @@ impl Home {
         Ok((folder, config))
     }
 
+    /// The key, network file and role of the relay or prober that is set up in the current folder,
+    /// unless a flag names other files.
+    pub(crate) fn node_here(&self) -> anyhow::Result<Option<(PathBuf, PathBuf, &'static str)>> {
+        #[derive(serde::Deserialize)]
+        struct Files {
+            key: Option<PathBuf>,
+            network: Option<PathBuf>,
+        }
+        if self.dir.is_some() || self.config.is_some() {
+            return Ok(None);
+        }
+        for role in ["relay", "prober"] {
+            match tollgate_config::load(Path::new(&format!("{role}.toml"))) {
+                Err(error) if error.is_missing() => {}
+                files => {
+                    let Files { key, network } = files?;
+                    let key = key.unwrap_or_else(|| format!("{role}.key").into());
+                    let network = self.network.clone().or(network);
+                    return Ok(Some((key, network.unwrap_or_else(|| "network.toml".into()), role)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// The configuration, ready for use.
     pub fn load(&self) -> anyhow::Result<Config> {
         let (folder, config) = self.read()?;
@@ -173,7 +198,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     if is_new && home.config.is_none() {
         files::create_folder(&folder)?;
-        tollgate_config::save_changes(&folder.join(FILE), &kept)?;
+        tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
     tokio::select! {
         Err(error) = announce(&client, server.as_ref(), output) => return Err(error),

@@ -1,7 +1,7 @@
 //! `tollgate wallet`: an account's money. All but `restore` can run beside the client that uses it.
 
 mod account_tx;
-mod amount;
+mod list;
 mod recipient;
 
 use std::io::IsTerminal;
@@ -12,14 +12,13 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use tollgate_client::{Access, Config};
-use tollgate_platform::files;
+use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Balance, Gift, Invitation, Link, Wallet, WalletError, key_of, phrase_of};
 
-pub use self::amount::parse as parse_amount;
 use self::recipient::Recipient;
 use crate::client::Home;
 use crate::output::{Output, spinner};
@@ -53,17 +52,23 @@ enum Command {
         #[arg(value_parser = Recipient::parse)]
         to: Recipient,
         /// Such as 500MB or 2.5GB.
-        #[arg(value_parser = amount::parse)]
         amount: Amount,
+    },
+    /// Send credit to many accounts.
+    SendList {
+        /// A file with an account and an amount on each line.
+        file: PathBuf,
     },
     /// Make a link that carries credit. Redeeming it yourself takes it back.
     Gift {
         /// Such as 500MB or 2.5GB.
-        #[arg(value_parser = amount::parse)]
         amount: Amount,
         /// Make it an invitation too, for someone who is not on the network yet.
         #[arg(long)]
         invite: bool,
+        /// How many links to make, each with that amount.
+        #[arg(long, default_value_t = 1)]
+        count: u32,
     },
     /// Make an invitation with no credit in it.
     Invite,
@@ -144,7 +149,6 @@ enum Stake {
 #[derive(Args)]
 struct Bond {
     /// The whole bond, counting what is there already [default: the least allowed].
-    #[arg(value_parser = amount::parse)]
     stake: Option<Amount>,
 }
 
@@ -199,13 +203,23 @@ pub(crate) fn install_key(key: &SecretKey, path: &Path) -> anyhow::Result<()> {
 async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { command, home, key } = arguments;
     let mut config = home.load()?;
-    let is_clients = key.is_none();
-    config.key = key.unwrap_or(config.key);
+    let mut is_clients = key.is_none();
+    if let Some(key) = key {
+        config.key = key;
+    } else if let Some((key, network, role)) = home.node_here()? {
+        crate::output::error_line(format_args!("Using the key of the {role} in this folder."));
+        config.key = key;
+        config.network = Some(network);
+        is_clients = false;
+    }
     let owner = async || Owner::of(&config, output).await;
     match command {
         Command::Balance => owner().await?.balance(is_clients.then_some(&config.data)).await,
         Command::Send { to, amount } => owner().await?.send(to, amount).await,
-        Command::Gift { amount, invite } => owner().await?.gift(&config, amount, invite).await,
+        Command::SendList { file } => owner().await?.send_list(&file).await,
+        Command::Gift { amount, invite, count } => {
+            owner().await?.gift(&config, amount, invite, count).await
+        }
         Command::Invite => {
             let link = owner().await?.invitation()?;
             output.show(&json!({ "link": link }), link)
@@ -291,23 +305,62 @@ impl Owner {
         self.output.show(&json!({ "to": to, "amount": amount, "balance": left }), text)
     }
 
-    async fn gift(&self, config: &Config, amount: Amount, invite: bool) -> anyhow::Result<()> {
-        let gift = Gift::new(amount);
-        let link = if invite {
-            Invitation { gift: Some(gift), ..self.invitation()? }.to_string()
-        } else {
-            gift.to_string()
-        };
-        let record = fund(gift, self.uplink(), &self.key, &config.key).await?;
-        let text = format!(
-            "{link}\n\nWhoever opens this first gets {amount}. A copy is in {}.",
-            record.display()
+    /// It sends nothing unless every line is sound and the account covers them all.
+    async fn send_list(&self, file: &Path) -> anyhow::Result<()> {
+        let transfers = list::parse(&std::fs::read_to_string(file).map_err(FileError::at(file))?)?;
+        self.ensure_funds(transfers.iter().map(|transfer| transfer.amount)).await?;
+        for list::Transfer { line, to, amount } in transfers {
+            let stopped = || format!("stopped at line {line}; every line before it was sent");
+            self.send(to, amount).await.with_context(stopped)?;
+        }
+        Ok(())
+    }
+
+    async fn gift(
+        &self,
+        config: &Config,
+        amount: Amount,
+        invite: bool,
+        count: u32,
+    ) -> anyhow::Result<()> {
+        if count > 1 {
+            self.ensure_funds((0..count).map(|_| amount)).await?;
+        }
+        for made in 1..=count {
+            let gift = Gift::new(amount);
+            let link = if invite {
+                Invitation { gift: Some(gift), ..self.invitation()? }.to_string()
+            } else {
+                gift.to_string()
+            };
+            let record = fund(gift, self.uplink(), &self.key, &config.key).await?;
+            let mut text = link.clone();
+            if made == count {
+                text += &format!(
+                    "\n\nWhoever opens a link first gets {amount}. Copies are in {}.",
+                    record.display()
+                );
+            }
+            self.output.show(&json!({ "link": link, "amount": amount }), text)?;
+        }
+        Ok(())
+    }
+
+    async fn ensure_funds(&self, transfers: impl Iterator<Item = Amount>) -> anyhow::Result<()> {
+        let fee = self.uplink().network().params().transfer_fee();
+        let needed = transfers
+            .fold(Amount::ZERO, |sum, amount| sum.saturating_add(amount).saturating_add(fee));
+        let id = self.key.id();
+        let balance = retry("Reading the account", || self.uplink().account(id)).await?.balance;
+        ensure!(
+            needed <= balance,
+            "that takes {needed} with fees, and the account has {balance}; nothing was sent"
         );
-        self.output.show(&json!({ "link": link, "amount": amount }), text)
+        Ok(())
     }
 
     fn invitation(&self) -> anyhow::Result<Invitation> {
-        self.access.invitation().context("no relay is known yet; run `tollgate client` once first")
+        self.access.invitation().context("an invitation names relays, and this machine knows none; run `tollgate client` once first, or make a gift without --invite")
     }
 
     async fn redeem(&self, gift: Gift) -> anyhow::Result<()> {

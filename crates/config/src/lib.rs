@@ -37,10 +37,32 @@ pub fn save_public<T: Serialize>(path: &Path, content: &T) -> Result<(), FileErr
 
 /// Writes the settings that differ from the defaults, with dotted keys and no tables, so that any
 /// other setting can be added at the end of the file.
-pub fn save_changes<T: Serialize + Default>(path: &Path, config: &T) -> Result<(), FileError> {
+///
+/// `examples` has two lines for each setting worth offering: `## What it does.` and `# key = value`.
+/// A setting that is written takes its example's place, so that no example can repeat a key.
+pub fn save_changes<T: Serialize + Default>(
+    path: &Path,
+    config: &T,
+    examples: &str,
+) -> Result<(), FileError> {
     let settings = Table::try_from(config).map_err(invalid(path))?;
     let defaults = Table::try_from(T::default()).map_err(invalid(path))?;
-    files::write(path, changed_lines("", &settings, &defaults).as_bytes())
+    files::write(path, merge(&changed_lines("", &settings, &defaults), examples).as_bytes())
+}
+
+fn merge(changed: &str, examples: &str) -> String {
+    let key = |line: &str| line.trim_start_matches("# ").split(" = ").next().map(str::to_owned);
+    let mut unplaced: Vec<_> = changed.lines().collect();
+    let mut explained = String::new();
+    for line in examples.lines() {
+        if line.starts_with("##") {
+            explained += "\n";
+        }
+        let written = unplaced.iter().position(|setting| key(setting) == key(line));
+        explained += written.map_or(line, |index| unplaced.remove(index));
+        explained += "\n";
+    }
+    unplaced.iter().map(|line| format!("{line}\n")).collect::<String>() + &explained
 }
 
 fn changed_lines(prefix: &str, settings: &Table, defaults: &Table) -> String {

@@ -12,6 +12,7 @@ mod macros;
 
 mod account;
 mod address;
+mod amount_text;
 mod certificate;
 mod channel;
 pub mod codec;
@@ -40,6 +41,7 @@ mod work;
 
 pub use account::BadAccount;
 pub use address::*;
+pub use amount_text::BadAmount;
 pub use certificate::*;
 pub use channel::*;
 pub use digest::*;

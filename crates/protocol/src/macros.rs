@@ -72,11 +72,11 @@ macro_rules! byte_string {
 /// A whole number with a unit.
 macro_rules! integer {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
-        $(#[$doc])*
         #[derive(
             Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
-            borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
+            borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize,
         )]
+        $(#[$doc])*
         #[serde(transparent)]
         pub struct $name(pub $inner);
     };

@@ -24,6 +24,7 @@ use crate::{
 
 integer! {
     /// A span of epochs whose notes expire together.
+    #[derive(serde::Deserialize)]
     Generation(u64)
 }
 

@@ -14,14 +14,17 @@ integer! {
 }
 integer! {
     /// A speed, in bits a second.
+    #[derive(serde::Deserialize)]
     Rate(u64)
 }
 integer! {
     /// A settlement period, counted from 0.
+    #[derive(serde::Deserialize)]
     Epoch(u64)
 }
 integer! {
     /// Milliseconds since 1970.
+    #[derive(serde::Deserialize)]
     Timestamp(u64)
 }
 

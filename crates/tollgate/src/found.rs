@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
-use tollgate_app::output::Output;
+use tollgate_app::output::{Output, error_line};
 use tollgate_config::network_file::Contents;
-use tollgate_engine::{Ceremony, Founding};
+use tollgate_engine::{Ceremony, CeremonyError, Founding};
 use tollgate_platform::files;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
@@ -55,7 +54,7 @@ A plan:
     { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
     …
   ]
-  accounts = [{ account = "tollgate1ns0…", amount = 1000000000000000 }]
+  accounts = [{ account = "tollgate1ns0…", amount = "1PB" }]
 
 To restart a network that has lost its quorum, in place of epoch_ms and accounts:
   restart_from = "handover.bin"    # from `tollgate validator export`"#;
@@ -93,10 +92,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Some(plan) = plan else {
         if !output.json {
             // Standard output has the id alone, for scripts.
-            tollgate_app::output::error_line(format_args!(
-                "This key's account: {}",
-                me.account().to_bech32m()
-            ));
+            error_line(format_args!("This key's account: {}", me.account().to_bech32m()));
         }
         return output.show(&serde_json::json!({ "id": me }), me);
     };
@@ -113,19 +109,25 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Ceremony::new(identity, &draft.validators, Digest::of("tollgate/plan/1", &draft))?;
     let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
     let scratch = tempfile::tempdir_in(&out)?;
-    let progress = ProgressBar::new_spinner();
+    let mut reported = Vec::new();
     let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, |awaited| {
-        let awaited: Vec<_> = awaited.iter().map(|founder| format!("{founder:.8}")).collect();
-        progress.set_message(format!("waiting for {}", awaited.join(", ")));
-        progress.tick();
+        if !awaited.is_empty() && reported != awaited {
+            reported = awaited.to_vec();
+            error_line(format_args!("Waiting for {}.", plan.describe(awaited)));
+        }
     });
-    progress.finish_and_clear();
-    let founding: Founding = founding?;
+    let founding: Founding = match founding {
+        Err(CeremonyError::Absent(absent)) => anyhow::bail!(
+            "gave up waiting for {}: check that they are running, reachable, and have the same plan",
+            plan.describe(&absent)
+        ),
+        founding => founding?,
+    };
 
     let genesis = Genesis { key: founding.key(), mint: founding.mint(), ..draft };
     let network = Network::new(genesis.clone())?.genesis_hash();
-    files::write(&founding_file, &founding.to_bytes())?;
-    tollgate_config::save(
+    files::write_public(&founding_file, &founding.to_bytes())?;
+    tollgate_config::save_public(
         &network_file,
         &Contents { seeds: plan.seeds, genesis, endpoints: plan.founders },
     )?;
@@ -192,6 +194,14 @@ impl Plan {
             accounts: self.accounts.clone(),
             ..Authority::default().network().genesis().clone()
         })
+    }
+
+    /// Some founders, by the names that people know them by.
+    fn describe(&self, ids: &[ValidatorId]) -> String {
+        let founders = self.founders.iter().filter(|founder| ids.contains(&founder.id));
+        let names: Vec<_> =
+            founders.map(|founder| format!("{} ({:.8})", founder.peers, founder.id)).collect();
+        names.join(", ")
     }
 
     fn listen_address(&self, me: ValidatorId) -> anyhow::Result<SocketAddr> {

@@ -113,7 +113,7 @@ fn init(
     };
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
     files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
-    tollgate_config::save_changes(&path, &config)?;
+    tollgate_config::save_changes(&path, &config, include_str!("prober_settings.toml"))?;
     let prober: ProberId = key.id();
     let path = path.display();
     output.show(

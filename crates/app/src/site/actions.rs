@@ -197,7 +197,7 @@ fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
         if [',', '٫', '．', '。'].contains(&character) { '.' } else { character }
     };
     let number: String = typed.trim().chars().map(latin).collect();
-    wallet::parse_amount(&format!("{number}GB")).map_err(|_| BadAmount::Unreadable)
+    format!("{number}GB").parse().map_err(|_| BadAmount::Unreadable)
 }
 
 fn redeem_page(visitor: &Visitor, client: &Client, link: &str, outcome: Markup) -> Page {

@@ -84,11 +84,15 @@ pub(super) async fn clear<E: Runtime>(
                 answers.iter().filter(|answer| answer.voting).count() < at.committee().quorum();
             let confirmed = Some(shared.host.uptime());
             if forgotten.is_empty() && ((everyone && needed) || lasted >= CONFIRM_AFTER) {
-                tracing::info!("the log stands still, and the peers know of no vote not on disk");
+                tracing::info!(
+                    "voting again: no block is being finalized, and peers confirm that no vote was lost"
+                );
                 return Ok(VotingPermit { forgotten: forgotten.into(), confirmed });
             }
             if everyone && lasted >= RESTORE_AFTER {
-                tracing::warn!("the log stands still, so the peers' copies replace the lost votes");
+                tracing::warn!(
+                    "voting again: no block is being finalized, so peers' copies replace the votes that were lost"
+                );
                 return Ok(VotingPermit { forgotten: forgotten.into(), confirmed });
             }
         }

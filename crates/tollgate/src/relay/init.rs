@@ -85,14 +85,14 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let account =
         account.context("check your connection, and the endpoints in the network file")?;
     let reachability = reachability?;
-    tollgate_config::save_changes(path, &settings)?;
+    tollgate_config::save_changes(path, &settings, include_str!("settings.toml"))?;
 
     let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
     let missing = stake.saturating_sub(has);
     let funding = match missing {
         Amount::ZERO => format!("Its account has the stake of {stake}."),
         _ => format!(
-            "It needs a stake of {missing}, which comes back when it leaves. From any wallet:\n  \
+            "It needs a stake of {missing}, which comes back when it leaves. From any wallet, in another folder:\n  \
              tollgate wallet send {} {}MB",
             id.account().to_bech32m(),
             missing.0.div_ceil(1_000_000)

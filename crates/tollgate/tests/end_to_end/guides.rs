@@ -126,6 +126,13 @@ fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
     reader.until("the validators", || apis.iter().all(is_up));
 }
 
+/// The file that `init` wrote is still a configuration with all its examples uncommented.
+fn assert_examples_are_sound<T: serde::de::DeserializeOwned>(file: &Path) {
+    let written = fs::read_to_string(file).unwrap();
+    assert!(written.contains("\n# "), "{written}");
+    toml::from_str::<T>(&written.replace("\n# ", "\n")).unwrap();
+}
+
 #[test]
 fn every_snippet_in_the_guides_runs() {
     let mut snippets = snippets();
@@ -148,12 +155,20 @@ fn every_snippet_in_the_guides_runs() {
     let init =
         format!("relay init --network ../network.toml --mbps 50 --listen {listen} --api {api}");
     reader.run("relay", &init);
-    fund(&reader, "relay/relay.key", "2GB");
+    assert_examples_are_sound::<tollgate_relay::Config>(&reader.path("relay/relay.toml"));
+    let account = reader.run(".", "found --key relay/relay.key");
+    reader.paste("volunteers.txt", &format!("# Stakes\n{account} 1GB\n\n{account} 1 GB # more\n"));
+    reader.run(".", "wallet send-list volunteers.txt --key treasury.key --network network.toml");
     reader.paste("relay/relay.toml", &take("relay.toml").replace("YOUR.ADDRESS", "127.0.0.1"));
     reader.start("relay", "relay run");
     reader
         .until("an exit", || get(&api, "/v1/status").is_some_and(|status| status["exit"] == true));
     wait("the relay's bond", || is_bonded(&reader, "relay/relay.key").then_some(()));
+    assert_eq!(
+        reader.run("relay", "wallet gift 1MB --count 3").matches("tollgate-gift:").count(),
+        3
+    );
+    assert!(reader.run("relay", "wallet balance").contains("staked as a relay"));
 
     let origin = address();
     let host = address();
@@ -162,6 +177,7 @@ fn every_snippet_in_the_guides_runs() {
         "prober",
         &format!("prober init --network ../network.toml --link-mbps 500 --origin {origin}"),
     );
+    assert_examples_are_sound::<tollgate_prober::Config>(&reader.path("prober/prober.toml"));
     fund(&reader, "prober/prober.key", "1TB");
     reader.paste("prober/prober.toml", &take("prober.toml").replace("203.0.113.6:8444", &host));
     let settings = take("host.toml").replace("203.0.113.6:8444", &host);
