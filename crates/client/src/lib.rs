@@ -6,6 +6,18 @@
 //!
 //! It believes nothing that is not certified, pays only for bytes that its application has taken or
 //! its relay has passed on, and logs no destination. `docs/client.md` tells how it behaves.
+//!
+//! ```no_run
+//! use tokio::io::AsyncWriteExt;
+//! use tollgate_client::{Client, Config};
+//!
+//! # async fn fetch(link: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let config = Config { invite: Some(link.parse()?), ..Config::default() };
+//! let client = Client::start(config.within("my-app".as_ref())).await?;
+//! let mut connection = client.connect("example.org", 80).await?;
+//! connection.write_all(b"GET / HTTP/1.0\r\n\r\n").await?;
+//! # Ok(()) }
+//! ```
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 

@@ -23,6 +23,13 @@ impl FromStr for Amount {
     type Err = BadAmount;
 
     /// Reads `2.5GB` and the like. The unit is required, since a bare `5` is rarely meant as five bytes.
+    ///
+    /// ```
+    /// use tollgate_protocol::Amount;
+    ///
+    /// assert_eq!("2.5GB".parse(), Ok(Amount(2_500_000_000)));
+    /// assert!("5".parse::<Amount>().is_err());
+    /// ```
     fn from_str(text: &str) -> Result<Self, BadAmount> {
         const UNITS: [&str; 6] = ["b", "kb", "mb", "gb", "tb", "pb"];
         let (number, unit) =

@@ -5,7 +5,7 @@
 //! probers keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
 //! verified by the real uplink and put on the checker's record.
 //!
-//! What is modelled is the bytes. No socket carries any, so a probe finds what [`link`] says, and
+//! What is modelled is the bytes. No socket carries any, so a probe finds what the link model says, and
 //! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
 //!
 //! [`Payer`]: tollgate_transport::Payer

@@ -1,0 +1,26 @@
+name: Release
+on:
+  push:
+    tags: ["v*"]
+permissions:
+  contents: write
+
+jobs:
+  release:
+    runs-on: ubuntu-latest
+    timeout-minutes: 180
+    steps:
+      - uses: actions/checkout@v4
+      - name: Install the cross compilers and emulators
+        run: |
+          rustup default 1.95
+          rustup target add x86_64-unknown-linux-musl aarch64-unknown-linux-musl x86_64-pc-windows-gnu
+          sudo apt-get update
+          sudo apt-get install -y g++-mingw-w64-x86-64 nasm wine wine64 qemu-user
+          pip install cargo-zigbuild ziglang
+      - run: scripts/release
+      - run: scripts/try-release
+      - name: Draft the release
+        env:
+          GH_TOKEN: ${{ github.token }}
+        run: gh release create "$GITHUB_REF_NAME" --draft --notes-file CHANGELOG.md target/release-files/*
