@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_config::anchor;
 use tollgate_platform::files::FileError;
 use tollgate_protocol::{Disguise, Params, Rate};
+use tollgate_runtime::net;
 use tollgate_transport::padding::Padding;
 
 use crate::disguise::{Browser, CoverSite};
@@ -28,8 +29,9 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// The address to connect from, if this machine has several.
     pub source: Option<IpAddr>,
-    /// Where clients reach `listen` from outside, if the operator forwards a port by hand.
-    pub public_address: Option<SocketAddr>,
+    /// Where clients reach `listen` from outside, if the operator forwards a port by hand, as
+    /// `host:port`. A name is looked up again at each registration, so dynamic DNS works.
+    pub public_address: Option<String>,
     /// Whether to ask the router to forward the port, with UPnP, PCP or NAT-PMP.
     pub map_port: bool,
     /// The speed to register. No score can exceed it.
@@ -129,6 +131,18 @@ impl Config {
         }
     }
 
+    /// What `public_address` stands for now. It is empty if the lookup fails.
+    pub(crate) async fn public_addresses(&self) -> Vec<SocketAddr> {
+        let Some(stated) = &self.public_address else { return Vec::new() };
+        if let Ok(address) = stated.parse() {
+            return vec![address];
+        }
+        let Some((name, port)) = split_port(stated) else { return Vec::new() };
+        let name = name.to_owned();
+        let found = tollgate_runtime::spawn_blocking(move || net::resolve(&name, port)).await;
+        found.ok().and_then(Result::ok).unwrap_or_default()
+    }
+
     /// The first setting that makes no sense, if there is one.
     pub fn validation_error(&self) -> Option<&'static str> {
         const SLOWEST: Rate = Rate(100_000);
@@ -150,11 +164,20 @@ impl Config {
                 self.padding == self.padding.bounded(),
                 "[padding] asks for more than clients will do",
             ),
+            (
+                self.public_address.as_deref().is_none_or(|stated| split_port(stated).is_some()),
+                "public_address must be a name or an address, and a port: \"home.example.org:443\"",
+            ),
             (self.max_clients > 0, "max_clients must be at least 1"),
             (self.unpaid_cpu_ms_per_s > 0, "unpaid_cpu_ms_per_s must be at least 1"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
     }
+}
+
+pub(crate) fn split_port(authority: &str) -> Option<(&str, u16)> {
+    let (host, port) = authority.rsplit_once(':')?;
+    Some((host, port.parse().ok()?))
 }
 
 fn rate(mbps: f64) -> Rate {

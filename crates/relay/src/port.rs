@@ -6,7 +6,7 @@ use tollgate_protocol::{Contact, SecretKey};
 use tollgate_runtime::net::{self, TcpListener};
 use tollgate_web::ListenError;
 
-use crate::Config;
+use crate::config::{Config, split_port};
 use crate::policy::is_public;
 
 /// Below the ports that systems give to outgoing connections.
@@ -20,8 +20,8 @@ pub(crate) fn listen(config: &Config, key: &SecretKey) -> Result<TcpListener, Li
         return tollgate_web::listen(config.listen);
     }
     let on = |port| tollgate_web::listen(SocketAddr::new(config.listen.ip(), port));
-    if let Some(forwarded) = config.public_address {
-        return on(forwarded.port());
+    if let Some((_, forwarded)) = config.public_address.as_deref().and_then(split_port) {
+        return on(forwarded);
     }
     // Behind NAT a low port is a handicap, since most routers refuse to map one.
     if is_public(own_ip(config))
@@ -41,7 +41,8 @@ pub(crate) fn listen(config: &Config, key: &SecretKey) -> Result<TcpListener, Li
 pub(crate) fn own_ip(config: &Config) -> IpAddr {
     // Finding the route sends nothing, so an address from RFC 5737 will do.
     let anywhere = SocketAddr::from(([192, 0, 2, 1], Contact::HTTPS_PORT));
-    let stated = config.public_address.map(|address| address.ip());
+    let stated = config.public_address.as_ref().and_then(|stated| stated.parse().ok());
+    let stated = stated.map(|address: SocketAddr| address.ip());
     let bound = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
     let routed = || net::local_ip_towards(anywhere).unwrap_or(Ipv4Addr::LOCALHOST.into());
     stated.or(bound).or(config.source).unwrap_or_else(routed)

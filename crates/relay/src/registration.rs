@@ -38,7 +38,7 @@ pub(crate) enum RegistrationError {
     NoStake { needed: Amount, available: Amount },
     #[error("The ledger would not register the relay: {0}.")]
     Refused(Refusal),
-    #[error("`public_address` is not {0}, where the validators see this machine.")]
+    #[error("`public_address` does not lead to {0}, where the validators see this machine.")]
     WrongAddress(IpAddr),
     #[error("Nobody can connect to port {0}, and no other relay would be a rendezvous.")]
     Unreachable(u16),
@@ -134,10 +134,10 @@ pub(crate) async fn observed_prefix(
             counts.entry(ip_prefix).or_insert((0, certificate)).0 += 1;
         }
     }
-    let stated = config.public_address.map(|address| IpPrefix::of(address.ip()));
-    let best = counts
-        .into_iter()
-        .max_by_key(|(ip_prefix, (count, _))| (Some(*ip_prefix) == stated, *count));
+    let stated = config.public_addresses().await;
+    let is_stated = |prefix| stated.iter().any(|address| IpPrefix::of(address.ip()) == prefix);
+    let best =
+        counts.into_iter().max_by_key(|(ip_prefix, (count, _))| (is_stated(*ip_prefix), *count));
     best.map(|(ip_prefix, (_, certificate))| (ip_prefix, certificate)).ok_or(CallError::Forged)
 }
 

@@ -1,6 +1,6 @@
 //! `tollgate prober`: a prober, and its other machines.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
@@ -34,8 +34,9 @@ enum Command {
         /// What this machine can really download.
         #[arg(long, value_name = "MBPS")]
         link_mbps: f64,
-        /// This machine's public address, and a port on which relays can reach it.
-        #[arg(long, value_name = "ADDRESS")]
+        /// This machine's public address, and a port on which relays can reach it. A name is looked
+        /// up once, now.
+        #[arg(long, value_name = "HOST:PORT", value_parser = look_up)]
         origin: SocketAddr,
         /// The configuration to write.
         #[arg(long, default_value = "prober.toml", value_name = "FILE")]
@@ -92,6 +93,10 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             Ok(())
         }
     }
+}
+
+fn look_up(authority: &str) -> std::io::Result<SocketAddr> {
+    authority.to_socket_addrs()?.next().ok_or(std::io::ErrorKind::NotFound.into())
 }
 
 fn init(

@@ -140,7 +140,7 @@ impl World {
         let config = tollgate_relay::Config {
             data: self.folder.path().join(key.public().to_string()),
             listen,
-            public_address: public,
+            public_address: public.map(|address: SocketAddr| address.to_string()),
             map_port: false,
             claim_mbps: 10_000.0,
             exit: ExitConfig {

@@ -128,10 +128,12 @@ impl Ingress {
                 _open: closed.clone().drop_guard(),
             }
         };
-        if config.public_address.is_some_and(|stated| IpPrefix::of(stated.ip()) != ip_prefix) {
+        let mut stated = config.public_addresses().await.into_iter();
+        let stated = stated.find(|address| IpPrefix::of(address.ip()) == ip_prefix);
+        if config.public_address.is_some() && stated.is_none() {
             return Err(RegistrationError::WrongAddress(ip_prefix.first_address()));
         }
-        let known = config.public_address.or(own_address(config, listening, ip_prefix));
+        let known = stated.or(own_address(config, listening, ip_prefix));
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
             return Ok(ingress(address, None, Reachability::Direct));
         }

@@ -67,7 +67,10 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         exit: ExitConfig { enabled: arguments.exit, ..ExitConfig::default() },
         ..Config::default()
     };
-    ensure!(settings.validation_error().is_none(), "--mbps must be at least 0.1");
+    ensure!(
+        (0.1..=100_000.0).contains(&arguments.mbps),
+        "--mbps is in megabits a second, from 0.1 to 100000"
+    );
     let cover = cover::choose(&mut settings).await?;
     let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
     files::create_folder(&folder)?;

@@ -159,7 +159,7 @@ fn every_snippet_in_the_guides_runs() {
     let account = reader.run(".", "found --key relay/relay.key");
     reader.paste("volunteers.txt", &format!("# Stakes\n{account} 1GB\n\n{account} 1 GB # more\n"));
     reader.run(".", "wallet send-list volunteers.txt --key treasury.key --network network.toml");
-    reader.paste("relay/relay.toml", &take("relay.toml").replace("YOUR.ADDRESS", "127.0.0.1"));
+    reader.paste("relay/relay.toml", &take("relay.toml").replace("YOUR.ADDRESS", "localhost"));
     reader.start("relay", "relay run");
     reader
         .until("an exit", || get(&api, "/v1/status").is_some_and(|status| status["exit"] == true));

@@ -63,7 +63,7 @@ fn config(context: &MemberContext, index: usize) -> anyhow::Result<Config> {
         data: context.data(),
         listen: (source.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), context.port(port)).into(),
         source,
-        public_address: relay.replay_mbps.map(|_| (context.address(0), RELAY_PORT).into()),
+        public_address: relay.replay_mbps.map(|_| format!("{}:{RELAY_PORT}", context.address(0))),
         claim_mbps: relay.claim_mbps,
         ..Config::default()
     };
