@@ -1,7 +1,5 @@
 //! Text that anyone can paste in a chat. The checksum is made right, so that the value is reached.
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use tollgate_protocol::{Amount, Digest};
 use tollgate_wallet::{Gift, Introduction, Invitation};
 
@@ -9,7 +7,7 @@ use crate::world::{contact, key, network};
 
 pub fn text(bytes: &[u8]) {
     let checksum = Digest::of("tollgate/link/1", bytes);
-    let sealed = URL_SAFE_NO_PAD.encode([bytes, &checksum.0[..4]].concat());
+    let sealed = bs58::encode([bytes, &checksum.0[..4]].concat()).into_string();
     let plain = String::from_utf8_lossy(bytes);
     for text in
         links().iter().map(|link| format!("{}{sealed}", split(link).0)).chain([plain.into()])
@@ -22,7 +20,7 @@ pub fn text(bytes: &[u8]) {
 
 pub fn texts() -> Vec<Vec<u8>> {
     let value = |link: &String| {
-        let sealed = URL_SAFE_NO_PAD.decode(split(link).1).expect("a link ends in Base64");
+        let sealed = bs58::decode(split(link).1).into_vec().expect("a link ends in Base58");
         sealed[..sealed.len() - 4].to_vec()
     };
     let phrase = tollgate_wallet::phrase_of(key(0));
