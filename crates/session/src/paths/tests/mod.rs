@@ -304,8 +304,8 @@ fn a_download_outlasts_a_redial_that_times_out_while_the_client_changes_networks
 fn a_download_outlives_the_blocking_of_an_exit_that_is_also_a_first_hop() {
     let mut world = busy(Hops::Auto, &[exit(20.0); 3], 0);
     world.routes.clear();
-    for site in 0..3 {
-        world.download(&format!("{site}.example"), 100 * MB);
+    for (site, size) in [8 * MB, 100 * MB, 100 * MB].into_iter().enumerate() {
+        world.download(&format!("{site}.example"), size);
     }
     world.run(SECOND);
     let blocked = world.route()[0];
@@ -313,6 +313,8 @@ fn a_download_outlives_the_blocking_of_an_exit_that_is_also_a_first_hop() {
     world.run(5 * SECOND);
     let first_hop = world.route()[0];
     assert_ne!(first_hop, blocked);
+    // The short download ends, and leaves its exit idle behind the first hop.
+    world.run(10 * SECOND);
     world.relays[first_hop].state = State::Blocked;
     assert!(world.finish(HOUR).is_some() && world.routes.len() == 3, "{:?}", world.closings);
 }
