@@ -36,26 +36,16 @@ fn a_seed_replays_exactly_with_or_without_logs_and_another_seed_differs() {
     assert_eq!(first.len(), 8);
 }
 
-/// The properties on service fail in about one seed in 400, and which seeds those are changes with
-/// any change to the data plane. So this bounds only their number. The program itself fails on any.
-/// Of the others, only `Metering` failed in a run of 10,000 seeds, and only once.
+/// Any change to the data plane draws these seeds anew. If one then fails, replay it and fix its cause.
 #[test]
-fn under_random_faults_no_seed_loses_money_or_bytes_and_under_3_percent_stall() {
-    const SERVICE: [&str; 5] = ["Stall", "CutOff", "Interruption", "Lockout", "Hang"];
+fn under_random_faults_every_seed_keeps_every_property() {
     let reports = reports(&["0..200"]);
     assert_eq!(reports.len(), 200);
-    let mut stalled = Vec::new();
     for report in &reports {
         let seed = &report["seed"];
-        let violations = report["violations"].as_array().unwrap();
-        for violation in violations {
-            let is_service = SERVICE.iter().any(|name| violation["property"] == *name);
-            assert!(is_service, "seed {seed}: {violation}");
-        }
+        assert_eq!(report["violations"], Value::Array(Vec::new()), "seed {seed}");
         assert!(report["transfers"].as_array().unwrap().len() > 20, "seed {seed} carried nothing");
-        stalled.extend(violations.first().map(|violation| format!("seed {seed}: {violation}")));
     }
-    assert!(stalled.len() < 6, "{stalled:#?}");
 }
 
 /// Some seed must break the property with the bug, and keep it without.
@@ -89,6 +79,7 @@ planted_bugs! {
     a_relay_that_needs_a_quorum_is_found: "relay-needs-quorum" breaks "Stall",
     a_relay_that_forgets_its_receipts_is_found: "relay-forgets" breaks "Claims",
     a_client_that_forgets_its_channels_is_found: "client-forgets" breaks "Stall",
+    a_client_that_forgets_whom_it_dialled_is_found: "client-forgets" breaks "Exposure",
     a_client_that_never_returns_to_a_relay_is_found: "client-holds-grudges" breaks "Stall",
     a_client_that_gives_up_too_soon_is_found: "client-is-impatient" breaks "CutOff",
     a_receipt_that_is_counted_twice_is_found: "ledger-counts-twice" breaks "Receipts",
