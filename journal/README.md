@@ -90,6 +90,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
 | [simulation](simulation.md) | What did seeded storms find? |
 | [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? |
+| [last-failing-seeds](last-failing-seeds.md) | Why did 26 seeds in 10,000 fail, and how did two hops leak? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
