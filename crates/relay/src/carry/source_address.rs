@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::pin::Pin;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -15,7 +17,7 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 /// The local addresses that connections have been made from.
 #[derive(Debug, Default)]
-pub(super) struct SourceAddresses(Mutex<BTreeMap<IpAddr, CancellationToken>>);
+pub(super) struct SourceAddresses(Arc<Mutex<BTreeMap<IpAddr, CancellationToken>>>);
 
 /// A stream whose reads fail once its source address is gone.
 pub(super) struct Tied<S> {
@@ -24,17 +26,30 @@ pub(super) struct Tied<S> {
 }
 
 impl SourceAddresses {
-    /// Ties a new stream to its source. A source not seen before is the sign to check the others.
-    pub fn tie<S>(&self, stream: S, source: IpAddr, is_gone: impl Fn(IpAddr) -> bool) -> Tied<S> {
+    const CHECK_EVERY: Duration = Duration::from_secs(5);
+
+    /// Ties a new stream to its source, which is watched with `is_gone` from now on.
+    pub fn tie<S>(&self, stream: S, source: IpAddr, is_gone: fn(IpAddr) -> bool) -> Tied<S> {
         let mut sources = self.0.lock();
-        if !sources.contains_key(&source) {
-            for (_, gone) in sources.extract_if(.., |address, _| is_gone(*address)) {
-                gone.cancel();
-            }
-        }
+        let gone = sources.entry(source).or_insert_with(|| {
+            tokio::spawn(Self::watch(Arc::downgrade(&self.0), source, is_gone));
+            CancellationToken::new()
+        });
         // A token of its own, so that streams share no lock.
-        let gone = sources.entry(source).or_default().child_token();
-        Tied { stream, gone: Box::pin(gone.cancelled_owned()) }
+        Tied { stream, gone: Box::pin(gone.child_token().cancelled_owned()) }
+    }
+
+    async fn watch(
+        sources: Weak<Mutex<BTreeMap<IpAddr, CancellationToken>>>,
+        source: IpAddr,
+        is_gone: fn(IpAddr) -> bool,
+    ) {
+        while sources.strong_count() > 0 && !is_gone(source) {
+            tokio::time::sleep(Self::CHECK_EVERY).await;
+        }
+        if let Some(gone) = sources.upgrade().and_then(|sources| sources.lock().remove(&source)) {
+            gone.cancel();
+        }
     }
 }
 
@@ -77,18 +92,16 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_new_source_ends_only_the_streams_whose_address_is_gone() {
-        let [kept, lost, new] = [1, 2, 3].map(|host| IpAddr::from([192, 0, 2, host]));
+    #[tokio::test]
+    async fn only_the_streams_whose_address_is_gone_are_ended() {
+        let has_lost_address = |address: IpAddr| !address.is_loopback();
+        let [kept, lost] = [[127, 0, 0, 1], [192, 0, 2, 1]].map(IpAddr::from);
         let sources = SourceAddresses::default();
         let (near, _far) = duplex(1);
-        let mut alive = sources.tie(near, kept, |_| false);
+        let mut alive = sources.tie(near, kept, has_lost_address);
         let (near, _far) = duplex(1);
-        let mut dead = sources.tie(near, lost, |_| false);
-        assert!(dead.read_u8().now_or_never().is_none());
-
-        sources.tie((), new, |address| address == lost);
-        assert!(dead.read_u8().now_or_never().unwrap().is_err());
+        let mut dead = sources.tie(near, lost, has_lost_address);
+        assert!(dead.read_u8().await.is_err());
         assert!(alive.read_u8().now_or_never().is_none());
     }
 }
