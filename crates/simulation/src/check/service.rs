@@ -44,7 +44,8 @@ pub struct User {
     last_unfunded: Vec<Duration>,
     /// For each relay, when there was last no funded, reachable path that ends there.
     last_out_of_reach: Vec<Duration>,
-    /// For each relay, the bytes missing from transfers through it that broke.
+    /// For each relay, the bytes missing from transfers through it when they broke, or when the user
+    /// lost it as their first hop.
     undelivered: Vec<u64>,
 }
 
@@ -54,6 +55,7 @@ pub struct Transfer {
     sizes: (usize, usize),
     started: Duration,
     relays: Vec<usize>,
+    has_lost_first_hop: bool,
     delivered: usize,
     silent_since: Duration,
     state: State,
@@ -88,7 +90,7 @@ impl User {
 
     fn count_undelivered(&mut self, ended: &Transfer) {
         for relay in &ended.relays {
-            self.undelivered[*relay] += (ended.sizes.0 + ended.sizes.1 - ended.delivered) as u64;
+            self.undelivered[*relay] += ended.missing();
         }
     }
 }
@@ -98,6 +100,10 @@ impl Transfer {
     pub fn completion(&self) -> Option<(usize, f32)> {
         let State::Completed(ended) = self.state else { return None };
         Some((self.delivered, (ended - self.started).as_secs_f32()))
+    }
+
+    fn missing(&self) -> u64 {
+        (self.sizes.0 + self.sizes.1 - self.delivered) as u64
     }
 
     pub fn has_failed(&self) -> bool {
@@ -112,6 +118,7 @@ impl Record {
             sizes,
             started: now(),
             relays: Vec::new(),
+            has_lost_first_hop: false,
             delivered: 0,
             silent_since: now(),
             state: State::Open,
@@ -198,8 +205,24 @@ impl Record {
         self.last_apart.insert((a.min(b), a.max(b)), now());
     }
 
+    /// A transfer may outlive its first hop, but what that hop had in flight is lost all the same.
+    fn count_lost_legs(&mut self) {
+        for id in 0..self.transfers.len() {
+            let Transfer { user, ref relays, state, has_lost_first_hop, .. } = self.transfers[id];
+            if let [first, _] = relays[..]
+                && state == State::Open
+                && !has_lost_first_hop
+                && !self.can_talk(Node::User(user), Node::Relay(first), now())
+            {
+                self.transfers[id].has_lost_first_hop = true;
+                self.users[user].undelivered[first] += self.transfers[id].missing();
+            }
+        }
+    }
+
     /// To be called several times a second and when a fault begins, after [`Self::note_apart`] for all that applies.
     pub fn check_service(&mut self, has_quorum: bool) {
+        self.count_lost_legs();
         for user in 0..self.users.len() {
             self.check_user(user, has_quorum);
         }
