@@ -20,6 +20,8 @@ use crate::tasks::Tasks;
 
 /// How long a connection waits for there to be a path: a dial that times out, and then another.
 const PATH_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(4);
+/// How long it may take in all, on however many paths: that wait, and a session's idle timeout.
+const CONNECT_TIMEOUT: Duration = PATH_TIMEOUT.saturating_add(Liveness::IDLE_TIMEOUT);
 /// How many of its timeouts a path gets to reach a destination, when there is another to try: one
 /// each for the relay, the name and the destination.
 const ANSWER_TIMEOUTS: u32 = 3;
@@ -102,7 +104,8 @@ impl Dialer {
         target: &Target,
         early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
-        self.try_paths(target, early_data).await.inspect_err(|error| {
+        let outcome = waking_timeout(CONNECT_TIMEOUT, self.try_paths(target, early_data)).await;
+        outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {
             if !matches!(error, ConnectError::Application(_)) {
                 self.paths.count_failure();
             }
@@ -122,11 +125,7 @@ impl Dialer {
             let path = slot.path();
             let began = Instant::now();
             tried.push(path);
-            let attempt = self.attempt(slot, &to, &tried, target, early_data);
-            let Ok(outcome) = waking_timeout(Liveness::IDLE_TIMEOUT, attempt).await else {
-                return Err(TunnelError::Silent.into());
-            };
-            let error = match outcome {
+            let error = match self.attempt(slot, &to, &tried, target, early_data).await {
                 Ok(connection) => {
                     self.record_success(&connection, began, failures);
                     return Ok(connection);
