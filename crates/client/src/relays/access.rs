@@ -264,6 +264,10 @@ struct FallbackRoute {
 }
 
 impl FallbackRoute {
+    fn last_unanswered(&self, relay: RelayId) -> Option<Instant> {
+        self.unanswered.lock().get(&relay).copied()
+    }
+
     /// Some relays may be blocked, so others follow without waiting for a failure.
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
@@ -281,7 +285,7 @@ impl FallbackRoute {
             .lock()
             .retain(|id, _| relays.iter().any(|relay| relay.contact.relay == *id));
         relays.sort_by_key(|relay| {
-            let unanswered = self.unanswered.lock().get(&relay.contact.relay).copied();
+            let unanswered = self.last_unanswered(relay.contact.relay);
             (unanswered, relay.avoided.is_some(), relay.contact.via.is_some())
         });
         let contacts = relays.into_iter().take(3).map(|relay| relay.contact);
@@ -297,7 +301,8 @@ impl FallbackRoute {
 #[async_trait]
 impl Route for FallbackRoute {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let (relay, link) = match self.links.ready() {
+        let ready = self.links.ready(|relay| self.last_unanswered(relay));
+        let (relay, link) = match ready {
             Some(ready) => ready,
             None => self.call().await.ok_or(RpcError::Unreachable)?,
         };

@@ -62,13 +62,14 @@ impl LinkCache {
         }
     }
 
-    /// A connection that is up, and if possible not one that a path has taken.
-    pub fn ready(&self) -> Option<(RelayId, RelayConnection)> {
+    /// A connection that is up, and if possible not one that a path has taken. `rank` breaks ties.
+    pub fn ready<R: Ord>(&self, rank: impl Fn(RelayId) -> R) -> Option<(RelayId, RelayConnection)> {
         let cached = self.cached.lock();
         let up = cached
             .iter()
             .filter_map(|(id, call)| Some((call.taken, *id, call.link.peek()?.clone().ok()?)));
-        up.min_by_key(|(taken, ..)| *taken).map(|(_, relay, link)| (relay, link))
+        up.min_by_key(|(taken, relay, _)| (*taken, rank(*relay)))
+            .map(|(_, relay, link)| (relay, link))
     }
 
     pub fn forget(&self, relay: RelayId) {
