@@ -33,7 +33,7 @@ struct Arguments {
     /// Only the attacks whose names contain one of these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
-    /// Demand over capacity, in place of the world's.
+    /// Demand over capacity, in place of the world's. It comes from more users, or fewer.
     #[arg(long)]
     load: Option<f64>,
 }
@@ -63,7 +63,10 @@ fn main() {
         WorldName::FewSites => World::FEW_SITES,
         WorldName::Driftway => World::DRIFTWAY,
     };
-    world.load = load.unwrap_or(world.load);
+    if let Some(load) = load {
+        world.users = (world.users as f64 * load / world.load) as usize;
+        world.load = load;
+    }
     let honest = Runs::of(world, Ring::Honest(1.0), seeds);
     print_honest(&honest);
     match table {
