@@ -70,6 +70,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
 | [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
+| [striping](striping.md) | Should one connection be striped over several first hops? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |

@@ -13,7 +13,7 @@ It also made silence a dilemma: ending a silent connection early broke streams o
 | Multipath QUIC, or MPTCP | Standard. | Relays carry byte streams, not packets. |
 | **A numbered stream between TLS and HTTP/2** | One TLS, as before. It is a state machine of 200 lines. | Our own code, and no striping. |
 
-We judged `aggligator` from that trial and from its source, and did not build it into the client. Nor did we build striping, so that comparison is still owed. It would
+We judged `aggligator` from that trial and from its source, and did not build it into the client. Both it and striping were [measured later](striping.md). Striping would
 let one connection use several first hops, but it needs a common exit, which doubles the price for users of one hop, and it pays a slow relay for every byte that it offers.
 
 ## What made it small

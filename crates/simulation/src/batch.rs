@@ -54,10 +54,6 @@ fn run_seed(seed: u64, variant: Variant) -> anyhow::Result<Report> {
     if let Some(share) = variant.throttle {
         command.args(["--throttle", &share.to_string()]);
     }
-    if let Some(carriage) = variant.carry.and_then(|carriage| carriage.to_possible_value()) {
-        command.args(["--carry", carriage.get_name()]);
-    }
-    command.args(variant.block.then_some("--block"));
     let output = command.output()?;
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
         let detail = format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
@@ -109,9 +105,6 @@ fn print_seconds(name: &str, values: impl Iterator<Item = f64>) {
 
 fn print_market(reports: &[Report]) {
     let total: u64 = reports.iter().flat_map(|report| &report.relay_bytes).sum();
-    let payload: usize =
-        reports.iter().flat_map(|report| &report.transfers).map(|(bytes, _)| bytes).sum();
-    println!("users paid for {:.2} times their transfers' bytes", total as f64 / payload as f64);
     let relays = reports.iter().map(|report| report.relay_bytes.len()).max().unwrap_or(0);
     for relay in 0..relays {
         let bytes: u64 = reports.iter().filter_map(|report| report.relay_bytes.get(relay)).sum();

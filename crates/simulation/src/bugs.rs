@@ -84,7 +84,7 @@ impl Dial for Tampering {
             return Err(Denial::Busy);
         }
         let onward = self.honest.dial(client, target).await?;
-        if !matches!(target, Target::Host { port: traffic::PORT | crate::striping::PORT, .. }) {
+        if !matches!(target, Target::Host { port: traffic::PORT, .. }) {
             return Ok(onward);
         }
         let (near, far) = tokio::io::duplex(16 << 10);

@@ -148,9 +148,8 @@ impl Host for System {
         self.network.lock().address(self.id)
     }
 
-    fn resolve(&self, name: &str) -> Option<IpAddr> {
-        let machine = name.split_once(".machine").and_then(|(_, number)| number.parse().ok());
-        Some(self.network.lock().address(machine.map_or(ORIGIN, MachineId)))
+    fn resolve(&self, _: &str) -> Option<IpAddr> {
+        Some(self.network.lock().address(ORIGIN))
     }
 
     fn connect(&self, to: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn host::Stream>>> {

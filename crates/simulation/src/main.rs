@@ -12,7 +12,6 @@ mod machine;
 mod net;
 mod nodes;
 mod plan;
-mod striping;
 mod traffic;
 mod validators;
 mod world;
@@ -65,12 +64,6 @@ struct Variant {
     /// once is far likelier than others to fail again.
     #[arg(long, value_name = "N", default_value_t = 0)]
     redraw: u32,
-    /// How that market's users carry their connections.
-    #[arg(long, requires = "throttle")]
-    carry: Option<striping::Carriage>,
-    /// In that market, a censor blocks another two relays from 150 s on.
-    #[arg(long, requires = "throttle")]
-    block: bool,
 }
 
 #[derive(Clone)]
@@ -111,12 +104,8 @@ fn simulate(seed: u64, arguments: &Arguments) -> anyhow::Result<Report> {
     /// Simulated time stands still while a task spins, so only real time can end that.
     const CPU_LIMIT_S: u64 = 120;
     rlimit::Resource::CPU.set(CPU_LIMIT_S, CPU_LIMIT_S)?;
-    let Variant { plant, carry, block, throttle, redraw } = arguments.variant;
-    let mut plan =
-        throttle.map_or_else(|| Plan::with_faults(seed), |share| Plan::market(seed, share));
-    if let Some(carriage) = carry {
-        plan.compare(carriage, block);
-    }
+    let Variant { plant, throttle, redraw } = arguments.variant;
+    let plan = throttle.map_or_else(|| Plan::with_faults(seed), |share| Plan::market(seed, share));
     if let Some(targets) = arguments.log.clone() {
         let layer = tracing_subscriber::fmt::layer().with_timer(Prefix(plan.nodes()));
         tracing_subscriber::registry().with(layer.with_ansi(false)).with(targets).init();

@@ -45,7 +45,6 @@ impl Launch {
         if self.bug == Some(Bug::RelayForgets) {
             std::fs::remove_dir_all(&self.data).ok();
         }
-        tokio::spawn(crate::striping::run_exit());
         let config = tollgate_relay::Config {
             data: self.data,
             map_port: false,
@@ -81,13 +80,7 @@ impl Launch {
         }
         let starting = self.start_client(place, &plan, gift);
         let Some(client) = self.stop.run_until_cancelled(starting).await else { return };
-        let mut bundle = None;
-        if let Some(machine) = plan.stripes_to {
-            let exit = machine.checked_sub(2).map(|relay| self.record.lock().relays[relay].id);
-            bundle = Some(crate::striping::Bundle::open(client.clone(), machine, exit).await);
-        }
         let applications = Arc::new(Applications {
-            bundle,
             user: place,
             client: client.clone(),
             record: self.record.clone(),
@@ -120,8 +113,6 @@ impl Launch {
                     data: self.data.clone(),
                     invite: Some(Invitation { network, relays, gift: Some(gift) }),
                     hops: plan.hops,
-                    // One path may be to the exit itself.
-                    relays_at_once: 3 + usize::from(plan.stripes_to > Some(0)),
                     first_channel_bytes: ByteCount(plan.first_channel_mib << 20),
                     ..Default::default()
                 };

@@ -10,7 +10,6 @@ use rand::{RngExt, SeedableRng};
 use tollgate_client::Hops;
 
 use crate::net::{Access, Filter, Shape};
-use crate::striping::Carriage;
 
 /// When faults may begin, in seconds, and by when they have all ended.
 const FAULTS_BEGIN: Range<f64> = 20.0..140.0;
@@ -46,8 +45,6 @@ pub struct UserPlan {
     pub invited_to: Vec<usize>,
     /// Whether it also has the network file, and so tries the validators directly.
     pub knows_validators: bool,
-    /// The machine to which it stripes its connections, if it does.
-    pub stripes_to: Option<usize>,
 }
 
 /// What a user does besides small requests.
@@ -158,24 +155,6 @@ impl Plan {
             probers: 3,
             faults: Vec::new(),
             users_leave: Duration::from_secs(360),
-        }
-    }
-
-    /// Sets a market's users to carry their connections in one way.
-    pub fn compare(&mut self, carriage: Carriage, is_censored: bool) {
-        const FIRST_RELAY_MACHINE: usize = 2;
-        for (place, user) in self.users.iter_mut().enumerate() {
-            user.hops = if carriage == Carriage::TwoHops { Hops::Two } else { Hops::One };
-            user.stripes_to = match carriage {
-                Carriage::Striped => Some(FIRST_RELAY_MACHINE + 2 + place % 6),
-                Carriage::StripedToFastExit => Some(0),
-                _ => None,
-            };
-        }
-        if is_censored {
-            let blocked = vec![Node::Relay(2), Node::Relay(3)];
-            let fault = Fault::Separate(self.user_nodes(), blocked, Filter::Drop);
-            self.faults.push(Episode { during: Duration::from_secs(150)..self.users_leave, fault });
         }
     }
 
@@ -307,7 +286,6 @@ fn user(rng: &mut SmallRng, relays: usize) -> UserPlan {
         ),
         first_channel_mib: pick(rng, &[4, 16, 64, 64]),
         invited_to,
-        stripes_to: None,
         knows_validators: rng.random_bool(0.25),
     }
 }

@@ -27,7 +27,6 @@ const REQUEST_GAP: Range<f64> = 1.0..3.0;
 
 /// Serves every site.
 pub async fn run_origin(record: SharedRecord) {
-    tokio::spawn(crate::striping::run_exit());
     let listener = TcpListener::bind(([0; 4], PORT).into()).expect("the port is free");
     while let Ok((mut stream, _)) = listener.accept().await {
         let record = record.clone();
@@ -54,7 +53,6 @@ async fn serve(stream: &mut TcpStream, record: &SharedRecord) -> io::Result<()> 
 /// One user's applications.
 pub struct Applications {
     pub user: usize,
-    pub bundle: Option<crate::striping::Bundle>,
     pub client: Arc<Client>,
     pub record: SharedRecord,
     pub habit: Habit,
@@ -111,14 +109,8 @@ impl Applications {
 
     /// It has no timeout of its own: ending a dead connection is the client's job.
     async fn transfer(&self, id: usize, site: &str, (up, down): (usize, usize)) -> io::Result<()> {
-        let mut connection: Box<dyn tollgate_transport::Transport> =
-            if let Some(bundle) = &self.bundle {
-                Box::new(bundle.connect().await?)
-            } else {
-                let connection = self.client.connect(site, PORT).await.map_err(io::Error::other)?;
-                self.record.lock().handle_connected(id, &connection.relays());
-                Box::new(connection)
-            };
+        let mut connection = self.client.connect(site, PORT).await.map_err(io::Error::other)?;
+        self.record.lock().handle_connected(id, &connection.relays());
         let request = [id, up, down].map(|number| (number as u32).to_be_bytes());
         connection.write_all(request.as_flattened()).await?;
         let count = |bytes| self.record.lock().users[self.user].uploaded += bytes as u64;

@@ -85,7 +85,7 @@ pub struct Record {
 }
 
 pub struct Relay {
-    pub id: RelayId,
+    id: RelayId,
     pub is_exit: bool,
     /// Where invitations say that it is.
     pub contact: Option<Contact>,
