@@ -79,9 +79,7 @@ impl Knee {
 
     /// Each member's weight, in the same order.
     pub fn weigh(self, members: &[RelayLoad]) -> Vec<f64> {
-        // Above the knee, weight grows as this power of the score.
-        let power = std::env::var("KNEE_POWER").ok().and_then(|text| text.parse().ok());
-        let capped = |score: f64| score.min(self.0 * (score / self.0).powf(power.unwrap_or(0.0)));
+        let capped = |score: f64| score.min(self.0);
         let prefixes = by_prefix(members);
         let scores = prefixes.values().map(|prefix| prefix.score).filter(|score| *score > 0.0);
         let median = median(scores.map(capped).collect()).unwrap_or(self.0);
