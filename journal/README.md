@@ -12,7 +12,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | Entry | The question |
 | --- | --- |
 | [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? It replaces most of the next two. ([The model](sustained_scores.py)) |
-| [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what is still open? |
+| [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what was done about it? |
 | [probing](probing.md) | How is a link probed, and how little of it is enough? |
 | [scoring](scoring.md) | How do nine votes become a score? ([The model](scoring_model.py)) |
 | [probe-money](probe-money.md) | How does a seat get back what its probes paid? |

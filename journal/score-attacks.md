@@ -7,7 +7,7 @@ Every figure is from one run, of one of two kinds.
   Epochs were 60 to 120 s, or 410 s where the full 34 s pull mattered. Links are given as shaped, headers included, so a plain one scores 0.98.
 - **Ledger.** The real `Scorer`, draw and lottery, fed made-up reports for a week of ten-minute epochs: 100 prefixes, 50 probers, links of 10 Mbps that claim 80.
 
-Neither rig is in the repository. The pull itself held: no shaping got more from it than its published bound. What broke was around it: who may order
+Those rigs were lost. The ledger's has been written again as a test (`crates/ledger/src/measurement/attacks.rs`), and staged bursts are in the scheduler's model. The pull itself held: no shaping got more from it than its published bound. What broke was around it: who may order
 a pull, what neighbours can do to each other, and who else can earn a probe's priority.
 
 ## Fixed
@@ -29,7 +29,9 @@ if those were higher. But then a bad spell that hit only the pulls was never see
 A slow neighbour still delays visits. In 60 s epochs beside one of 0.15 Mbps, one of the busy relay's first two pulls read 0.6 Mbps, and that was its score for an epoch.
 The likely cause is a late visit overlapping another. It was not seen in 120 s epochs.
 
-## Still open
+## Left open by those fixes
+
+This is the attacker's account. [What was done about each](#what-was-done-about-them) follows it.
 
 **Any user can lower a relay's score.** A probe gets a busy relay's link by pausing on a new stream, and the newest such burst wins. One address started
 a stock client every 5 s, which paused for 5 s and downloaded for 6. Live, a 12 Mbps relay scored 4.2, 3.0 and 3.6, and 10.7 to 10.9 under the same arrivals
@@ -54,6 +56,72 @@ Untried: keep each prefix's last two routine pulls, and let no ordered pull outv
 The victim was as new as its neighbours. Since a5e9dd8 an established one should keep its rate, which was not run.
 
 **A neighbour can spend the prefix's bucket.** A newcomer then waited 14 epochs for a score in the ledger, and at most 23.
+
+## What was done about them
+
+### Staged bursts: a displaced probe proves itself
+
+Any rule that an unannounced probe can meet, a user can meet. So the choice was between making the attack dearer and announcing something.
+
+| Option | |
+| --- | --- |
+| One burst an epoch for each source prefix | Not built. A user with two hops comes from any of thousands of first hops, at the price of the bytes. And a prober behind a first hop would lose its burst to that hop's users. |
+| The oldest burst wins | Not built. One channel a minute then holds the link. |
+| A pull shows its VRF ticket | Not built. Short probes and ordered pulls have none, and a ticket tells the relay of all that prober's other pulls. |
+| **A probe that reads low shows a signed claim, and the relay asks the ledger who its committee is** | Chosen. |
+
+| A user starts a burst every 5 s | Score over link |
+| --- | ---: |
+| Live, 12 Mbps, 90 s epochs, stock clients: before | 0.29 to 0.30 |
+| The same, with claims | 0.94 |
+| The same link with no attacker | 1.02 |
+
+The rest is the twentieth that users keep, and the moment before the claim.
+
+**What it tells a cheat.** A relay can now be slow to everyone until it is shown a claim. We paid that because it could already tell probes from users without fail
+(`probe_detection_auc` is 1.000), and the stock scheduler's own burst rule picks them out for it. A claim comes only after a fetch has begun, so it gives no warning. If probes are ever
+disguised, claims must go, and this attack comes back.
+
+**Among claims** the newest goes first for 2 s, and then the oldest. With the newest always first, any colluder on the committee (there is one 61% of the time) could spoil a pull on sight.
+With the oldest always first, a short probe that fell inside a pull would fail.
+
+**A wrong guess** came to light on the way. We had put distant probers' low readings down to slow start. In the traces of `far-and-slow`, every relay over 38 Mbps read 28 to 33 Mbps from 240 ms away,
+whatever its queue: that is a new channel's 1 MiB of credit for each round trip. Most of Driftway's relays are faster than that. A claim now widens the credit window too,
+and at half size the 5th percentile went from 0.805 to 0.877, and the cost from 5.6 link-seconds to 4.0, since fewer tries are repeated.
+
+### A fast link on call: scrutiny
+
+The week is now a test: 20 prefixes for each tactic, links of 10 and 80 Mbps, and one prober in ten colluding. A cheat that is fast for part of the week does offer more, so scores are
+also given over its mean link. Each row is the cheat's best tactic by that figure.
+
+| Rule | The cheat | Fast in | Score over the slow link | Over the mean link |
+| --- | --- | ---: | ---: | ---: |
+| Before | keeps its key | 3% | 5.2 | 4.4 |
+| | takes a new key when caught | 4% | 5.5 | 4.3 |
+| | moves to a fresh prefix when caught | 4% | 8.0 | 6.4 |
+| **Scrutiny: odds 8 times as high after a catch, halved at each pass** | keeps its key | 27% | 6.5 | **2.2** |
+| | takes a new key | 44% | 7.5 | **1.9** |
+| | moves to a fresh prefix | 4% | 8.0 | **6.4** |
+| The same, with no ordered pulls at the highest odds | keeps its key | 31% | 6.7 | 2.1 |
+| The same, with odds 16 times as high | keeps its key | 42% | 8.0 | 2.0 |
+| The same, and a prefix never pulled starts at the highest odds | moves to a fresh prefix | 17% | 8.0 | 3.7 |
+
+A cheat that is fast only for ordered pulls now scores 2.1 times its slow link, where it had 4.4 to 5.2. An honest relay's pulls went from 2.23 to 2.36 link-seconds an epoch, with a tenth of them
+lies. An erratic neighbour can make them 4.8, where it could make them 3.1 by the same tactic.
+
+The last row was not taken. It costs every honest newcomer two more pulls, 0.6 link-seconds an epoch at Driftway's churn, and the budget has no room. And whoever has 40 prefixes a week
+to burn has a cheaper attack already: one slow link behind all of them.
+
+We did not build the attacker's suggestion, a cap at the prefix's last two routine pulls. It delays every honest rise by four hours, two liars in a row would ruin a score
+for as long, and a cheat still needs to be fast only a third of the time.
+
+### Neighbours: bounded, not fixed
+
+**Fast neighbours.** A prefix cannot be shown to have more than its probers can take in, so the only question is who goes short. Newcomers get equal shares. A relay that was there first keeps its old pulls, and
+14 of its 20 Mbps in the attacker's case (a ledger test; not run live). Giving it all 20 would let whoever came first leave a newcomer nothing. `relay explain` now says when the probers' links were full.
+
+**The prefix's bucket.** Only a pull of the whole prefix can show that a newcomer's link is its own, and the ledger cannot tell its key from the attacker's next. So the wait for two pulls times what pulls cost the neighbours
+in an epoch is 68 link-seconds, whatever the rule. We left it at 4 link-seconds. In the test the wait is 12 epochs, and pay is held meanwhile.
 
 ## What held
 
