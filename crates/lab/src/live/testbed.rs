@@ -263,15 +263,18 @@ impl Testbed {
 /// A user who has the network file keeps a socket to each validator, and a process may have only so
 /// many open. Those for whom there is no room reach the ledger through relays, as behind a wall.
 fn users_with_files(setup: &Setup, here: &[Member]) -> anyhow::Result<usize> {
-    /// Three paths, a fourth on trial, an origin's end of each download, a runtime and a wallet.
-    const FILES_EACH: usize = 12;
+    /// 4 for a runtime and a wallet, and sockets for its paths, its dials and its downloads' origins.
+    const FILES_PER_USER: usize = 11;
+    /// Namespaces, a TUN device and a pipe.
+    const FILES_PER_NODE: usize = 6;
     const MAX_AT_A_VALIDATOR: usize = 2_000;
     let users: Vec<_> = here
         .iter()
         .filter_map(|member| if let Member::User(user) = *member { Some(user) } else { None })
         .collect();
     let most = getrlimit(Resource::RLIMIT_NOFILE)?.0 as usize;
-    let spare = most.checked_sub(FILES_EACH * here.len()).with_context(|| {
+    let needed = FILES_PER_USER * users.len() + FILES_PER_NODE * (here.len() - users.len());
+    let spare = most.checked_sub(needed).with_context(|| {
         format!(
             "{} members need more than {most} open files: raise `ulimit -n`, or use more hosts",
             here.len()
