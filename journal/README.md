@@ -69,6 +69,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? |
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
 | [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? |
+| [market-attacks](market-attacks.md) | What does a relay gain by reading the client's rule, or by splitting its link? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |

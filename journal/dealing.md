@@ -93,7 +93,7 @@ Each figure is from one run, with five cheats of each kind, so differences of a 
 | What each of the largest earns, over the smallest, with no attack | 4.6 | **3.6** | at least 1.3 |
 | Transfer time at the 95th percentile: no attack, and under attack, s | 4.35, 4.15 | **4.01, 4.93** | 1.15 times |
 
-So **the scenario's three targets are missed**: gain 1.50, traffic 1.31, and 1.23 times the transfer time. With the earlier client, scheduler
+They were [met later](market-attacks.md), which also replaced the model above. Here **the scenario's three targets are missed**: gain 1.50, traffic 1.31, and 1.23 times the transfer time. With the earlier client, scheduler
 and measurement, and no attack, the 95th percentile was 7.35 s.
 
 - The five identities score above the knee both when they cheat and when they do not, so the directory deals them alike, and no other
