@@ -1,11 +1,9 @@
 //! `tollgate client`: the local proxy.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use tokio::time::sleep;
@@ -13,6 +11,7 @@ use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::{files, process};
 use tollgate_wallet::{Invitation, Wallet};
 
+use crate::folder::{FILE, Home};
 use crate::output::Output;
 use crate::site::{Join, Server};
 use crate::sweep::sweep_notes;
@@ -60,80 +59,6 @@ enum HopsFlag {
     /// Always two.
     Two,
 }
-
-/// Where a client's files are.
-#[derive(Args)]
-pub struct Home {
-    /// The folder with the configuration, key and data [default: ~/.tollgate].
-    #[arg(long, global = true, conflicts_with = "config")]
-    dir: Option<PathBuf>,
-    /// A configuration file, instead of the folder's `client.toml`.
-    #[arg(long, global = true, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// The network file, for a machine that can reach validators.
-    #[arg(long, global = true, value_name = "FILE")]
-    network: Option<PathBuf>,
-}
-
-impl Home {
-    /// The folder that paths are relative to, and the configuration as its file has it.
-    fn read(&self) -> anyhow::Result<(PathBuf, Config)> {
-        let usual = || std::env::home_dir().map(|home| home.join(".tollgate"));
-        let (folder, mut config) = match &self.config {
-            Some(file) => (file.parent().unwrap_or(file).to_owned(), tollgate_config::load(file)?),
-            None => {
-                let folder =
-                    self.dir.clone().or_else(usual).context("no home folder; use --dir")?;
-                let local = |port| Some(SocketAddr::from(([127, 0, 0, 1], port)));
-                let socks = local(1080);
-                let http = local(1081);
-                let api = local(1082);
-                match tollgate_config::load(&folder.join(FILE)) {
-                    Err(error) if error.is_missing() => {
-                        (folder, Config { socks, http, api, ..Config::default() })
-                    }
-                    config => (folder, config?),
-                }
-            }
-        };
-        config.network =
-            self.network.as_ref().map(std::path::absolute).transpose()?.or(config.network);
-        Ok((folder, config))
-    }
-
-    /// The key, network file and role of the relay or prober that is set up in the current folder,
-    /// unless a flag names other files.
-    pub(crate) fn node_here(&self) -> anyhow::Result<Option<(PathBuf, PathBuf, &'static str)>> {
-        #[derive(serde::Deserialize)]
-        struct Files {
-            key: Option<PathBuf>,
-            network: Option<PathBuf>,
-        }
-        if self.dir.is_some() || self.config.is_some() {
-            return Ok(None);
-        }
-        for role in ["relay", "prober"] {
-            match tollgate_config::load(Path::new(&format!("{role}.toml"))) {
-                Err(error) if error.is_missing() => {}
-                files => {
-                    let Files { key, network } = files?;
-                    let key = key.unwrap_or_else(|| format!("{role}.key").into());
-                    let network = self.network.clone().or(network);
-                    return Ok(Some((key, network.unwrap_or_else(|| "network.toml".into()), role)));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// The configuration, ready for use.
-    pub fn load(&self) -> anyhow::Result<Config> {
-        let (folder, config) = self.read()?;
-        Ok(config.within(&folder))
-    }
-}
-
-const FILE: &str = "client.toml";
 
 /// Runs the client until it is told to stop.
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -3,6 +3,7 @@
 //! They are part of the `tollgate` program, and all of the smaller `tollgate-client`.
 
 pub mod client;
+mod folder;
 pub mod output;
 mod site;
 pub mod sweep;

@@ -20,7 +20,7 @@ use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Balance, Gift, Invitation, Link, Wallet, WalletError, key_of, phrase_of};
 
 use self::recipient::Recipient;
-use crate::client::Home;
+use crate::folder::Home;
 use crate::output::{Output, spinner};
 
 /// See, send, give, back up and stake credit.
