@@ -50,16 +50,14 @@ fn under_random_faults_every_seed_keeps_every_property() {
 
 /// Some seed must break the property with the bug, and keep it without.
 fn assert_found(bug: &str, property: &str) {
-    let breaks = |arguments: &[&str]| {
-        let report = &reports(arguments)[0];
-        report["violations"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .any(|violation| violation["property"] == property)
+    let breaks = |report: &Value| {
+        let violations = report["violations"].as_array().unwrap();
+        violations.iter().any(|violation| violation["property"] == property)
     };
-    let mut seeds = (0..100).map(|seed| seed.to_string());
-    let is_found = seeds.any(|seed| breaks(&[&seed, "--plant", bug]) && !breaks(&[&seed]));
+    let batches = (0..100).step_by(4).map(|first| format!("{first}..{}", first + 4));
+    let mut planted = batches.flat_map(|seeds| reports(&[&seeds, "--plant", bug]));
+    let is_found = planted
+        .any(|report| breaks(&report) && !breaks(&reports(&[&report["seed"].to_string()])[0]));
     assert!(is_found, "no seed shows {bug} as a violation of {property}");
 }
 
