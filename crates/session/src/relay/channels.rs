@@ -304,6 +304,7 @@ impl Sessions {
             .outputs
             .extend(session.deliveries.handle_receipt(receipt.channel).map(Output::Sign));
         if channel.account.left().0 == 0 {
+            session.meter.write_off(self.rule.first_window());
             self.retire(receipt.channel);
         }
         self.claims.handle_receipt(**receipt, more, time);

@@ -11,6 +11,9 @@
 //! whole window with it. So a session leaves 1/16 of the free credit that it began with to the next,
 //! which may have no ledger to open another channel on.
 //!
+//! Once a channel is spent to the last byte, such debt is written off up to its opening fee. A cheat
+//! could take that much from each channel anyway, and it would otherwise shut the successor's window.
+//!
 //! The channels on a connection pool their windows, and a spent one leaves its lifetime total to the next,
 //! so a stream crosses to a successor at full speed. No stream may hold more than seven times the
 //! credit that is still free, so one that its application has stopped reading cannot block the rest.
@@ -171,6 +174,13 @@ impl CreditMeter {
     pub fn carry_over(&mut self, lifetime_paid: ByteCount, successor: Option<&mut ChannelCredit>) {
         let total = successor.map_or(&mut self.carried_over, |account| &mut account.lifetime_paid);
         *total = total.saturating_add(lifetime_paid);
+    }
+
+    /// Forgets up to this much of the debt that earlier sessions left.
+    pub fn write_off(&mut self, most: ByteCount) {
+        let lost = self.inherited.min(most);
+        self.inherited -= lost;
+        self.debt -= lost;
     }
 
     pub fn handle_paid(&mut self, bytes: ByteCount) {

@@ -124,6 +124,23 @@ fn a_client_that_never_signs_gets_no_more_than_its_opening_fee_bought() {
 }
 
 #[test]
+fn what_a_dead_connection_lost_on_two_channels_does_not_block_the_second_once_the_first_is_spent() {
+    let mut pair = Pair::new();
+    pair.attach(3 << 20);
+    pair.attach(3 << 20);
+    pair.send_all();
+    let lost = pair.carried;
+    assert!(lost > FIRST_WINDOW);
+    let channels: Vec<_> = pair.payer.channels().collect();
+    pair.reconnect(channels[0].terms);
+    let second = as_opened(channels[1].terms);
+    pair.relay.handle_attach(pair.id, Ok(&second), TIME, pair.now).unwrap();
+    while pair.round(1) > 0 {}
+    assert!(pair.signed() > 4 << 20, "it stopped at {}", pair.signed());
+    assert!(pair.carried - pair.signed() <= 2 * FIRST_WINDOW, "more than the fees was lost");
+}
+
+#[test]
 fn a_connection_that_dies_with_all_its_credit_in_flight_leaves_some_to_the_next() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);
