@@ -475,7 +475,7 @@ impl Pool {
                     {
                         true
                     }
-                    Some(_) => !self.needs_another_way(id),
+                    Some(_) => !self.needs_another_way(id, tally.is_urgent),
                     None => !self.is_overdue(id, tally.is_urgent, clock),
                 }
         };

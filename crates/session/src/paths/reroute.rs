@@ -108,11 +108,15 @@ impl Pool {
 
     /// Whether a session is broken, has stayed silent through a first attempt to resume it, or is
     /// behind a first hop that has run out of money or credit. An idle session would notice that only at its
-    /// next keepalive.
-    pub(super) fn needs_another_way(&self, id: SessionId) -> bool {
+    /// next keepalive. A user with no path does not wait out a first hop's grace, since another first
+    /// hop adds nothing to its load.
+    pub(super) fn needs_another_way(&self, id: SessionId, is_urgent: bool) -> bool {
+        let is_no_way = |first: &Session| {
+            first.is_out_of_credit() || is_urgent && first.status.responsiveness.missed > 1
+        };
         let mut hops = self.hops(id).map(|hop| &self.sessions[&hop]);
         hops.any(|hop| hop.is_broken() || hop.status.responsiveness.missed > hop.grace())
-            || self.hops(id).any(|hop| hop != id && self.sessions[&hop].is_out_of_credit())
+            || self.hops(id).any(|hop| hop != id && is_no_way(&self.sessions[&hop]))
     }
 
     /// Whether a session needs no other way: it answers, and any first hop has credit.

@@ -398,6 +398,17 @@ fn with_two_hops_an_exit_whose_dial_went_unanswered_counts_as_dialled() {
 }
 
 #[test]
+fn a_waiting_user_does_not_wait_out_the_grace_of_an_overloaded_first_hop() {
+    let relays = [volunteer(20.0), exit(20.0)].map(|relay| Relay { is_overloaded: true, ..relay });
+    let mut world = busy(Hops::Two, &relays, 0);
+    world.relays.push(volunteer(20.0));
+    world.prepay(2);
+    world.relays[0].state = State::Blocked;
+    let took = world.fetch("news.example", 1000);
+    assert!(took < 4 * SECOND, "{took:?}");
+}
+
+#[test]
 fn without_the_ledger_an_idle_exit_is_moved_off_a_first_hop_that_is_spent() {
     let mut world = busy(Hops::Two, &[volunteer(20.0), volunteer(20.0), exit(20.0)], 0);
     assert!(world.is_prepaid(0) && world.is_prepaid(1));

@@ -31,6 +31,7 @@ pub struct Relay {
     pub is_known: bool,
     pub port: u16,
     pub reaches_ledger: bool,
+    pub is_overloaded: bool,
 }
 
 pub fn exit(mbps: f64) -> Relay {
@@ -42,6 +43,7 @@ pub fn exit(mbps: f64) -> Relay {
         is_known: true,
         port: 443,
         reaches_ledger: true,
+        is_overloaded: false,
     }
 }
 
@@ -409,6 +411,7 @@ impl World {
             },
             remaining: ByteCount(u64::from(link.is_funded)),
             received: ByteCount(link.received),
+            is_overloaded: self.relays[link.relay].is_overloaded,
             ..SessionStatus::default()
         };
         self.pool.handle_status(session, status, now);
