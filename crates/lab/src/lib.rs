@@ -21,5 +21,6 @@ pub mod report;
 pub mod rig;
 pub mod rng_seed;
 pub mod scenario;
+pub mod swarm;
 mod tool;
 pub mod usage;

@@ -10,6 +10,7 @@ use tollgate_lab::attack::Censor;
 use tollgate_lab::flood::Flood;
 use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
+use tollgate_lab::swarm::{Batch, Swarm};
 use tollgate_lab::{full, live};
 use tracing_subscriber::EnvFilter;
 
@@ -25,6 +26,8 @@ enum Command {
     Run(Run),
     /// Releases a receipt for every channel at the instant an epoch ends, and times the validators.
     Flood(Flood),
+    /// Runs many idle relays against the validators, each with its own address and connections.
+    Swarm(Swarm),
     /// Measures what a censor learns of the relays in a day, with funded clients or with one prober.
     Censor(Censor),
     /// Writes a live run's reports again, from what it left in its folder.
@@ -32,6 +35,9 @@ enum Command {
     /// Plays one node of a live run.
     #[command(hide = true)]
     Member { member: String, folder: PathBuf },
+    /// Plays some of a swarm's relays.
+    #[command(hide = true)]
+    SwarmRelays { batch: String },
     /// Plays one validator of a flood or of the full form.
     #[command(hide = true)]
     RigValidator { folder: PathBuf, place: usize },
@@ -63,6 +69,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(run) => run.act(),
         Command::Flood(flood) => flood.run(),
+        Command::Swarm(swarm) => swarm.run(),
+        Command::SwarmRelays { batch } => Batch::run(&batch).map(|()| ExitCode::SUCCESS),
         Command::Censor(censor) => censor.run(),
         Command::RigValidator { folder, place } => {
             rig::serve(&folder, place, true).map(|()| ExitCode::SUCCESS)

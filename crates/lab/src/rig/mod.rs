@@ -180,6 +180,11 @@ impl Rig {
         })
     }
 
+    /// Where its network file is.
+    pub fn network_file(&self) -> PathBuf {
+        self.folder.join(Self::NETWORK)
+    }
+
     /// Runs one validator in this process, until it is stopped.
     pub fn serve(&self, place: usize) -> anyhow::Result<()> {
         ensure!(place < self.endpoints.len(), "there is no validator {place}");
