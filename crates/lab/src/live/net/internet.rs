@@ -5,27 +5,28 @@
 //! validators' [`Shaper`] are kept here. It notes how long it was too busy to keep time, since a run
 //! in which it set the limits is void.
 //!
-//! Packets for members on other hosts travel in UDP, several to a datagram, after their delay.
+//! Packets for members on other hosts go through the [`Tunnel`].
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::fs::File;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
-use nix::sys::socket::{setsockopt, sockopt};
+
 use parking_lot::RwLock;
 use rand::RngExt;
 
 use super::link::OFFLOAD_HEADER;
 use super::shaper::{Direction, Shaper};
+use super::tunnel::{self, Nanos, Tunnel};
 use super::{Cause, Cut, NetworkFaults};
+use crate::libc_shim::true_time_ns;
 use crate::live::address::{CLONE_ADDRESS, Layout, Owner};
 use crate::population::{Member, Population};
 use crate::rng_seed::Prng;
@@ -37,7 +38,8 @@ const TOLERATED_LAG: Duration = Duration::from_millis(25);
 const TOLERATED_WORK: Duration = Duration::from_millis(950);
 /// One busy wire must not starve the others.
 const PACKETS_PER_TURN: usize = 64;
-const DATAGRAM_BYTES: usize = 32 << 10;
+/// On one of many hosts, rounds begin at least this far apart. Waking for each packet costs more than moving it.
+const TICK: Duration = Duration::from_millis(1);
 const TUNNEL: u64 = u64::MAX;
 
 /// This host's part of the internet.
@@ -47,7 +49,6 @@ pub struct Internet {
     pub shaper: Shaper,
     all: Arc<Population>,
     layout: Layout,
-    hosts: Vec<SocketAddr>,
     /// One way, between regions.
     delays: Vec<Vec<Duration>>,
     wires: HashMap<Wire, Vec<File>>,
@@ -92,16 +93,15 @@ impl Internet {
             shaper: Shaper::new(&all),
             all,
             layout,
-            hosts,
             wires,
         });
         for place in 0..threads {
-            let tunnel = internet.hosts.get(layout.here).map(|here| open_tunnel(here.port()));
+            let tunnel = (!hosts.is_empty()).then(|| Tunnel::open(&hosts, layout.here));
             let forwarder = Forwarder {
                 internet: internet.clone(),
                 place,
                 tunnel: tunnel.transpose()?,
-                outbox: vec![Vec::new(); internet.hosts.len()],
+
                 in_flight: BinaryHeap::new(),
                 packets: 0,
                 luck: scenario.rng_seed.prng("loss", layout.here * threads + place),
@@ -170,6 +170,22 @@ impl Internet {
         at(12).zip(at(16))
     }
 
+    /// The host that has an address, and the wire there.
+    fn locate(&self, owner: Owner) -> (usize, Wire) {
+        match owner {
+            Owner::Origin(_) => (self.layout.here, Wire::Outside),
+            Owner::Observer(host) => (host, Wire::Outside),
+            Owner::Member(member, which) => {
+                let wire = match member {
+                    Member::User(_) => Wire::Users,
+                    Member::Relay(_) => Wire::Own(member, which),
+                    Member::Validator(_) | Member::Prober(_) => Wire::Own(member, 0),
+                };
+                (self.layout.host_of(&self.all, member), wire)
+            }
+        }
+    }
+
     /// How long a packet takes, unless it is lost.
     fn fate(
         &self,
@@ -209,13 +225,27 @@ impl Internet {
 struct Forwarder {
     internet: Arc<Internet>,
     place: usize,
-    tunnel: Option<UdpSocket>,
-    /// Packets for each other host, each after its length.
-    outbox: Vec<Vec<u8>>,
-    /// By when they are due, then by their number, so that a flow stays in order.
-    in_flight: BinaryHeap<Reverse<(Instant, u64, Vec<u8>)>>,
+    tunnel: Option<Tunnel>,
+    in_flight: BinaryHeap<Reverse<InFlight>>,
     packets: u64,
     luck: Prng,
+}
+
+/// Packets are ordered by when they are due, then by their number, so that a flow stays in order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct InFlight {
+    due: Nanos,
+    number: u64,
+    /// It came from another host, and has yet to pass its receiver's [`Shaper`].
+    is_unshaped: bool,
+    packet: Vec<u8>,
+}
+
+/// One moment, on the shapers' clock and on the hosts' shared one.
+#[derive(Clone, Copy)]
+struct Now {
+    instant: Instant,
+    shared: Nanos,
 }
 
 impl Forwarder {
@@ -230,7 +260,7 @@ impl Forwarder {
             epoll.add(wire, EpollEvent::new(EpollFlags::EPOLLIN, key as u64))?;
         }
         if let Some(tunnel) = &self.tunnel {
-            epoll.add(tunnel, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
+            epoll.add(&tunnel.socket, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
         }
         let mut events = [EpollEvent::empty(); 256];
         let mut buffer = vec![0; 1 << 17];
@@ -238,37 +268,31 @@ impl Forwarder {
         let mut worked = Duration::ZERO;
         loop {
             let asleep = Instant::now();
-            let next = self.in_flight.peek().map(|Reverse((due, ..))| due.duration_since(asleep));
-            let nap_ms = next.map_or(10, |wait| wait.as_micros().div_ceil(1_000).min(10) as u8);
+            let nap_ms = self.nap_ms();
             let ready = match epoll.wait(&mut events, nap_ms) {
                 Err(nix::Error::EINTR) => 0,
                 ready => ready?,
             };
             let awake = Instant::now();
             let faults = internet.faults();
+            let mut is_drained = ready < events.len();
             for event in &events[..ready] {
-                let Some(mut wire) = mine.get(event.data() as usize).copied() else {
-                    self.unpack(&mut buffer);
-                    continue;
+                is_drained &= match mine.get(event.data() as usize) {
+                    Some(wire) => self.read_wire(wire, &faults, &mut buffer),
+                    None => self.read_tunnel(&mut buffer),
                 };
-                let now = Instant::now();
-                for _ in 0..PACKETS_PER_TURN {
-                    let Ok(length) = wire.read(&mut buffer) else { break };
-                    self.accept(&buffer[..length], &faults, now);
-                }
             }
-            let now = Instant::now();
-            while self.in_flight.peek().is_some_and(|Reverse((due, ..))| *due <= now)
-                && let Some(Reverse((.., packet))) = self.in_flight.pop()
-            {
-                self.deliver(&packet);
-            }
-            for host in 0..self.outbox.len() {
-                self.flush(host);
+            self.release(Now::read());
+            if self.tunnel.is_some() && is_drained {
+                let busy = awake.elapsed();
+                std::thread::sleep(TICK.saturating_sub(busy));
+                worked += busy;
+            } else {
+                worked += awake.elapsed();
             }
             let lag = asleep.elapsed().saturating_sub(Duration::from_millis(nap_ms.into()));
             let mut behind = if lag > TOLERATED_LAG { lag } else { Duration::ZERO };
-            worked += awake.elapsed().saturating_sub(behind);
+            worked = worked.saturating_sub(behind.min(awake.elapsed()));
             if second.elapsed() >= Duration::from_secs(1) {
                 behind += if worked > TOLERATED_WORK { worked } else { Duration::ZERO };
                 second = Instant::now();
@@ -280,103 +304,111 @@ impl Forwarder {
         }
     }
 
-    fn accept(&mut self, packet: &[u8], faults: &NetworkFaults, now: Instant) {
-        let Some((from, to)) = self.internet.ends(packet) else { return };
+    /// How long until a packet or a datagram is due, rounded up, and at most 10.
+    fn nap_ms(&self) -> u8 {
+        let packet = self.in_flight.peek().map(|Reverse(next)| next.due);
+        let datagram = self.tunnel.as_ref().and_then(Tunnel::deadline);
+        let Some(next) = packet.into_iter().chain(datagram).min() else { return 10 };
+        ((next - true_time_ns()).max(0) as u64).div_ceil(1_000_000).min(10) as u8
+    }
+
+    /// Takes some of a wire's packets, and says whether that was all.
+    fn read_wire(&mut self, mut wire: &File, faults: &NetworkFaults, buffer: &mut [u8]) -> bool {
+        let now = Now::read();
+        for _ in 0..PACKETS_PER_TURN {
+            let Ok(length) = wire.read(buffer) else { return true };
+            self.accept(&buffer[..length], faults, now);
+        }
+        false
+    }
+
+    /// Takes some datagrams from other hosts, and says whether that was all.
+    fn read_tunnel(&mut self, buffer: &mut [u8]) -> bool {
+        for _ in 0..PACKETS_PER_TURN {
+            let Some(packets) = self.tunnel.as_ref().and_then(|tunnel| tunnel.receive(buffer))
+            else {
+                return true;
+            };
+            for (due, packet) in packets {
+                self.hold(due, true, packet.to_vec());
+            }
+        }
+        false
+    }
+
+    fn accept(&mut self, packet: &[u8], faults: &NetworkFaults, now: Now) {
+        let internet = &*self.internet;
+        let Some((from, to)) = internet.ends(packet) else { return };
         if let (Owner::Member(Member::Relay(link), _), Owner::Member(Member::Prober(_), _)) =
             (from, to)
         {
             const HEADERS: usize = OFFLOAD_HEADER + 52;
             let payload = packet.len().saturating_sub(HEADERS);
-            self.internet.probed_bytes[link].fetch_add(payload as u64, Relaxed);
+            internet.probed_bytes[link].fetch_add(payload as u64, Relaxed);
         }
-        let Internet { shaper, all, layout, .. } = &*self.internet;
-        let fate = self.internet.fate(from, to, faults, &mut self.luck).and_then(|delay| {
-            let delay = delay + shaper.pass(from, Direction::Up, packet.len(), now)?;
-            match to {
-                Owner::Member(member, _) if !layout.has(all, member) => Some(delay),
-                _ => Some(delay + shaper.pass(to, Direction::Down, packet.len(), now)?),
+        let shape =
+            |owner, direction| internet.shaper.pass(owner, direction, packet.len(), now.instant);
+        let Some(path) = internet.fate(from, to, faults, &mut self.luck) else { return };
+        let Some(uplink) = shape(from, Direction::Up) else { return };
+        let (host, _) = internet.locate(to);
+        if host != internet.layout.here {
+            let due = now.plus(uplink + path.max(tunnel::LEAST_DELAY));
+            if let Some(tunnel) = &mut self.tunnel {
+                tunnel.send(host, due, packet);
             }
-        });
-        self.send(packet, fate, now);
-    }
-
-    fn send(&mut self, packet: &[u8], fate: Option<Duration>, now: Instant) {
-        match fate {
-            Some(Duration::ZERO) => self.deliver(packet),
-            Some(delay) => {
-                self.packets += 1;
-                self.in_flight.push(Reverse((now + delay, self.packets, packet.to_vec())));
-            }
+            return;
+        }
+        match shape(to, Direction::Down).map(|downlink| uplink + path + downlink) {
+            Some(Duration::ZERO) => self.deliver(to, packet),
+            Some(delay) => self.hold(now.plus(delay), false, packet.to_vec()),
             None => {}
         }
     }
 
-    fn deliver(&mut self, packet: &[u8]) {
-        let Internet { all, layout, wires, .. } = &*self.internet;
-        let Some((_, to)) = self.internet.ends(packet) else { return };
-        let (host, wire) = match to {
-            Owner::Origin(_) => (layout.here, Wire::Outside),
-            Owner::Observer(host) => (host, Wire::Outside),
-            Owner::Member(member, which) => (
-                layout.host_of(all, member),
-                match member {
-                    Member::User(_) => Wire::Users,
-                    Member::Relay(_) => Wire::Own(member, which),
-                    Member::Validator(_) | Member::Prober(_) => Wire::Own(member, 0),
-                },
-            ),
-        };
-        if host != layout.here {
-            if self.outbox[host].len() + packet.len() > DATAGRAM_BYTES {
-                self.flush(host);
+    fn hold(&mut self, due: Nanos, is_unshaped: bool, packet: Vec<u8>) {
+        self.packets += 1;
+        self.in_flight.push(Reverse(InFlight { due, number: self.packets, is_unshaped, packet }));
+    }
+
+    /// Passes on the packets and the datagrams that are due.
+    fn release(&mut self, now: Now) {
+        while self.in_flight.peek().is_some_and(|Reverse(next)| next.due <= now.shared)
+            && let Some(Reverse(InFlight { is_unshaped, packet, .. })) = self.in_flight.pop()
+        {
+            let Some((_, to)) = self.internet.ends(&packet) else { continue };
+            let downlink = if is_unshaped {
+                self.internet.shaper.pass(to, Direction::Down, packet.len(), now.instant)
+            } else {
+                Some(Duration::ZERO)
+            };
+            match downlink {
+                Some(Duration::ZERO) => self.deliver(to, &packet),
+                Some(delay) => self.hold(now.plus(delay), false, packet),
+                None => {}
             }
-            self.outbox[host].extend((packet.len() as u32).to_le_bytes());
-            self.outbox[host].extend_from_slice(packet);
-        } else if let Some(queues) = wires.get(&wire) {
+        }
+        if let Some(tunnel) = &mut self.tunnel {
+            tunnel.flush(now.shared);
+        }
+    }
+
+    fn deliver(&self, to: Owner, packet: &[u8]) {
+        let (_, wire) = self.internet.locate(to);
+        if let Some(queues) = self.internet.wires.get(&wire) {
             // A packet that the kernel will not take is lost, as on any network.
             let _ = (&queues[self.place % queues.len()]).write(packet);
         }
     }
-
-    fn flush(&mut self, host: usize) {
-        if let Some(tunnel) = self.tunnel.as_ref().filter(|_| !self.outbox[host].is_empty()) {
-            let _ = tunnel.send_to(&self.outbox[host], self.internet.hosts[host]);
-            self.outbox[host].clear();
-        }
-    }
-
-    fn unpack(&mut self, buffer: &mut [u8]) {
-        for _ in 0..PACKETS_PER_TURN {
-            let Some(Ok((length, from))) =
-                self.tunnel.as_ref().map(|socket| socket.recv_from(buffer))
-            else {
-                return;
-            };
-            let known = self.internet.hosts.iter().any(|host| host.ip() == from.ip());
-            let mut rest = &buffer[..if known { length } else { 0 }];
-            while let Some((length, after)) = rest.split_first_chunk()
-                && let Some(split) = after.split_at_checked(u32::from_le_bytes(*length) as usize)
-            {
-                let packet = split.0;
-                let now = Instant::now();
-                let pass =
-                    |(_, to)| self.internet.shaper.pass(to, Direction::Down, packet.len(), now);
-                self.send(packet, self.internet.ends(packet).and_then(pass), now);
-                rest = split.1;
-            }
-        }
-    }
 }
 
-fn open_tunnel(port: u16) -> anyhow::Result<UdpSocket> {
-    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None)?;
-    socket.set_reuse_port(true)?;
-    socket.set_nonblocking(true)?;
-    setsockopt(&socket, sockopt::RcvBufForce, &(32 << 20))?;
-    setsockopt(&socket, sockopt::SndBufForce, &(32 << 20))?;
-    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
-    socket.bind(&address.into()).with_context(|| format!("cannot listen on UDP port {port}"))?;
-    Ok(socket.into())
+impl Now {
+    fn read() -> Self {
+        Self { instant: Instant::now(), shared: true_time_ns() }
+    }
+
+    fn plus(self, delay: Duration) -> Nanos {
+        self.shared.saturating_add(delay.as_nanos().try_into().unwrap_or(Nanos::MAX))
+    }
 }
 
 /// Wires do not wait their turn for a processor. Where the kernel says no, the lag will show it.

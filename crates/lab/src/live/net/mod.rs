@@ -6,6 +6,7 @@ mod link;
 mod namespace;
 mod router;
 mod shaper;
+mod tunnel;
 
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
