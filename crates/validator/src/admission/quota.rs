@@ -13,7 +13,6 @@ use tollgate_protocol::IpPrefix;
 pub struct Quota(Arc<Mutex<Accounts>>);
 
 struct Accounts {
-    capacity: usize,
     free: usize,
     held: BTreeMap<IpPrefix, usize>,
 }
@@ -27,7 +26,7 @@ pub struct Grant {
 
 impl Quota {
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Accounts { capacity, free: capacity, held: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(Accounts { free: capacity, held: BTreeMap::new() })))
     }
 
     /// A grant of nothing yet.
@@ -38,12 +37,6 @@ impl Quota {
     pub fn take(&self, prefix: IpPrefix, amount: usize) -> Option<Grant> {
         let mut grant = self.open(prefix);
         grant.grow(amount).then_some(grant)
-    }
-
-    /// Whether most of it is taken.
-    pub fn is_tight(&self) -> bool {
-        let accounts = self.0.lock();
-        accounts.free < accounts.capacity / 3
     }
 }
 
@@ -83,7 +76,7 @@ mod tests {
         let prefix = |last: u8| IpPrefix::of([10, 0, 0, last].into());
         let grants: Vec<_> =
             (0..9000).filter_map(|number| quota.take(prefix((number % 9) as u8), 1)).collect();
-        assert!(quota.is_tight() && quota.take(prefix(0), 1).is_none());
+        assert!(quota.take(prefix(0), 1).is_none());
         assert!(quota.take(prefix(9), 40).is_some());
         drop(grants);
         let accounts = quota.0.lock();

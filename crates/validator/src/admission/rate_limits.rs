@@ -26,6 +26,8 @@ pub struct RateLimits {
     pub port_us_per_s: NonZeroU32,
     /// The same, for all IP prefixes together.
     pub all_port_us_per_s: NonZeroU32,
+    /// Open connections, of all callers together. The limit on open files may allow fewer.
+    pub connections: NonZeroU32,
 }
 
 impl Default for RateLimits {
@@ -43,6 +45,8 @@ impl Default for RateLimits {
             port_us_per_s: rate(100_000),
             // Driftway's requests, and a pairing for each user in each epoch, among four validators.
             all_port_us_per_s: rate(2_000_000),
+            // Twice Driftway's relays, so that none has to connect again.
+            connections: rate(80_000),
         }
     }
 }

@@ -2,7 +2,8 @@
 //! the JSON API are served over both, and nodes' requests over TLS only.
 //!
 //! Connections, and the memory of requests and answers on their way, each come out of a [`Quota`].
-//! A connection that asks nothing is closed, and sooner when they are scarce.
+//! There may be far more relays than sockets, so open connections are only a cache: when there are too
+//! many, the least recently used is closed gracefully, and its node connects again when it needs to.
 //!
 //! An answer is charged until its body has left. One with no body, or for which there was no room, gives
 //! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
@@ -10,6 +11,7 @@
 //! The time that a connection takes comes out of its IP prefix's allowance at a [`CpuLimit`]. Beyond
 //! that it is dropped, and the IP prefix's next ones are not read unless they bring a proof of work.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +35,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tollgate_limit::connections::{ConnectionCap, Permit};
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{Challenge, IpPrefix, ProofOfWork, codec};
@@ -48,8 +51,6 @@ use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
 use crate::validator::Validator;
 
-/// Twice Driftway's relays, or as many as the system allows.
-const MAX_CONNECTIONS: u64 = 80_000;
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
 const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
 const IN_FLIGHT_BYTES: usize = 768 << 20;
@@ -58,10 +59,10 @@ const UNREAD_BYTES: usize = 128 << 20;
 const SHORT_ANSWER_BYTES: usize = 2048;
 /// For a connection's first request, and for any request's body.
 const SLOW: Duration = Duration::from_secs(10);
-/// Longer than any request is held.
-const QUIET: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
-/// So many quiet spells are allowed while connections are plentiful.
-const QUIET_SPELLS: usize = 8;
+/// A connection that asks nothing for this long is closed. Relays announce themselves more often.
+const IDLE: Duration = Duration::from_secs(120);
+/// For a connection that is being closed to finish its requests. It is longer than any is held.
+const LINGER: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// What the directory's threads take for a signature.
 const SIGNATURE: Duration = Duration::from_micros(60);
 
@@ -72,6 +73,14 @@ struct Charged;
 /// Marks a request that came over TLS.
 #[derive(Clone)]
 struct Encrypted;
+
+/// Who is at the other end of a connection, and what is charged to it.
+struct Caller {
+    prefix: IpPrefix,
+    account: CpuAccount,
+    unread: Grant,
+    permit: Permit,
+}
 
 /// Runs each of a connection's requests on its CPU account.
 #[derive(Clone)]
@@ -92,8 +101,11 @@ pub async fn serve(
     validator: Arc<Validator>,
 ) {
     let context = &validator.context;
-    let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES).unwrap_or(1024);
-    let connections = files.saturating_sub(RESERVED_FILES).clamp(256, MAX_CONNECTIONS);
+    let most = u64::from(rate_limits.connections.get());
+    let files = rlimit::increase_nofile_limit(most + RESERVED_FILES).unwrap_or(1024);
+    let connections = files.saturating_sub(RESERVED_FILES).max(256).min(most);
+    // The last quarter is for connections that have been asked to close, and have yet to.
+    let kept = ConnectionCap::new(connections as usize * 3 / 4);
     let connections = Quota::new(connections as usize);
     let unread_answers = Quota::new(UNREAD_BYTES);
     let cpu_limit =
@@ -105,7 +117,7 @@ pub async fn serve(
                 let Some(grant) = connections.take(prefix, 1) else { continue };
                 let unread = unread_answers.open(prefix);
                 let routes = routes.clone();
-                let connections = connections.clone();
+                let permit = kept.enter(peer.ip());
                 let cpu_limit = cpu_limit.clone();
                 let validator = validator.clone();
                 let tls = tls.clone();
@@ -113,9 +125,10 @@ pub async fn serve(
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
                     if let Ok(Some(account)) = timeout(SLOW, entered).await {
-                        let talk =
-                            secure(stream, tls, (prefix, &account, unread), routes, &connections);
-                        account.run(Box::pin(talk)).await;
+                        let evicted = permit.evicted.clone();
+                        let caller = Caller { prefix, account: account.clone(), unread, permit };
+                        account.run(Box::pin(secure(stream, tls, caller, routes))).await;
+                        validator.context.metrics.evictions.inc_by(evicted.is_cancelled().into());
                         validator.context.metrics.hang_ups.inc_by(account.is_over().into());
                     }
                     validator.context.metrics.connections.dec();
@@ -176,37 +189,32 @@ async fn admit(
 }
 
 /// Serves a connection, inside TLS if that is how it begins.
-async fn secure(
-    stream: TcpStream,
-    acceptor: TlsAcceptor,
-    (prefix, account, unread): (IpPrefix, &CpuAccount, Grant),
-    routes: Router,
-    connections: &Quota,
-) {
+async fn secure(stream: TcpStream, acceptor: TlsAcceptor, caller: Caller, routes: Router) {
     let mut first = [0];
     let Ok(Ok(1)) = timeout(SLOW, stream.peek(&mut first)).await else { return };
     let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(ChargedReader(account.clone(), reader), writer);
+    let stream = tokio::io::join(ChargedReader(caller.account.clone(), reader), writer);
     if first != [tls::HANDSHAKE] {
-        Box::pin(converse(stream, None, (prefix, account, unread), routes, connections)).await;
+        Box::pin(converse(stream, None, caller, routes)).await;
     } else if let Ok(Ok(stream)) = timeout(SLOW, acceptor.accept(stream)).await {
-        Box::pin(converse(stream, Some(Encrypted), (prefix, account, unread), routes, connections))
-            .await;
+        Box::pin(converse(stream, Some(Encrypted), caller, routes)).await;
     }
 }
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    (prefix, account, unread): (IpPrefix, &CpuAccount, Grant),
+    Caller { prefix, account, unread, permit }: Caller,
     routes: Router,
-    connections: &Quota,
 ) {
     let routes = TowerToHyperService::new(routes);
     let asked = Notify::new();
+    let evicted = permit.evicted.clone();
+    let permit = Mutex::new(permit);
     let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
+        permit.lock().renew();
         request.extensions_mut().insert(prefix);
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(account.clone());
@@ -230,15 +238,21 @@ async fn converse(
         .initial_stream_window_size(1 << 20)
         .initial_connection_window_size(2 << 20)
         .max_frame_size(32 << 10);
-    let quiet = async {
-        let mut spells = if timeout(SLOW, asked.notified()).await.is_ok() { 0 } else { usize::MAX };
-        while spells == 0 || (spells < QUIET_SPELLS && !connections.is_tight()) {
-            spells = if timeout(QUIET, asked.notified()).await.is_ok() { 0 } else { spells + 1 };
+    let idle = async {
+        let mut limit = SLOW;
+        while timeout(limit, asked.notified()).await.is_ok() {
+            limit = IDLE;
         }
     };
+    let mut connection = pin!(server.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
-        _ = server.serve_connection(TokioIo::new(stream), service) => {}
-        () = quiet => {}
+        _ = &mut connection => {}
+        () = idle => {}
+        // A GOAWAY (RFC 9113, section 6.8) loses no request, even one that is already on its way.
+        () = evicted.cancelled() => {
+            connection.as_mut().graceful_shutdown();
+            let _ = timeout(LINGER, connection).await;
+        }
     }
 }
 

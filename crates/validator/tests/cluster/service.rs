@@ -5,11 +5,12 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
     ByteCount, Epoch, IpPrefix, Query, Receipt, Refusal, SecretKey, Transaction, TxResult,
 };
 use tollgate_uplink::{CallError, Direct, Route};
+use tollgate_validator::RateLimits;
 
 use crate::rig::{Rig, eventually};
 
@@ -143,5 +144,35 @@ async fn a_connection_that_asks_nothing_is_closed() {
     let mut silent = TcpStream::connect(&rig.endpoints[0].api).await.unwrap();
     silent.write_all(b"GET /v1/sta").await.unwrap();
     assert_eq!(silent.read(&mut [0; 1]).await.unwrap(), 0);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ten_times_as_many_nodes_as_sockets_are_all_answered_and_a_held_request_is_not_lost() {
+    let mut rig = Rig::new(4_000, 0);
+    rig.allow(RateLimits { connections: 40.try_into().unwrap(), ..RateLimits::default() });
+    for validator in 0..4 {
+        rig.start(validator);
+    }
+    let tip = eventually("a checkpoint", async || rig.through(0).tip().await.ok()).await;
+    let node = |number: u16| {
+        let [high, low] = number.to_be_bytes();
+        Direct::new(rig.network.id(), &rig.endpoints[0], Some([127, 1 + high, low, 1].into()))
+    };
+    let ask = async |node: &Direct, request| {
+        rpc::decode_reply(&node.exchange(rpc::encode(&request).into()).await?).unwrap()
+    };
+    // It is the least recently used, so it is closed while the validator holds its request.
+    let waiting = node(0);
+    let held = ask(&waiting, Request::Epoch(tip.epoch.next()));
+    let crowd = async {
+        let nodes: Vec<_> = (1..=400).map(node).collect();
+        for node in nodes.iter().cycle().take(800) {
+            ask(node, Request::Tip).await.unwrap();
+        }
+    };
+    let (held, ()) = tokio::join!(held, crowd);
+    assert!(matches!(held, Ok(Response::Epoch(_)) | Err(RpcError::NotYet)), "{held:?}");
+    assert!(rig.metric(0, "connections").await <= 40);
     rig.finish().await;
 }
