@@ -1,5 +1,7 @@
 //! Each thing that can be asked, and what makes an answer to it good.
 
+use std::cmp::Reverse;
+
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
@@ -242,14 +244,22 @@ impl Uplink {
     /// The newest descriptors of the relays that a prober asks for, each checked. Every route is
     /// asked, since a relay that one validator hid would lose its score.
     pub async fn locate(&self, locate: Signed<Locate>) -> Result<Vec<Descriptor>, CallError> {
-        let mut found = Vec::<Descriptor>::new();
+        let mut offered = Vec::new();
         for response in self.ask_all(&Request::Locate(locate)).await? {
-            let Response::Listings(listings) = response else { continue };
-            let checked = listings.iter().filter_map(|listing| listing.verify(self.network()).ok());
-            found.extend(checked.map(|(descriptor, _)| descriptor.clone()));
+            if let Response::Listings(listings) = response {
+                offered.extend(listings.into_iter().map(|listing| listing.descriptor));
+            }
         }
-        found.sort_by_key(|listing| (listing.contact.relay, std::cmp::Reverse(listing.serial)));
-        found.dedup_by_key(|listing| listing.contact.relay);
+        // Honest validators all say the same, so only each relay's newest genuine one is checked.
+        offered.sort_by_key(|signed| {
+            (signed.signer::<RelayId>(), Reverse(signed.unverified().serial))
+        });
+        let mut found = Vec::<Descriptor>::new();
+        for signed in &offered {
+            if found.last().is_none_or(|last| last.contact.relay != signed.signer()) {
+                found.extend(signed.verify_descriptor(self.network()).cloned());
+            }
+        }
         Ok(found)
     }
 

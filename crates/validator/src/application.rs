@@ -62,6 +62,8 @@ impl Application for EngineAdapter {
                 validator.gateway.endorses_secret(secret)
             } else if let Some(key) = subject.statement(network) {
                 validator.gateway.endorses_key(&key).await
+            } else if let Some(prefix) = subject.statement(network) {
+                validator.directory.endorses(prefix)
             } else {
                 subject.statement::<DirectorySecret>(network).is_some()
             }

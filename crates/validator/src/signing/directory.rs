@@ -1,6 +1,6 @@
 //! Relays' addresses: certificates for their IP prefixes, and the directory.
 //!
-//! A validator signs an IP prefix only when a request reaches it from that IP prefix, and never on a peer's
+//! A validator signs an IP prefix only once a request has reached it from that IP prefix, and never on a peer's
 //! word. So a relay asks all of them, and no liar can have other people's IP prefixes signed in order to
 //! learn whose tag is whose.
 
@@ -81,6 +81,12 @@ impl DirectoryService {
         Ok(certified)
     }
 
+    /// Whether to sign a prefix for a peer, which has lost the certificate by restarting. Only one that
+    /// a request from there has already had signed, so the peer learns of no other.
+    pub fn endorses(&self, prefix: RoutedPrefix) -> bool {
+        self.prefixes.lock().contains_key(&prefix)
+    }
+
     pub async fn is_bonded(&self, relay: RelayId) -> bool {
         self.context.ledger.read().await.stake(relay.key(), Role::Relay).is_some()
     }
@@ -105,7 +111,9 @@ impl DirectoryService {
             let draw = draw.as_ref().filter(|draw| draw.roster().epoch == epoch);
             draw.is_some_and(|draw| draw.place(prober, relay).is_some())
         };
-        self.list(move |directory| directory.locate(&request, is_drawn)).await
+        // A prober asks every validator for hundreds, and has no use for their payouts.
+        let found = self.pick(move |directory| directory.locate(&request, is_drawn)).await?;
+        Ok(found.into_iter().map(|descriptor| Listing { descriptor, payout: None }).collect())
     }
 
     pub async fn meet(&self, request: Signed<FindRendezvous>) -> Result<Vec<Listing>, RpcError> {
@@ -114,14 +122,22 @@ impl DirectoryService {
         self.list(move |directory| directory.meet(&request, |_| bonded, now)).await
     }
 
+    async fn pick(
+        &self,
+        pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
+    ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
+        let _permit = self.listers.acquire().await;
+        let directory = self.directory.clone().read_owned().await;
+        let _worker = self.context.workers.acquire().await;
+        self.context.host.compute(move || pick(&directory)).await
+    }
+
+    /// Some relays, each with the proof of its newest payout and score.
     async fn list(
         &self,
         pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
     ) -> Result<Vec<Listing>, RpcError> {
-        let _turn = self.listers.acquire().await;
-        let directory = self.directory.clone().read_owned().await;
-        let _worker = self.context.workers.acquire().await;
-        let picked = self.context.host.compute(move || pick(&directory)).await?;
+        let picked = self.pick(pick).await?;
         let settled = self.standings.lock().clone();
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();

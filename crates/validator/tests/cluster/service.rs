@@ -5,11 +5,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tollgate_engine::{Application, Subject};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
     ByteCount, Epoch, IpPrefix, Query, Receipt, Refusal, SecretKey, Transaction, TxResult,
 };
 use tollgate_uplink::{CallError, Direct, Route};
+use tollgate_validator::Hooks;
 use tollgate_validator::RateLimits;
 
 use crate::rig::{Rig, eventually};
@@ -174,5 +176,33 @@ async fn ten_times_as_many_nodes_as_sockets_are_all_answered_and_a_held_request_
     let (held, ()) = tokio::join!(held, crowd);
     assert!(matches!(held, Ok(Response::Epoch(_)) | Err(RpcError::NotYet)), "{held:?}");
     assert!(rig.metric(0, "connections").await <= 40);
+    rig.finish().await;
+}
+
+/// The engine remembers only so many signatures, and a large network has more prefixes than that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_peer_that_lost_a_prefix_certificate_is_helped_to_that_one_and_no_other() {
+    let mut rig = Rig::new(60_000, 0);
+    let (sender, application) = tokio::sync::oneshot::channel();
+    let keep = Box::new(|application: std::sync::Arc<dyn Application>| {
+        sender.send(application.clone()).ok();
+        application
+    });
+    rig.start_with(0, Hooks { application: Some(keep), ..Hooks::default() });
+    for validator in 1..4 {
+        rig.start(validator);
+    }
+    let application = application.await.unwrap();
+    let endorses = async |address: [u8; 4]| {
+        let prefix = IpPrefix::of(address.into()).routed();
+        application.endorse(&Subject::of(rig.network.id(), &prefix), &[]).await
+    };
+    assert!(!endorses([127, 0, 0, 1]).await);
+    eventually("a prefix", async || {
+        rig.uplink.prefix(None).await.ok()?;
+        rig.through(0).prefix(None).await.ok()
+    })
+    .await;
+    assert!(endorses([127, 0, 0, 1]).await && !endorses([127, 0, 1, 1]).await);
     rig.finish().await;
 }
