@@ -19,6 +19,9 @@ use crate::live::{Observation, Timetable};
 use crate::scenario::{Attack, Form};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Only so many relays tell the lab what they see of flows. That is ample for a classifier, and
+/// every relay of 40,000 would bring gigabytes.
+const SAMPLED_RELAYS: usize = 2_000;
 const REPORT_EVERY: Duration = Duration::from_secs(3);
 
 /// What a relay's process adds to the relay.
@@ -105,6 +108,10 @@ impl Operator {
 
     async fn steer(&self, relay: &Relay) {
         let ExitContext { relay: index, link_bps, timetable, state, .. } = &*self.shared;
+        if self.context.adversary().is_none() {
+            // Thousands of honest relays need not wake for this.
+            return std::future::pending().await;
+        }
         let born = self.life();
         while self.life() == born {
             let strategy = strategy(&self.context, *index, *timetable, *self.score_mbps.lock());
@@ -146,7 +153,9 @@ impl Operator {
                 if !self.context.setup.all.relays[*relay].traits.honest() {
                     ring.share(*relay, &flow_samples).ok();
                 }
-                self.tell(AttackEvent::Saw(flow_samples));
+                if *relay < SAMPLED_RELAYS {
+                    self.tell(AttackEvent::Saw(flow_samples));
+                }
             }
         }
     }

@@ -14,9 +14,11 @@ use anyhow::Context;
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 
-/// Longer than the first host ever takes to decide anything.
+/// How long a host keeps trying to reach the first. Once it has, it waits for as long as that lives.
 const TIMEOUT: Duration = Duration::from_secs(900);
+const KEEPALIVE: Duration = Duration::from_secs(20);
 /// Asked for by this name, the store tells the time.
 const TIME: &str = "time";
 const TIME_SAMPLES: usize = 64;
@@ -47,6 +49,8 @@ impl Coordinator {
         }
         let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, first.port()))
             .with_context(|| format!("cannot listen on TCP port {}", first.port()))?;
+        // Every host may call at the same moment.
+        SockRef::from(&listener).listen(hosts.len().max(128) as i32)?;
         Ok(Self::keep(listener, hosts))
     }
 
@@ -70,7 +74,7 @@ impl Coordinator {
 
     /// Posts a value.
     pub fn post(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
-        self.post_bytes(name, serde_json::to_vec(value)?)
+        self.post_bytes(name, &serde_json::to_vec(value)?)
     }
 
     /// Waits for a value.
@@ -78,17 +82,28 @@ impl Coordinator {
         Ok(serde_json::from_slice(&self.read_bytes(name)?)?)
     }
 
-    /// Which of so many hosts have not posted their value in time. Only the first host can tell.
+    /// Which of so many hosts have not posted their value, once none has for this long. Only the first
+    /// host can tell.
     pub fn missing_hosts(
         &self,
         hosts: usize,
         name: impl Fn(usize) -> String,
-        time: Duration,
+        silence: Duration,
     ) -> Vec<usize> {
         let Self::Here(store) = self else { return Vec::new() };
-        let deadline = Instant::now() + time;
-        let left = || deadline.saturating_duration_since(Instant::now());
-        (0..hosts).filter(|&host| store.wait(&name(host), left()).is_none()).collect()
+        let mut missing: Vec<_> = (0..hosts).collect();
+        let mut values = store.values.lock();
+        let mut deadline = Instant::now() + silence;
+        loop {
+            let before = missing.len();
+            missing.retain(|&host| !values.contains_key(&name(host)));
+            if missing.len() < before {
+                deadline = Instant::now() + silence;
+            }
+            if missing.is_empty() || store.changed.wait_until(&mut values, deadline).timed_out() {
+                return missing;
+            }
+        }
     }
 
     /// The value that the first host works out, on every host.
@@ -104,23 +119,23 @@ impl Coordinator {
         self.read::<Result<T, String>>(name)?.map_err(anyhow::Error::msg)
     }
 
-    /// Posts some bytes. There must be at least one.
-    pub fn post_bytes(&self, name: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
+    /// Posts some bytes. They are kept compressed: hundreds of hosts' records come to gigabytes.
+    pub fn post_bytes(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
+        let compressed = zstd::encode_all(bytes, zstd::DEFAULT_COMPRESSION_LEVEL)?;
         match self {
-            Self::Here(store) => store.insert(name, bytes),
-            Self::There(first) => drop(ask(*first, name, &bytes)?),
+            Self::Here(store) => store.insert(name, compressed),
+            Self::There(first) => drop(ask(*first, name, &compressed)?),
         }
         Ok(())
     }
 
     /// Waits for some bytes.
-    pub fn read_bytes(&self, name: &str) -> anyhow::Result<Arc<Vec<u8>>> {
-        match self {
-            Self::Here(store) => {
-                store.wait(name, TIMEOUT).with_context(|| format!("no word of {name}"))
-            }
-            Self::There(first) => ask(*first, name, &[]).map(Arc::new),
-        }
+    pub fn read_bytes(&self, name: &str) -> anyhow::Result<Vec<u8>> {
+        let compressed = match self {
+            Self::Here(store) => store.wait(name),
+            Self::There(first) => Arc::new(ask(*first, name, &[])?),
+        };
+        Ok(zstd::decode_all(compressed.as_slice())?)
     }
 
     /// Keeps the store here, for these hosts alone.
@@ -147,10 +162,10 @@ impl Store {
         self.changed.notify_all();
     }
 
-    fn wait(&self, name: &str, timeout: Duration) -> Option<Arc<Vec<u8>>> {
+    fn wait(&self, name: &str) -> Arc<Vec<u8>> {
         let mut values = self.values.lock();
-        self.changed.wait_while_for(&mut values, |values| !values.contains_key(name), timeout);
-        values.get(name).cloned()
+        self.changed.wait_while(&mut values, |values| !values.contains_key(name));
+        values[name].clone()
     }
 
     /// A name with bytes posts them, and a name alone asks for them.
@@ -165,7 +180,7 @@ impl Store {
             return Ok(());
         }
         if bytes.is_empty() {
-            return send(&mut stream, &self.wait(&name, TIMEOUT).ok_or(io::ErrorKind::TimedOut)?);
+            return send(&mut stream, &self.wait(&name));
         }
         send(&mut stream, &[])?;
         self.insert(&name, bytes);
@@ -187,6 +202,9 @@ fn open(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<TcpStream
         }
     };
     stream.set_nodelay(true)?;
+    // Otherwise a first host that lost its power would be waited for for ever.
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     send(&mut stream, name.as_bytes())?;
     send(&mut stream, bytes)?;
     Ok(stream)
@@ -210,6 +228,18 @@ fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
 mod tests {
     use super::*;
     use crate::libc_shim::true_time_ns;
+
+    #[test]
+    fn the_first_host_names_those_that_never_posted_and_reads_the_rest() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let hosts = [listener.local_addr().unwrap(); 3];
+        let first = Coordinator::keep(listener, &hosts);
+        let name = |host| format!("record of host {host}");
+        first.post(&name(0), &()).unwrap();
+        Coordinator::open(&hosts, 2).unwrap().post_bytes(&name(2), &[7; 100_000]).unwrap();
+        assert_eq!(first.read_bytes(&name(2)).unwrap(), [7; 100_000]);
+        assert_eq!(first.missing_hosts(3, name, Duration::from_millis(10)), [1]);
+    }
 
     #[test]
     fn a_host_finds_how_far_its_clock_is_behind_the_first_hosts() {

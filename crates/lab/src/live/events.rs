@@ -24,6 +24,11 @@ use crate::scenario::{Event, EventKind, Party, Scenario, Target};
 /// The founding users stand for people who have long been there, so their start is no test.
 const FOUNDERS_A_SECOND: f64 = 100.0;
 
+/// A new relay takes about 6 ms of each validator's time, so this keeps 2 cores busy.
+const RELAYS_A_SECOND: f64 = 300.0;
+/// The founding relays have all started this far into epoch 0, so that they are in the next draw.
+const RELAYS_STARTED_BY: f64 = 0.6;
+
 type Job = Box<dyn FnOnce(&Arc<Testbed>) -> anyhow::Result<()> + Send>;
 
 /// Starts a thread for everything that is to happen, but for events that were over by `since`.
@@ -392,8 +397,11 @@ fn arrive(testbed: &Arc<Testbed>) -> anyhow::Result<()> {
     let all = &testbed.setup.all;
     let at_a_crowds_pace = scenario.size.users as f64 / FOUNDERS_A_SECOND / scenario.size.epoch_s;
     let trickle = at_a_crowds_pace.min(0.75 * scenario.warmup_epochs as f64).max(0.25);
+    let relays = scenario.size.relays as f64;
+    let ramp = (relays / RELAYS_A_SECOND / scenario.size.epoch_s).min(RELAYS_STARTED_BY);
     let when = |machine: &Machine| match (machine.member, all.traits(machine.member).arrives) {
         (Member::Validator(_), 0.0) => None,
+        (Member::Relay(index), 0.0) => Some(ramp * index as f64 / relays),
         (Member::User(index), 0.0) => {
             let share = scenario.rng_seed.prng("trickle", index).random::<f64>();
             Some((5.0 / scenario.size.epoch_s).min(0.25) + share * trickle)

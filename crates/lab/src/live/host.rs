@@ -82,7 +82,12 @@ pub fn act(
             .observe(Observation::NotRun(format!("reading what users' channels saved: {error:#}")));
     }
     barrier(&testbed, "read", TIME_TO_FINISH)?;
-    testbed.coordinator.agree("swept", || testbed.observer.sweep())?;
+    // The sweep of a large network takes minutes, and needs only the validators.
+    let settled = testbed.observer.settled().clone();
+    if here == 0 || testbed.machines().any(|machine| matches!(machine.member, Member::Validator(_)))
+    {
+        testbed.coordinator.agree("swept", || testbed.observer.sweep())?;
+    }
     let observations = testbed.end();
     testbed.progress.finish_and_clear();
 
@@ -90,8 +95,7 @@ pub fn act(
         return upload_results(&testbed, &observations).map(|()| None);
     }
     testbed.coordinator.post("notes of host 0", &())?;
-    let mut seen =
-        Observations { timetable, settled: testbed.observer.settled().clone(), observations };
+    let mut seen = Observations { timetable, settled, observations };
     let lost = testbed.coordinator.missing_hosts(
         layout.hosts,
         |host| format!("notes of host {host}"),
@@ -150,7 +154,7 @@ fn set_up(testbed: &Arc<Testbed>) -> anyhow::Result<Timetable> {
     Ok(timetable)
 }
 
-/// Waits until every host has got this far, and returns those that did not in time.
+/// Waits until every host has got this far, or none has for some time, and returns those that did not.
 fn barrier(testbed: &Testbed, point: &str, time: Duration) -> anyhow::Result<Vec<usize>> {
     let name = |host| format!("{point} on host {host}");
     testbed.coordinator.post(&name(testbed.layout.here), &())?;
@@ -342,7 +346,7 @@ fn upload_results(testbed: &Testbed, observations: &[Observation]) -> anyhow::Re
     let files = std::fs::read_dir(testbed.setup.record())?.map(|file| std::fs::read(file?.path()));
     let files = files.collect::<Result<Vec<_>, _>>()?;
     let here = testbed.layout.here;
-    testbed.coordinator.post_bytes(&format!("record of host {here}"), codec::encode(&files))?;
+    testbed.coordinator.post_bytes(&format!("record of host {here}"), &codec::encode(&files))?;
     testbed.coordinator.post(&format!("notes of host {here}"), &observations)
 }
 

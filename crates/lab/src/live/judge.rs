@@ -104,11 +104,11 @@ impl<'a> Judge<'a> {
         let Setup { scenario, all, .. } = self.setup;
         let filed = self.seen.settled.iter().map(|settled| self.epoch_of(settled.ended));
         let epochs = filed.max().map_or(0, |last| last + 1).max(scenario.epochs as usize);
-        let blinded_note = |relay: &crate::population::Relay| {
+        let blank_history = |relay: &crate::population::Relay| {
             let epoch = RelayEpoch { link_bps: relay.mbps() * 1e6, ..RelayEpoch::default() };
             RelayHistory { epochs: vec![epoch; epochs], ..RelayHistory::default() }
         };
-        let mut histories: Histories = all.relays.iter().map(blinded_note).collect();
+        let mut histories: Histories = all.relays.iter().map(blank_history).collect();
         let relays = self.setup.relays_by_id();
         for settled in &self.seen.settled {
             let epoch = self.epoch_of(settled.ended);

@@ -22,16 +22,14 @@ pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
     let relays = setup.relays_by_id();
     let mut table = HEADINGS.to_owned();
     for settled in &seen.settled {
+        let paid: HashMap<_, _> =
+            settled.payouts.iter().map(|payout| (payout.relay, payout.paid_bytes.0)).collect();
         for row in &settled.measurements {
             let Some(&index) = relays.get(&row.relay) else { continue };
             let relay = &setup.all.relays[index];
             let cheat =
                 relay.traits.adversary_in(&setup.scenario).map_or("", |adversary| &adversary.name);
-            let paid = settled
-                .payouts
-                .iter()
-                .find(|payout| payout.relay == row.relay)
-                .map_or(0, |payout| payout.paid_bytes.0);
+            let paid = paid.get(&row.relay).copied().unwrap_or(0);
             let [claim, score] = [Some(row.claim_bps), row.capacity_bps].map(mbps);
             let epoch = settled.summary.epoch;
             let link = relay.up_mbps;
