@@ -32,7 +32,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tollgate_limit::connections::{ConnectionCap, Permit};
@@ -106,11 +106,14 @@ pub async fn serve(
     let connections = files.saturating_sub(RESERVED_FILES).max(256).min(most);
     // The last quarter is for connections that have been asked to close, and have yet to.
     let kept = ConnectionCap::new(connections as usize * 3 / 4);
-    let connections = Quota::new(connections as usize);
+    // When even those are taken, callers wait in the kernel's queue. Refused, they would call again at once.
+    let sockets = Arc::new(Semaphore::new(connections as usize));
+    // This only keeps a prefix to its share, and always has room for one that holds a few.
+    let connections = Quota::new(connections as usize + 8);
     let unread_answers = Quota::new(UNREAD_BYTES);
     let cpu_limit =
         CpuLimit::new(rate_limits.port_us_per_s.get(), rate_limits.all_port_us_per_s.get());
-    loop {
+    while let Ok(socket) = sockets.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
                 let prefix = IpPrefix::of(peer.ip());
@@ -132,7 +135,7 @@ pub async fn serve(
                         validator.context.metrics.hang_ups.inc_by(account.is_over().into());
                     }
                     validator.context.metrics.connections.dec();
-                    drop(grant);
+                    drop((grant, socket));
                 });
             }
             Err(error) => {
