@@ -50,7 +50,7 @@ metrics! {
     paid_requests: Counter = "Requests that were paid for with work",
     paid_connections: Counter = "Connections that were paid for with work",
     hang_ups: Counter = "Connections that were dropped for taking too much time or memory",
-    evictions: Counter = "Connections that were closed to make room for others",
+
     fetched_batches: Counter = "Batches that had to be asked for",
     snapshots: Counter = "Certified snapshots written or fetched",
     minted: Counter = "Blind notes signed for those who asked here",

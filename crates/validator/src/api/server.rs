@@ -11,6 +11,7 @@
 //! The time that a connection takes comes out of its IP prefix's allowance at a [`CpuLimit`]. Beyond
 //! that it is dropped, and the IP prefix's next ones are not read unless they bring a proof of work.
 
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +36,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tollgate_limit::connections::{ConnectionCap, Permit};
+use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{Challenge, IpPrefix, ProofOfWork, codec};
@@ -79,7 +80,8 @@ struct Caller {
     prefix: IpPrefix,
     account: CpuAccount,
     unread: Grant,
-    permit: Permit,
+    address: IpAddr,
+    kept: ConnectionCap,
 }
 
 /// Runs each of a connection's requests on its CPU account.
@@ -120,7 +122,7 @@ pub async fn serve(
                 let Some(grant) = connections.take(prefix, 1) else { continue };
                 let unread = unread_answers.open(prefix);
                 let routes = routes.clone();
-                let permit = kept.enter(peer.ip());
+                let kept = kept.clone();
                 let cpu_limit = cpu_limit.clone();
                 let validator = validator.clone();
                 let tls = tls.clone();
@@ -128,10 +130,15 @@ pub async fn serve(
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
                     if let Ok(Some(account)) = timeout(SLOW, entered).await {
-                        let evicted = permit.evicted.clone();
-                        let caller = Caller { prefix, account: account.clone(), unread, permit };
+                        let caller = Caller {
+                            prefix,
+                            account: account.clone(),
+                            unread,
+                            address: peer.ip(),
+                            kept,
+                        };
                         account.run(Box::pin(secure(stream, tls, caller, routes))).await;
-                        validator.context.metrics.evictions.inc_by(evicted.is_cancelled().into());
+
                         validator.context.metrics.hang_ups.inc_by(account.is_over().into());
                     }
                     validator.context.metrics.connections.dec();
@@ -207,17 +214,16 @@ async fn secure(stream: TcpStream, acceptor: TlsAcceptor, caller: Caller, routes
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    Caller { prefix, account, unread, permit }: Caller,
+    Caller { prefix, account, unread, address, kept }: Caller,
     routes: Router,
 ) {
     let routes = TowerToHyperService::new(routes);
     let asked = Notify::new();
-    let evicted = permit.evicted.clone();
-    let permit = Mutex::new(permit);
+
     let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
-        permit.lock().renew();
+
         request.extensions_mut().insert(prefix);
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(account.clone());
@@ -241,21 +247,29 @@ async fn converse(
         .initial_stream_window_size(1 << 20)
         .initial_connection_window_size(2 << 20)
         .max_frame_size(32 << 10);
-    let idle = async {
-        let mut limit = SLOW;
-        while timeout(limit, asked.notified()).await.is_ok() {
-            limit = IDLE;
+    // It enters the cache only with its first request. Evicted sooner, a crowd would only shake hands.
+    let is_evicted = async {
+        if timeout(SLOW, asked.notified()).await.is_err() {
+            return false;
+        }
+        let mut permit = kept.enter(address);
+        loop {
+            match timeout(IDLE, permit.evicted.run_until_cancelled(asked.notified())).await {
+                Ok(Some(())) => permit.renew(),
+                Ok(None) => return true,
+                Err(_) => return false,
+            }
         }
     };
     let mut connection = pin!(server.serve_connection(TokioIo::new(stream), service));
-    tokio::select! {
-        _ = &mut connection => {}
-        () = idle => {}
+    let is_evicted = tokio::select! {
+        _ = &mut connection => false,
+        is_evicted = is_evicted => is_evicted,
+    };
+    if is_evicted {
         // A GOAWAY (RFC 9113, section 6.8) loses no request, even one that is already on its way.
-        () = evicted.cancelled() => {
-            connection.as_mut().graceful_shutdown();
-            let _ = timeout(LINGER, connection).await;
-        }
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(LINGER, connection).await;
     }
 }
 
