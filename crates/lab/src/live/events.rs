@@ -24,7 +24,7 @@ use crate::scenario::{Event, EventKind, Party, Scenario, Target};
 /// The founding users stand for people who have long been there, so their start is no test.
 const FOUNDERS_A_SECOND: f64 = 100.0;
 
-/// A new relay takes about 6 ms of each validator's time, so this keeps 2 cores busy.
+/// A new relay takes about 8 ms of each validator's time, so this keeps 2 or 3 cores busy.
 const RELAYS_A_SECOND: f64 = 300.0;
 /// The founding relays have all started this far into epoch 0, so that they are in the next draw.
 const RELAYS_STARTED_BY: f64 = 0.6;

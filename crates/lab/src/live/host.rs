@@ -60,6 +60,10 @@ pub fn act(
         testbed.say(format!("this host's clock is put on by {:.1} ms", behind_ns as f64 / 1e6));
     }
     let timetable = set_up(&testbed)?;
+    if here > 0 {
+        let testbed = testbed.clone();
+        std::thread::spawn(move || correct_drift(&testbed));
+    }
 
     if resumed {
         let at = began;
@@ -152,6 +156,27 @@ fn set_up(testbed: &Arc<Testbed>) -> anyhow::Result<Timetable> {
     testbed.progress.set_length(((scenario.epochs + 1) as f64 * scenario.size.epoch_s) as u64);
     testbed.progress.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} s")?);
     Ok(timetable)
+}
+
+/// Keeps this host's clock with the first host's. Clocks drift apart by up to 3 ms a minute, which would
+/// lengthen round trips, and put receipts in the wrong epoch.
+fn correct_drift(testbed: &Testbed) {
+    const EVERY: Duration = Duration::from_secs(20);
+    const TOLERATED_NS: i64 = 2_000_000;
+    while !testbed.over() {
+        std::thread::sleep(EVERY);
+        let Ok(lead_ns) = testbed.coordinator.first_hosts_lead_ns(libc_shim::true_time_ns) else {
+            continue;
+        };
+        if lead_ns.abs() > TOLERATED_NS {
+            // A busy network gives a lopsided round trip, so no one reading moves the clock far.
+            let behind_ns = libc_shim::host_behind_ns() + lead_ns.signum() * TOLERATED_NS;
+            libc_shim::set_host_behind_ns(behind_ns);
+            for machine in testbed.machines() {
+                machine.change(|environment| environment.host_behind_ns = behind_ns);
+            }
+        }
+    }
 }
 
 /// Waits until every host has got this far, or none has for some time, and returns those that did not.
