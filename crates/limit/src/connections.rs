@@ -1,8 +1,7 @@
 //! A fair cap on the connections of unauthenticated peers.
 //!
 //! When the cap is reached, the IP prefix with the most connections loses its oldest. So a newcomer
-//! always gets in, and a flood from one prefix pushes out only itself. If connections are
-//! [renewed](Permit::renew) as they are used, the oldest is the least recently used.
+//! always gets in, and a flood from one prefix pushes out only itself.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,16 +69,6 @@ impl ConnectionCap {
 }
 
 impl Permit {
-    /// Makes this the newest connection, unless it has been evicted.
-    pub fn renew(&mut self) {
-        let mut table = self.table.lock();
-        table.arrivals += 1;
-        let old = std::mem::replace(&mut self.number, table.arrivals);
-        table.change(self.prefix, |permits| {
-            permits.remove(&old).map(|token| permits.insert(self.number, token))
-        });
-    }
-
     /// Keeps the permit for as long as some work takes. If it is evicted first, the work is dropped.
     pub async fn during<T>(self, work: impl Future<Output = T>) -> Option<T> {
         self.evicted.run_until_cancelled(work).await
@@ -114,17 +103,6 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn among_equal_prefixes_the_least_recently_renewed_goes_and_cannot_come_back() {
-        let cap = ConnectionCap::new(2);
-        let [mut first, mut second] = [1, 2].map(|last| cap.enter([192, 0, 2, last].into()));
-        first.renew();
-        let _third = cap.enter([192, 0, 2, 3].into());
-        second.renew();
-        assert!(!first.evicted.is_cancelled() && second.evicted.is_cancelled());
-        assert_eq!(cap.present(), 2);
-    }
 
     #[test]
     fn a_flood_from_one_prefix_pushes_out_only_itself_and_leaves_nothing_behind() {

@@ -33,8 +33,8 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
@@ -62,6 +62,9 @@ const SHORT_ANSWER_BYTES: usize = 2048;
 const SLOW: Duration = Duration::from_secs(10);
 /// A connection that asks nothing for this long is closed. Relays announce themselves more often.
 const IDLE: Duration = Duration::from_secs(120);
+/// No connection is evicted sooner after a request. Otherwise a crowd that outnumbers the sockets would
+/// keep pushing itself out, and do nothing but shake hands. It covers the wait from claims to payout.
+const LEAST_IDLE: Duration = Duration::from_secs(5);
 /// For a connection that is being closed to finish its requests. It is longer than any is held.
 const LINGER: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// What the directory's threads take for a signature.
@@ -106,16 +109,13 @@ pub async fn serve(
     let most = u64::from(rate_limits.connections.get());
     let files = rlimit::increase_nofile_limit(most + RESERVED_FILES).unwrap_or(1024);
     let connections = files.saturating_sub(RESERVED_FILES).max(256).min(most);
-    // The last quarter is for connections that have been asked to close, and have yet to.
+    // The last quarter is for connections that are being opened or closed. Past that, callers are refused.
     let kept = ConnectionCap::new(connections as usize * 3 / 4);
-    // When even those are taken, callers wait in the kernel's queue. Refused, they would call again at once.
-    let sockets = Arc::new(Semaphore::new(connections as usize));
-    // This only keeps a prefix to its share, and always has room for one that holds a few.
-    let connections = Quota::new(connections as usize + 8);
+    let connections = Quota::new(connections as usize);
     let unread_answers = Quota::new(UNREAD_BYTES);
     let cpu_limit =
         CpuLimit::new(rate_limits.port_us_per_s.get(), rate_limits.all_port_us_per_s.get());
-    while let Ok(socket) = sockets.clone().acquire_owned().await {
+    loop {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
                 let prefix = IpPrefix::of(peer.ip());
@@ -142,7 +142,7 @@ pub async fn serve(
                         validator.context.metrics.hang_ups.inc_by(account.is_over().into());
                     }
                     validator.context.metrics.connections.dec();
-                    drop((grant, socket));
+                    drop(grant);
                 });
             }
             Err(error) => {
@@ -247,15 +247,16 @@ async fn converse(
         .initial_stream_window_size(1 << 20)
         .initial_connection_window_size(2 << 20)
         .max_frame_size(32 << 10);
-    // It enters the cache only with its first request. Evicted sooner, a crowd would only shake hands.
     let is_evicted = async {
         if timeout(SLOW, asked.notified()).await.is_err() {
             return false;
         }
-        let mut permit = kept.enter(address);
         loop {
-            match timeout(IDLE, permit.evicted.run_until_cancelled(asked.notified())).await {
-                Ok(Some(())) => permit.renew(),
+            // Each request gets a new permit, so the oldest permit is the least recently used connection.
+            let used = Instant::now();
+            match timeout(IDLE, kept.enter(address).during(asked.notified())).await {
+                Ok(Some(())) => {}
+                Ok(None) if timeout_at(used + LEAST_IDLE, asked.notified()).await.is_ok() => {}
                 Ok(None) => return true,
                 Err(_) => return false,
             }
