@@ -1,4 +1,4 @@
-//! The flood and the full form from end to end, through the command line, at a small size.
+//! The flood, the swarm and the full form from end to end, through the command line, at a small size.
 
 #![cfg(test)]
 
@@ -34,4 +34,11 @@ fn a_small_world_with_cheats_a_liar_and_a_killed_validator_pays_the_honest() {
     assert!((0.1..=1.05).contains(&measure("cheater_score_ratio")));
     assert!(measure("ring_net_gain") < 0.0);
     assert!(report.by_adversary["double_spend"].get("tricks_tried").unwrap() > 0.0);
+}
+
+#[test]
+fn a_small_swarm_is_listed_and_gets_payouts_though_the_leader_is_killed() {
+    let report = lab(&["swarm", "--relays", "30", "--epoch-s", "8", "--epochs", "3"]);
+    assert_eq!(report.measures.get("listed_share"), Some(1.0));
+    assert!(report.measures.get("epoch_1_paid_share").unwrap() > 0.0);
 }
