@@ -68,12 +68,13 @@ impl Validator {
         }
         Ok(match request {
             Request::Network => Response::Network(Box::new(self.network_file(from)?)),
-            Request::Validators => {
-                Response::Validators(Box::new(self.list_signer.newest().await), self.endpoints())
-            }
+            Request::Validators => Response::Validators(
+                Box::new(Box::pin(self.list_signer.newest()).await),
+                self.endpoints(),
+            ),
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Submit(sent) => Response::Proof(self.admission.submit(sent, origin).await?),
-            Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
+            Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
             Request::Sealed(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
             Request::Epoch(epoch) => {
@@ -105,7 +106,7 @@ impl Validator {
                 Response::Draw(DrawProof::clone(&draw))
             }
             Request::IpPrefix => {
-                Response::IpPrefix(from, self.directory.certify_prefix(from).await?)
+                Response::IpPrefix(from, Box::pin(self.directory.certify_prefix(from)).await?)
             }
             Request::Announce(descriptor) => {
                 self.charge_lookup(from)?;
