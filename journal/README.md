@@ -103,5 +103,6 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | --- | --- |
 | [baseline](baseline.md) | The first commit that did the main job, and its figures |
 | [closing-runs](closing-runs.md) | Every scenario at full size, the misses included |
+| [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, the rehearsals, and what breaks next |
 | [final-check](final-check.md) | The last check of the promises, with what did not hold |
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
