@@ -62,6 +62,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | --- | --- |
 | [scheduler](scheduler.md) | How does a busy relay share its link, and still get its score? |
 | [overload](overload.md) | Why did funded channels go silent on an overloaded relay? |
+| [crowded-links](crowded-links.md) | Why did a small, popular relay drop half of its packets? It replaces the estimator in `scheduler` |
 | [stalls](stalls.md) | Why did users give up on relays that were not overloaded? |
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |

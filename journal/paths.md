@@ -85,7 +85,7 @@ Live runs, on hosts of 8 cores whose speeds differ, one run to a figure unless t
 In `stampede` nearly all the cut-offs are at three relays. The worst has a link of 5.8 Mbps, claims 23, and is five times as popular as most. Its link collapses so far that it cannot reach the validators, and
 connections to it time out. Users keep their channels there, but a funded channel that carries nothing is still a breach of promise 5, and there are more of them than the first client had (1).
 
-We have not shown the cause. The likely one is ours: each busy user now holds three connections where it held two, small relays are drawn as often as large ones, and nothing makes a user who is getting nothing
+[The cause was later shown](crowded-links.md) to be in the relay. At the time we had not shown it. The likely one is ours: each busy user now holds three connections where it held two, small relays are drawn as often as large ones, and nothing makes a user who is getting nothing
 hang up an idle session. The next things to try are closing idle sessions with a relay that says it is overloaded, and a relay that turns away users with no channel once it is.
 
 The tests of blame went blind when blame stopped being a departure: with a failure counted every 200 ms they all still passed. They now assert that the path is not poor, and four of them fail under that change. One

@@ -52,6 +52,8 @@ Three rules came from a probe competing with one greedy user on a link shaped by
 
 ## The estimator
 
+Its voting has since been replaced by pooled signals: see [crowded-links](crowded-links.md).
+
 | Choice | Why |
 | --- | --- |
 | Connections vote, and it takes 70% | The link is the only part of their paths that they share. A mean would let a few lossy users slow the rest. |
