@@ -90,14 +90,16 @@ async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Vec<D
     let shared = &run.shared;
     let views = committee.max_faults() as u64 + 3;
     loop {
-        let (finalized, first) = shared.progress.read(|now| (now.finalized, now.round.1));
+        let (finalized, mut round) = shared.progress.read(|now| (now.finalized, now.round));
         let time_views = async {
-            let mut view = first;
+            let mut passed = 0;
             let mut lengths = Vec::new();
-            while view.abs_diff(first) < views {
+            while passed < views {
                 let began = shared.host.uptime();
-                shared.progress.until(|now| now.round.1 != view).await;
-                view = shared.progress.read(|now| now.round.1);
+                let next =
+                    shared.progress.find(|now| (now.round != round).then_some(now.round)).await;
+                passed += views_between(round, next);
+                round = next;
                 lengths.push(shared.host.uptime() - began);
             }
             lengths
@@ -115,6 +117,11 @@ async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Vec<D
             lengths = fruitless => return lengths,
         }
     }
+}
+
+/// How many views ended between two rounds, each a term and a view. A term's views count from 1.
+fn views_between((term, view): (u64, u64), (next_term, next_view): (u64, u64)) -> u64 {
+    next_view.saturating_sub(if next_term == term { view } else { 1 })
 }
 
 /// How often to double a timeout, after views of these lengths. One long view is only a partition.

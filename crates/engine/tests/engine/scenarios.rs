@@ -76,6 +76,30 @@ fn a_dead_leader_is_soon_skipped_without_waiting() {
 }
 
 #[test]
+fn a_partition_early_in_a_term_is_not_taken_for_views_that_time_out() {
+    with_founders(4, async |simulation, harness| {
+        let machines = harness.machines(0..4);
+        let mut slowest = Duration::ZERO;
+        simulation.set_network_faults(far_apart(80));
+        // Each round cuts a little later after a term's last block.
+        for delay_ms in (0..400).step_by(40) {
+            let last = (harness.world.height() / TERM_BLOCKS + 1) * TERM_BLOCKS;
+            simulation
+                .expect("a term's end", seconds(20), || harness.world.height() + 1 >= last)
+                .await;
+            simulation.wait(Duration::from_millis(delay_ms)).await;
+            simulation.partition(&machines[..2], &machines[2..]);
+            simulation.wait(seconds(20)).await;
+            simulation.heal();
+            let height = harness.world.height();
+            let is_on = || harness.world.height() > height + 1;
+            slowest = slowest.max(simulation.expect("two blocks", seconds(30), is_on).await);
+        }
+        assert!(slowest < seconds(3), "{slowest:?}");
+    });
+}
+
+#[test]
 fn one_wrong_clock_neither_runs_the_log_ahead_nor_holds_it_back() {
     for error_ms in [3_600_000, -3_600_000] {
         with_founders(4, async |simulation, harness| {
