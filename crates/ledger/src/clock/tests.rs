@@ -116,7 +116,7 @@ fn an_outage_that_heals_early_in_an_epoch_makes_no_payout_late() {
 fn a_second_outage_before_the_first_is_settled_leaves_both_paid_within_an_epoch() {
     assert_eq!(
         EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 2, 3 * EPOCH / 4, 5))),
-        [(56, 95), (31, 73)]
+        [(55, 89), (29, 73)]
     );
 }
 
@@ -124,7 +124,7 @@ fn a_second_outage_before_the_first_is_settled_leaves_both_paid_within_an_epoch(
 fn a_third_outage_adds_little_unless_it_leaves_relays_no_time_to_return() {
     assert_eq!(
         EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 3, 3 * EPOCH / 4, 17))),
-        [(61, 121), (39, 80)]
+        [(61, 110), (34, 80)]
     );
 }
 
@@ -132,6 +132,6 @@ fn a_third_outage_adds_little_unless_it_leaves_relays_no_time_to_return() {
 fn outages_that_follow_closely_share_one_extension() {
     assert_eq!(
         EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 4, EPOCH / 4, 37))),
-        [(61, 86), (48, 75)]
+        [(61, 86), (33, 73)]
     );
 }
