@@ -1,7 +1,7 @@
 //! The worst moment that settlement can have: every channel's receipt arrives as an epoch ends.
 //!
-//! The receipts are signed beforehand. At the epoch's end every relay starts to submit its own, a
-//! full transaction at a time, through the real uplink; it verifies each acknowledgement, and then
+//! The receipts are signed beforehand. At the epoch's end every relay starts to submit its own, in
+//! full transactions, through the real uplink; it verifies each acknowledgement, and then
 //! its payout. Afterwards every channel is read back, and every relay's rows must add up to exactly
 //! what its channels signed.
 
@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::StreamExt;
 use indicatif::ProgressBar;
 use tokio::time::Instant;
 use tollgate_checker::{Reader, Recorder};
@@ -95,10 +96,18 @@ async fn flood(rig: &mut Rig, workload: &Workload, report: &mut Report) -> anyho
     let observer = connections.uplink(0);
     let progress = ProgressBar::new(workload.receipts() as u64);
     let release = next_end(&observer, &recorder).await?;
+    // Validators put a relay in their slow queue if it has more on its way than its channels explain.
+    let in_flight = if workload.is_compact() { tollgate_relay::CLAIMS_IN_FLIGHT } else { 1 };
     let mut relays = tokio::task::JoinSet::new();
     for (index, claims) in claims.into_iter().enumerate().filter(|(_, batches)| !batches.is_empty())
     {
-        relays.spawn(relay(connections.uplink(index), claims, release, progress.clone()));
+        relays.spawn(relay(
+            connections.uplink(index),
+            claims,
+            in_flight,
+            release,
+            progress.clone(),
+        ));
     }
     tokio::time::sleep_until(release - Duration::from_millis(200)).await;
     let before = rig.usage().await;
@@ -160,6 +169,7 @@ async fn next_end(uplink: &Uplink, clock: &Recorder) -> anyhow::Result<Instant> 
 async fn relay(
     uplink: Uplink,
     claims: Vec<Transaction>,
+    in_flight: usize,
     release: Instant,
     progress: ProgressBar,
 ) -> anyhow::Result<RelayOutcome> {
@@ -170,13 +180,17 @@ async fn relay(
     let mut id = None;
     let mut last = Epoch(0);
     let mut refusals = 0;
-    for transaction in claims {
-        let result = retry(|| impatient.submit(transaction.clone())).await?.result;
+    let submit = |transaction: Transaction| {
+        let uplink = impatient.clone();
+        async move { (retry(|| uplink.submit(transaction.clone())).await, transaction) }
+    };
+    let mut answers = futures::stream::iter(claims).map(submit).buffer_unordered(in_flight);
+    while let Some((answer, transaction)) = answers.next().await {
         if let (TxResult::Saved { epoch, refused, .. }, Transaction::Claims(sent)) =
-            (result, transaction)
+            (answer?.result, transaction)
         {
             id = Some(sent.signer());
-            last = epoch;
+            last = last.max(epoch);
             refusals += refused.len();
             progress.inc(sent.unverified().receipts.len() as u64);
         }

@@ -93,6 +93,11 @@ impl Workload {
         }
     }
 
+    /// Whether no channel has more than one receipt, as with real relays.
+    pub fn is_compact(&self) -> bool {
+        self.relays.iter().flat_map(|relay| &relay.channels).all(|channel| channel.receipts <= 1)
+    }
+
     pub fn receipts(&self) -> usize {
         self.relays
             .iter()

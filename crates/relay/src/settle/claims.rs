@@ -13,7 +13,7 @@ use super::{Earnings, ledger_time};
 use crate::sessions::SessionTable;
 
 /// The most batches on their way at once: 16,000 channels.
-const MAX_IN_FLIGHT: usize = 16;
+pub const CLAIMS_IN_FLIGHT: usize = 16;
 /// After this a batch is made afresh, with newer receipts. A validator that is only slow still logs
 /// the old one.
 pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(6);
@@ -35,7 +35,7 @@ impl Claimer {
             let time = ledger_time(&self.uplink);
             let next_sweep = self.sessions.with(|sessions| {
                 let pending = &mut sessions.claims;
-                while in_flight.len() < MAX_IN_FLIGHT
+                while in_flight.len() < CLAIMS_IN_FLIGHT
                     && let Some(claims) = pending.poll_claims(time)
                 {
                     in_flight.push(self.submit(claims));
