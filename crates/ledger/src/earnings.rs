@@ -65,6 +65,11 @@ impl Earnings {
             .map_or(ByteCount::ZERO, |index| self.relays[index.0 as usize].signed)
     }
 
+    /// How many channels lead to a relay.
+    pub fn channel_count(&self, relay: RelayId) -> usize {
+        self.indexes.get(&relay).map_or(0, |index| self.relays[index.0 as usize].channels as usize)
+    }
+
     /// The relay at this index.
     pub fn relay(&self, index: RelayIndex) -> RelayId {
         self.relays[index.0 as usize].relay

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, Role, Supply, Timestamp,
-    ValidatorId,
+    Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, RelayId, Role, Supply,
+    Timestamp, ValidatorId,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -85,6 +85,11 @@ impl Ledger {
     /// Whether an epoch has ended and not settled. Blocks should then follow each other quickly.
     pub fn in_grace(&self) -> bool {
         self.state.clock.in_grace()
+    }
+
+    /// How many channels lead to a relay, those that closed lately included.
+    pub fn channel_count(&self, relay: RelayId) -> usize {
+        self.state.earnings.channel_count(relay)
     }
 
     /// The beacon that may be signed and is not in the log yet.

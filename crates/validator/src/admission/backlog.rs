@@ -1,62 +1,68 @@
 //! When a leader may say that an epoch's claims have drained, so that its grace can end.
 //!
-//! Under load some claim is always on its way, so "is anything waiting?" would stretch every grace
-//! to its limit. Instead each validator fixes a cutoff soon after the epoch's end, and is *behind*
-//! while a staked sender's claims from before it are not executed. While senders with nothing else
-//! waiting still queue for long, the whole validator is congested, and the cutoff moves along.
+//! Under load some claim is always on its way, so a validator waits only for those that came *in
+//! time*. It is *behind* until they are executed.
 //!
-//! A backlog can also stand where no validator sees it: in sockets, on links, at the relays. It shows
-//! as a *crowd*, many relays whose first claims since the end are only now being executed, and that
-//! moves the cutoff too. Each relay counts once, so a few cannot keep it up.
+//! Claims are in time until half a grace after the last that came, but those that come after the
+//! bulk of the relays do not move that cutoff. The bulk ends at Tukey's fence for outliers,
+//! Q3 + 1.5 x (Q3 - Q1), over the times at which each relay's first claims reached the mempool. So a
+//! crowd is waited for even when it queues where no validator sees it, in sockets or on links, and
+//! fewer than a quarter of the relays cannot imitate one. A stalled leader does not widen the fence.
+//!
+//! A sender is waited for only while all that it has here fits its quota, which is what an honest
+//! one can have to say. So a flood holds nothing open.
 //!
 //! Validators tell each other when they are behind. A word that only liars could be giving is
-//! honoured for just so long: by then relays have turned to other validators.
+//! honoured for one more grace: by then relays have turned to other validators.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tollgate_protocol::{Epoch, RelayId, ValidatorId};
+use tollgate_protocol::{Epoch, PublicKey, RelayId, ValidatorId};
 
-/// A queue this slow for a sender's first transaction is congested.
-const CONGESTED: Duration = Duration::from_millis(250);
-/// For a proof to be certified and reach a relay, and its next claims to come back.
-const FOLLOW_UP: Duration = Duration::from_millis(800);
-/// A crowd that has sent nothing new for this long is all here, however late it is executed.
-const LULL: Duration = Duration::from_millis(1500);
-/// A crowd is this share of the roster, and at least so many, within [`FOLLOW_UP`] of each other.
-const CROWD_SHARE: usize = 50;
-const SMALLEST_CROWD: usize = 32;
-/// How long a peer's word stands unless it is repeated.
-const WORD_LASTS: Duration = Duration::from_millis(1000);
-/// Longer than a relay waits for one validator.
-const LONE_WORD_LASTS: Duration = Duration::from_millis(2000);
+/// How long a peer's word stands unless it is repeated, which it is every 100 ms.
+const WORD_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Backlog {
-    waiting: BTreeSet<Ticket>,
+    /// The transactions that are waited for, oldest first.
+    awaited: BTreeSet<Ticket>,
+    /// How many items each sender has here, waited for or not.
+    loads: BTreeMap<PublicKey, usize>,
     tickets: u64,
-    /// When claims or reports last came that no peer's batch had yet.
-    last_news: Option<Duration>,
+    /// When a transaction last came that is waited for, and that no peer's batch had yet.
+    last_news: Duration,
     closing: Option<Closing>,
 }
 
-/// Stands for one transaction of claims or reports, from its arrival to its execution.
+/// A bonded sender's claims or reports.
+#[derive(Clone, Copy, Debug)]
+pub struct Submission {
+    pub sender: PublicKey,
+    /// How many receipts or reports.
+    pub items: usize,
+    /// How many the sender may have here, and still be waited for.
+    pub quota: usize,
+}
+
+/// Stands for one [`Submission`], from its arrival to its execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
     arrived: Duration,
     serial: u64,
+    sender: PublicKey,
+    items: usize,
 }
 
 struct Closing {
     epoch: Epoch,
+    grace: Duration,
+    /// When this validator saw the epoch end.
     began: Duration,
-    cutoff: Duration,
-    /// Congestion's stragglers get as long again as it lasted.
-    aftermath: Duration,
-    /// The relays that have had claims executed since the end.
+    /// The relays that have had claims executed since.
     served: BTreeSet<RelayId>,
-    /// Since when newcomers among those are being counted, and how many there were.
-    newcomers: (Duration, usize),
+    /// When the first claims of each reached the mempool, in order.
+    served_at: Vec<Duration>,
     /// When an honest validator was last surely behind.
     agreed: Duration,
     /// When each peer last said that it was.
@@ -64,74 +70,58 @@ struct Closing {
 }
 
 impl Backlog {
-    pub fn arrive(&mut self, now: Duration) -> Ticket {
+    /// Whether a submission fits its sender's quota, or is the only one that the sender has here.
+    pub fn has_room(&self, Submission { sender, items, quota }: Submission) -> bool {
+        self.loads.get(&sender).is_none_or(|load| load + items <= quota)
+    }
+
+    /// Takes note of a submission, which is no news if a peer's batch has it already.
+    pub fn arrive(&mut self, submission: Submission, is_news: bool, now: Duration) -> Ticket {
+        let Submission { sender, items, quota } = submission;
         self.tickets += 1;
-        let ticket = Ticket { arrived: now, serial: self.tickets };
-        self.waiting.insert(ticket);
+        let ticket = Ticket { arrived: now, serial: self.tickets, sender, items: items.max(1) };
+        let load = self.loads.entry(sender).or_default();
+        *load += ticket.items;
+        if *load <= quota {
+            self.awaited.insert(ticket);
+            if is_news {
+                self.last_news = now;
+            }
+        }
         ticket
     }
 
-    /// What has just arrived is not a second copy of something that is under way.
-    pub fn saw_news(&mut self, now: Duration) {
-        self.last_news = Some(now);
-    }
-
-    /// A transaction that had none of its sender's ahead of it has reached the front of the queue.
-    pub fn served_first(&mut self, ticket: Ticket, now: Duration) {
-        if let Some(closing) = &mut self.closing
-            && now > ticket.arrived + CONGESTED
-        {
-            closing.cutoff = closing.cutoff.max(now);
-            closing.aftermath = now + (now - closing.began);
-        }
-    }
-
-    /// A block held claims of these bonded relays, out of so many, each a full transaction or not.
-    pub fn saw_claims(&mut self, claimants: &[(RelayId, bool)], relays: usize, now: Duration) {
-        let Some(closing) = &mut self.closing else { return };
-        let new = claimants.iter().filter(|(relay, _)| closing.served.insert(*relay)).count();
-        let (since, count) = &mut closing.newcomers;
-        if now > *since + FOLLOW_UP {
-            (*since, *count) = (now, 0);
-        }
-        *count += new;
-        if *count >= SMALLEST_CROWD.max(relays / CROWD_SHARE) {
-            closing.newcomers = (now, 0);
-            closing.aftermath = now + (now - closing.began);
-        }
-        if claimants.iter().any(|(_, is_full)| *is_full) {
-            self.expect_more(now);
-        } else if new > 0 && now < closing.aftermath {
-            let lull = self.last_news.map_or(Duration::MAX, |news| news + LULL);
-            closing.cutoff = closing.cutoff.max(lull.clamp(now, now + FOLLOW_UP));
-        }
-    }
-
-    /// More claims may follow those just executed, which could not be sent in time if these were
-    /// held up by congestion.
-    fn expect_more(&mut self, now: Duration) {
-        if let Some(closing) = self.closing.as_mut().filter(|closing| now < closing.aftermath) {
-            closing.cutoff = closing.cutoff.max(now + FOLLOW_UP);
-        }
-    }
-
+    /// A submission has been executed or dropped.
     pub fn leave(&mut self, ticket: Ticket) {
-        self.waiting.remove(&ticket);
+        self.awaited.remove(&ticket);
+        let load = self.loads.get_mut(&ticket.sender).expect("a ticket leaves once");
+        *load -= ticket.items;
+        if *load == 0 {
+            self.loads.remove(&ticket.sender);
+        }
+    }
+
+    /// A block held claims of these bonded relays, in batches that came here at these times.
+    pub fn served(&mut self, claimants: &[(RelayId, Duration)]) {
+        let Some(closing) = &mut self.closing else { return };
+        for &(relay, arrived) in claimants {
+            if closing.served.insert(relay) {
+                closing.served_at.push(arrived);
+            }
+        }
+        closing.served_at.sort();
     }
 
     /// Follows the ledger: which epoch has ended and is not settled, if any.
     pub fn follow(&mut self, epoch: Option<Epoch>, grace: Duration, now: Duration) {
         if epoch != self.closing.as_ref().map(|closing| closing.epoch) {
-            // The end is seen here a block late, and what comes before the cutoff needs another.
-            let cutoff = now + grace / 2;
             self.closing = epoch.map(|epoch| Closing {
                 epoch,
+                grace,
                 began: now,
-                cutoff,
-                aftermath: now,
                 served: BTreeSet::new(),
-                newcomers: (now, 0),
-                agreed: cutoff,
+                served_at: Vec::new(),
+                agreed: now,
                 peers: BTreeMap::new(),
             });
         }
@@ -139,19 +129,21 @@ impl Backlog {
 
     /// Takes note of a committee member's [`Self::word`].
     pub fn hear(&mut self, peer: ValidatorId, epoch: Epoch, behind: bool, now: Duration) {
-        if let Some(closing) = self.closing.as_mut().filter(|closing| closing.epoch == epoch) {
-            if behind {
-                closing.peers.insert(peer, now)
-            } else {
-                closing.peers.remove(&peer)
-            };
+        let Some(closing) = self.closing.as_mut().filter(|closing| closing.epoch == epoch) else {
+            return;
+        };
+        if behind {
+            closing.peers.insert(peer, now);
+        } else {
+            closing.peers.remove(&peer);
         }
     }
 
     /// The closing epoch, and whether this validator is behind with it.
     pub fn word(&self) -> Option<(Epoch, bool)> {
-        let Closing { epoch, cutoff, .. } = self.closing.as_ref()?;
-        Some((*epoch, self.waiting.first().is_some_and(|oldest| oldest.arrived <= *cutoff)))
+        let closing = self.closing.as_ref()?;
+        let cutoff = closing.cutoff(self.last_news);
+        Some((closing.epoch, self.awaited.first().is_some_and(|oldest| oldest.arrived <= cutoff)))
     }
 
     /// The closing epoch, if there is no reason to keep it open.
@@ -160,16 +152,31 @@ impl Backlog {
         let closing = self.closing.as_mut()?;
         closing.peers.retain(|_, said| now < *said + WORD_LASTS);
         if behind || closing.peers.len() > max_liars {
-            closing.agreed = closing.agreed.max(now);
+            closing.agreed = now;
             return None;
         }
-        let heeded = !closing.peers.is_empty() && now < closing.agreed + LONE_WORD_LASTS;
-        (now >= closing.cutoff && !heeded).then_some(epoch)
+        let mut due = closing.cutoff(self.last_news);
+        if !closing.peers.is_empty() {
+            due = due.max(closing.agreed) + closing.grace;
+        }
+        (now >= due).then_some(epoch)
+    }
+}
+
+impl Closing {
+    /// Until when claims are in time. The end is seen here a block late, and what comes before the
+    /// cutoff needs another: that is the other half of the grace.
+    fn cutoff(&self, last_news: Duration) -> Duration {
+        let quartile = |k: usize| self.served_at.get(self.served_at.len() * k / 4).copied();
+        let fence = quartile(1).zip(quartile(3)).map(|(q1, q3)| q3 + (q3 - q1) * 3 / 2);
+        last_news.min(fence.unwrap_or_default()).max(self.began) + self.grace / 2
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use tollgate_protocol::Digest;
 
     use super::*;
@@ -186,12 +193,36 @@ mod tests {
         backlog
     }
 
+    fn claims(relay: u64, items: usize) -> Submission {
+        Submission { sender: PublicKey(Digest::of("relay", &relay).0), items, quota: 100 }
+    }
+
+    /// When an epoch drains, in ms, if these relays send claims in each 100 ms, and they are executed
+    /// at the time that `executed` gives for their arrival.
+    fn drained_ms(senders: impl Fn(u64) -> Range<u64>, executed: impl Fn(u64) -> u64) -> u64 {
+        let mut backlog = closing();
+        let mut pending = Vec::new();
+        for now in (0..25_000).step_by(100) {
+            for relay in senders(now / 100) {
+                pending.push((executed(now), backlog.arrive(claims(relay, 1), true, ms(now))));
+            }
+            for (_, ticket) in pending.extract_if(.., |(due, _)| *due <= now) {
+                backlog.served(&[(RelayId(ticket.sender.0), ticket.arrived)]);
+                backlog.leave(ticket);
+            }
+            if backlog.drained(1, ms(now)).is_some() {
+                return now;
+            }
+        }
+        25_000
+    }
+
     #[test]
     fn claims_that_came_in_time_hold_the_epoch_open_and_later_ones_do_not() {
         let mut backlog = closing();
         assert_eq!(backlog.drained(1, ms(500)), None);
-        let early = backlog.arrive(ms(900));
-        backlog.arrive(ms(1100));
+        let early = backlog.arrive(claims(1, 1), true, ms(900));
+        backlog.arrive(claims(2, 1), true, ms(1100));
         assert_eq!(backlog.drained(1, ms(5000)), None);
         backlog.leave(early);
         assert_eq!(backlog.drained(1, ms(5000)), Some(EPOCH));
@@ -199,41 +230,11 @@ mod tests {
 
     #[test]
     fn in_congestion_claims_that_came_late_count_too() {
-        let mut backlog = closing();
-        let early = backlog.arrive(ms(900));
-        let late = backlog.arrive(ms(1100));
-        backlog.served_first(early, ms(1500));
-        backlog.leave(early);
-        assert_eq!(backlog.drained(1, ms(2000)), None);
-        backlog.leave(late);
-        assert_eq!(backlog.drained(1, ms(2000)), Some(EPOCH));
-    }
-
-    #[test]
-    fn a_big_relay_is_waited_for_after_congestion_and_cannot_hold_an_epoch_open_by_itself() {
-        let mut backlog = closing();
-        backlog.expect_more(ms(1500));
-        assert_eq!(backlog.drained(1, ms(1500)), Some(EPOCH));
-        backlog.served_first(Ticket { arrived: ms(0), serial: 0 }, ms(3000));
-        backlog.expect_more(ms(5900));
-        backlog.expect_more(ms(6100));
-        assert_eq!(
-            (backlog.drained(1, ms(6600)), backlog.drained(1, ms(6700))),
-            (None, Some(EPOCH))
-        );
-    }
-
-    /// When an epoch of 10,000 relays drains, if these are executed every 100 ms and no queue is slow.
-    fn drained_ms(claimants: impl Fn(u32) -> std::ops::Range<u32>) -> u32 {
-        let mut backlog = closing();
-        let relay = |number| RelayId(Digest::of("relay", &number).0);
-        let drained = (0..250).find(|&tick| {
-            let now = ms(100) * tick;
-            let claimants: Vec<_> = claimants(tick).map(|number| (relay(number), false)).collect();
-            backlog.saw_claims(&claimants, 10_000, now);
-            backlog.drained(1, now).is_some()
-        });
-        100 * drained.unwrap_or(250)
+        let one_early_one_late = |tick| match tick {
+            9 | 14 => tick..tick + 1,
+            _ => 0..0,
+        };
+        assert_eq!(drained_ms(one_early_one_late, |arrived| 2 * arrived), 2_800);
     }
 
     #[test]
@@ -243,31 +244,48 @@ mod tests {
             60..=80 if tick % 5 == 0 => 9_000 + tick..9_001 + tick,
             _ => 0..0,
         };
-        assert_eq!(drained_ms(crowd_then_stragglers), 8_800);
+        assert_eq!(drained_ms(crowd_then_stragglers, |arrived| arrived + 300), 9_000);
     }
 
     #[test]
     fn a_crowd_that_came_long_ago_and_was_slow_to_be_executed_is_not_waited_for_again() {
-        let crowd: Vec<_> = (0..40).map(|relay| (RelayId([relay; 32]), false)).collect();
-        let drained_after_news_at = |news| {
-            let mut backlog = closing();
-            backlog.saw_news(ms(news));
-            backlog.saw_claims(&crowd, 40, ms(2000));
-            (2000..).find(|now| backlog.drained(1, ms(*now)).is_some())
-        };
-        assert_eq!([100, 900, 1900].map(drained_after_news_at), [2000, 2400, 2800].map(Some));
+        let crowd = |tick| if tick == 1 { 0..1_000 } else { 0..0 };
+        assert_eq!(drained_ms(crowd, |_| 3_000), 3_000);
     }
 
     #[test]
-    fn a_tenth_of_the_relays_cannot_keep_a_crowd_up_by_repeating_or_by_trickling() {
-        assert!(drained_ms(|_| 0..1_000) <= 1_000);
-        assert!(drained_ms(|tick| 10 * tick..10 * (tick + 1)) <= 1_000);
-        // Just enough at a time, and then stragglers for as long as those are waited for.
-        let thrifty = |tick| match tick {
-            0..=28 if tick % 7 == 0 => 199 * tick / 7..199 * (tick / 7 + 1) + 1,
-            _ => 1_000 + tick..1_001 + tick,
-        };
-        assert!(drained_ms(thrifty) <= 7_000);
+    fn a_tenth_of_the_relays_cannot_keep_the_cutoff_moving_however_they_time_themselves() {
+        let attacks: [fn(u64) -> Range<u64>; 4] = [
+            |_| 0..1_000,
+            |tick| 10 * tick..10 * (tick + 1),
+            |tick| tick..tick + 1,
+            |tick| if tick % 7 == 0 { 200 * (tick / 7)..200 * (tick / 7 + 1) } else { 0..0 },
+        ];
+        for attack in attacks {
+            let senders = |tick| if tick == 0 { 10_000..19_000 } else { attack(tick) };
+            assert!(drained_ms(senders, |arrived| arrived + 300) <= 1_600);
+        }
+    }
+
+    #[test]
+    fn a_stalled_leader_gives_a_trickle_no_more_time() {
+        let crowd_and_trickle =
+            |tick| if tick < 4 { 100 * tick..100 * (tick + 1) } else { 400 + tick..401 + tick };
+        let half_of_it_stalled =
+            |arrived: u64| if arrived < 200 { 300 } else { 2_000.max(arrived + 300) };
+        assert_eq!(drained_ms(crowd_and_trickle, half_of_it_stalled), 2_000);
+    }
+
+    #[test]
+    fn a_sender_over_its_quota_holds_nothing_open_even_with_a_small_claim_behind_its_flood() {
+        let mut backlog = closing();
+        let flood = backlog.arrive(claims(1, 101), true, ms(100));
+        assert!(!backlog.has_room(claims(1, 1)) && backlog.has_room(claims(2, 101)));
+        let small = backlog.arrive(claims(1, 1), true, ms(200));
+        assert_eq!(backlog.drained(1, ms(1000)), Some(EPOCH));
+        backlog.leave(flood);
+        backlog.leave(small);
+        assert!(backlog.loads.is_empty());
     }
 
     #[test]
@@ -279,6 +297,7 @@ mod tests {
             }
             backlog.drained(1, ms(now)).is_some()
         };
-        assert!(!drained_at(1, 2900) && drained_at(1, 3000) && !drained_at(2, 9000));
+        assert!(!drained_at(1, 2900) && drained_at(1, 3000));
+        assert!(!drained_at(2, 20_000));
     }
 }

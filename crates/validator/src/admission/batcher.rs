@@ -4,7 +4,7 @@ use tollgate_protocol::{
     Body, Checked, Digest, Network, Refusal, Transaction, ValidatorId, Verified,
 };
 
-use crate::admission::queue::{Sender, Waiting};
+use crate::admission::queue::{Class, Sender, Waiting};
 use crate::wire::batch::Batch;
 
 pub struct SealedBatch {
@@ -12,6 +12,7 @@ pub struct SealedBatch {
     /// The batch's transactions.
     pub admitted: Vec<Verified<Checked>>,
     pub offences: Vec<Offence>,
+    pub demoted: Vec<Waiting>,
 }
 
 /// A transaction with a forgery in it.
@@ -20,8 +21,18 @@ pub struct Offence {
     pub digest: Digest,
     /// Nobody, if it was the name of a bonded sender that was forged.
     pub culprit: Option<Sender>,
-    /// None, if it was admitted for the sake of its good receipts.
-    pub refusal: Option<Refusal>,
+    pub verdict: Verdict,
+}
+
+/// What becomes of a transaction with a forgery in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// For the sake of its good receipts.
+    Admitted,
+    /// It has good receipts, but every other validator would have to pick them out singly, at six
+    /// times the usual cost. So it goes to the penalised queue.
+    Demoted,
+    Refused(Refusal),
 }
 
 /// A `strict` validator expects unproven senders to be forged, and keeps them from spoiling the batch.
@@ -29,6 +40,7 @@ pub fn seal(
     network: &Network,
     origin: ValidatorId,
     height: u64,
+    class: Class,
     taken: Vec<Waiting>,
     strict: bool,
 ) -> SealedBatch {
@@ -38,26 +50,31 @@ pub fn seal(
     for waiting in taken {
         let transaction = borsh::from_slice(&waiting.encoded).expect("it was encoded here");
         if strict && waiting.unproven && !is_authentic(network, &transaction) {
-            let refusal = Some(Refusal::BadSignature);
-            offences.push(Offence { digest: waiting.digest, culprit: None, refusal });
+            let verdict = Verdict::Refused(Refusal::BadSignature);
+            offences.push(Offence { digest: waiting.digest, culprit: None, verdict });
         } else {
             transactions.push(transaction);
             candidates.push(waiting);
         }
     }
     let mut kept = Vec::new();
+    let mut demoted = Vec::new();
     let mut admitted = Vec::new();
     for (checked, waiting) in
         Transaction::check_all(network, transactions).into_iter().zip(candidates)
     {
-        let offence = judge(&checked, &waiting, strict);
-        if offence.as_ref().is_none_or(|offence| offence.refusal.is_none()) {
-            kept.push(waiting.encoded);
-            admitted.push(checked);
+        let offence = judge(&checked, &waiting, class, strict);
+        match offence.as_ref().map_or(Verdict::Admitted, |offence| offence.verdict) {
+            Verdict::Admitted => {
+                kept.push(waiting.encoded);
+                admitted.push(checked);
+            }
+            Verdict::Demoted => demoted.push(waiting),
+            Verdict::Refused(_) => {}
         }
         offences.extend(offence);
     }
-    SealedBatch { batch: Batch::new(origin, height, &kept), admitted, offences }
+    SealedBatch { batch: Batch::new(origin, height, &kept), admitted, offences, demoted }
 }
 
 /// Whether claims or reports were signed by the key that they name.
@@ -69,21 +86,23 @@ pub fn is_authentic(network: &Network, transaction: &Transaction) -> bool {
     }
 }
 
-fn judge(checked: &Checked, waiting: &Waiting, strict: bool) -> Option<Offence> {
+fn judge(checked: &Checked, waiting: &Waiting, class: Class, strict: bool) -> Option<Offence> {
     let digest = checked.digest;
     let sender = Some(waiting.sender);
     match &checked.body {
         Err(refusal) => {
             let culprit = sender.filter(|_| strict || !waiting.unproven);
-            Some(Offence { digest, culprit, refusal: Some(*refusal) })
+            Some(Offence { digest, culprit, verdict: Verdict::Refused(*refusal) })
         }
         Ok(Body::Claims { receipts, close, .. }) if receipts.iter().any(Option::is_none) => {
-            let worthless = close.is_empty() && receipts.iter().all(Option::is_none);
-            Some(Offence {
-                digest,
-                culprit: sender,
-                refusal: worthless.then_some(Refusal::BadSignature),
-            })
+            let verdict = if close.is_empty() && receipts.iter().all(Option::is_none) {
+                Verdict::Refused(Refusal::BadSignature)
+            } else if class == Class::Staked {
+                Verdict::Demoted
+            } else {
+                Verdict::Admitted
+            };
+            Some(Offence { digest, culprit: sender, verdict })
         }
         Ok(_) => None,
     }
@@ -122,15 +141,20 @@ mod tests {
             ];
             let passing = [taken[2].digest, taken[3].digest];
             let SealedBatch { batch, offences, .. } =
-                seal(network, ValidatorId([0; 32]), 0, taken, strict);
+                seal(network, ValidatorId([0; 32]), 0, Class::Penalised, taken, strict);
             assert_eq!(batch.contents(), passing);
             assert_eq!(check(network, &batch).unwrap().len(), 2);
             let verdicts: Vec<_> = offences
                 .iter()
-                .map(|offence| (offence.culprit, offence.refusal.is_some()))
+                .map(|offence| (offence.culprit, offence.verdict != Verdict::Admitted))
                 .collect();
             assert_eq!(verdicts, [(None, true), (Some(sender), true), (Some(sender), false)]);
         }
+
+        let mixed = vec![waiting(network.id(), vec![forged, good])];
+        let sealed = seal(network, ValidatorId([0; 32]), 0, Class::Staked, mixed, false);
+        assert!(sealed.admitted.is_empty());
+        assert_eq!(sealed.demoted.len(), 1);
 
         let made_of = |waiting: Waiting, count| {
             Batch::new(ValidatorId([0; 32]), 0, &vec![waiting.encoded; count])

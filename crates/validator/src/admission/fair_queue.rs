@@ -60,10 +60,6 @@ impl<Sender: Ord + Copy, T> FairQueue<Sender, T> {
         Some(value)
     }
 
-    pub fn holds(&self, sender: Sender) -> bool {
-        self.senders.contains_key(&sender)
-    }
-
     pub fn len(&self) -> usize {
         self.items.len()
     }

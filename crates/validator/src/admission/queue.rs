@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use tollgate_protocol::{Digest, IpPrefix, PublicKey, Transaction};
 
-use crate::admission::backlog::Ticket;
 use crate::admission::fair_queue::FairQueue;
 use crate::mempool::validity::{BATCH_COST_US, cost_us};
 use crate::wire::batch::Batch;
@@ -26,7 +25,7 @@ pub enum Class {
     Open,
     /// Reads, which nobody pays for.
     Reads,
-    /// Senders that lately forged a signature.
+    /// Senders that lately forged a signature, and what a bonded one sends beyond its quota.
     Penalised,
 }
 
@@ -53,9 +52,6 @@ pub struct Waiting {
     pub digest: Digest,
     pub cost_us: u64,
     pub sender: Sender,
-    pub ticket: Option<Ticket>,
-    /// Its sender had nothing else in the queue.
-    pub first: bool,
     /// It names a bonded sender, whose signature has not been checked.
     pub unproven: bool,
     /// It has waited once for a peer's batch, which is all that a liar gets.
@@ -118,11 +114,7 @@ impl Waiting {
         sender: Sender,
     ) -> Self {
         let cost_us = cost_us(transaction);
-        let ticket = Default::default();
-        let first = Default::default();
-        let unproven = Default::default();
-        let was_parked = Default::default();
-        Self { encoded, digest, cost_us, sender, ticket, first, unproven, was_parked }
+        Self { encoded, digest, cost_us, sender, unproven: false, was_parked: false }
     }
 }
 
@@ -133,8 +125,7 @@ impl Queue {
     }
 
     /// Queues a transaction, unless its sender has had its share of the room.
-    pub fn push(&mut self, mut waiting: Waiting) -> bool {
-        waiting.first = !self.queue.holds(waiting.sender);
+    pub fn push(&mut self, waiting: Waiting) -> bool {
         let cost = waiting.cost_us;
         let size = waiting.encoded.capacity() + OVERHEAD_BYTES;
         let queued = self.queue.push(waiting.sender, size, cost, waiting).is_ok();

@@ -12,12 +12,15 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tollgate_ledger::Ledger;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Role, Transaction, codec};
+use tollgate_protocol::{
+    Amount, Claims, Digest, Proof, PublicKey, Refusal, Reports, Role, Transaction, codec,
+};
 
-use crate::admission::backlog::{Backlog, Ticket};
-use crate::admission::batcher::{self, Offence, SealedBatch};
+use crate::admission::backlog::{Backlog, Submission, Ticket};
+use crate::admission::batcher::{self, Offence, SealedBatch, Verdict};
 use crate::admission::charges::{Category, Charges, Payment, Requester};
 use crate::admission::precheck::precheck;
 use crate::admission::queue::{Class, Kind, Queue, Sender, Waiting};
@@ -130,25 +133,33 @@ impl Admission {
         if let Some(answer) = self.certifier.acknowledgement(digest).await {
             return Ok(answer.proof());
         }
-        let signer: Option<(PublicKey, Role)> = match &transaction {
-            Transaction::Claims(claims) => Some((claims.signer(), Role::Relay)),
-            Transaction::Reports(reports) => Some((reports.signer(), Role::Prober)),
-            _ => None,
-        };
-        let staked = {
+        let answer = {
             let ledger = self.context.ledger.read().await;
-            let staked = signer.filter(|(key, role)| ledger.stake(*key, *role).is_some());
+            let staked = bonded_submission(&ledger, &transaction);
             // A relay needs even its refusals certified, to know that it can drop those receipts.
             if staked.is_none() {
                 precheck(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
             }
-            staked
+            drop(ledger);
+            self.admit(transaction, encoded, digest, staked, from)?
         };
-        let has_credit = |(key, _)| self.charges.has_credit(key, self.context.tip().time);
-        let on_credit = staked.is_some_and(has_credit);
+        self.wait(answer).await
+    }
+
+    /// Charges for a transaction, and queues it.
+    fn admit(
+        &self,
+        transaction: Transaction,
+        encoded: Vec<u8>,
+        digest: Digest,
+        staked: Option<Submission>,
+        from: Requester,
+    ) -> Result<Awaited, RpcError> {
+        let time = self.context.tip().time;
+        let on_credit = staked.is_some_and(|staked| self.charges.has_credit(staked.sender, time));
         let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
         let unauthenticated = Sender::Unauthenticated(from.address, Kind::of(&transaction));
-        let sender = staked.map_or(unauthenticated, |(key, _)| Sender::Staked(key));
+        let sender = staked.map_or(unauthenticated, |staked| Sender::Staked(staked.sender));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
         if staked.is_some() {
             waiting.unproven = !self.is_strict();
@@ -156,18 +167,18 @@ impl Admission {
                 return Err(RpcError::NotAdmitted(Refusal::BadSignature));
             }
         }
-        let answer = self.enqueue(waiting, payment)?;
-        drop(transaction);
-        self.wait(answer).await
+        self.enqueue(waiting, staked, payment)
     }
 
     /// Logs a transaction of this validator's own.
     pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
         let encoded = codec::encode(&transaction);
         let digest = transaction.digest();
-        self.wait(
-            self.enqueue(Waiting::new(&transaction, encoded, digest, Sender::Validator), None)?,
-        )
+        self.wait(self.enqueue(
+            Waiting::new(&transaction, encoded, digest, Sender::Validator),
+            None,
+            None,
+        )?)
         .await
     }
 
@@ -233,7 +244,12 @@ impl Admission {
         }
     }
 
-    fn enqueue(&self, mut waiting: Waiting, payment: Option<Payment>) -> Result<Awaited, RpcError> {
+    fn enqueue(
+        &self,
+        waiting: Waiting,
+        staked: Option<Submission>,
+        payment: Option<Payment>,
+    ) -> Result<Awaited, RpcError> {
         let now = self.context.now();
         let digest = waiting.digest;
         let state = &mut *self.state.lock();
@@ -242,22 +258,17 @@ impl Admission {
         }
         let class = match waiting.sender {
             sender if state.is_penalised(sender, now) => Class::Penalised,
+            _ if staked.is_some_and(|staked| !state.backlog.has_room(staked)) => Class::Penalised,
             Sender::Validator | Sender::Staked(_) => Class::Staked,
             Sender::Unauthenticated(_, Kind::Query) => Class::Reads,
             Sender::Unauthenticated(..) => Class::Open,
         };
-        let holds_epoch_open = class == Class::Staked && waiting.sender != Sender::Validator;
-        let ticket = holds_epoch_open.then(|| state.backlog.arrive(now));
-        waiting.ticket = ticket;
-        if holds_epoch_open && !self.mempool.carries(digest) {
-            state.backlog.saw_news(now);
-        }
         if !state.queues[class as usize].push(waiting) {
-            if let Some(ticket) = ticket {
-                state.backlog.leave(ticket);
-            }
             return Err(RpcError::Busy);
         }
+        let ticket = staked
+            .filter(|_| class == Class::Staked)
+            .map(|staked| state.backlog.arrive(staked, !self.mempool.carries(digest), now));
         let (reply, answer) = oneshot::channel();
         let answer = answer.shared();
         state.open.insert(digest, Open { reply, answer: answer.clone(), ticket, payment });
@@ -283,7 +294,7 @@ impl Admission {
                     if !taken.is_empty() {
                         // Another thread may find a full batch behind this one.
                         arrivals.notify_one();
-                        self.seal(taken).await;
+                        self.seal(class, taken).await;
                     }
                     drop(worker);
                     let rest = class.rest(context.now() - started);
@@ -297,28 +308,40 @@ impl Admission {
     }
 
     /// Checks transactions, and disseminates those that somebody really sent.
-    async fn seal(&self, taken: Vec<Waiting>) {
+    async fn seal(&self, class: Class, taken: Vec<Waiting>) {
         let network = self.context.network.clone();
         let me = self.context.me;
         let height = self.context.tip().height;
         let strict = self.is_strict();
-        let seal = move || batcher::seal(&network, me, height, taken, strict);
-        let SealedBatch { batch, admitted, offences } = self.context.host.compute(seal).await;
+        let seal = move || batcher::seal(&network, me, height, class, taken, strict);
+        let SealedBatch { batch, admitted, offences, demoted } =
+            self.context.host.compute(seal).await;
         if !admitted.is_empty() {
             self.mempool.publish(batch, admitted).await;
         }
         let now = self.context.now();
         self.context.metrics.forgeries.inc_by(offences.len() as u64);
         let mut state = self.state.lock();
-        for Offence { digest, culprit, refusal } in offences {
+        for Offence { digest, culprit, verdict } in offences {
             match culprit {
                 Some(sender) => state.penalise(sender, now),
                 None => state.strict_until = now + STRICT_FOR,
             }
-            if let Some(refusal) = refusal
+            if let Verdict::Refused(refusal) = verdict
                 && let Some(reply) = state.close(digest)
             {
                 reply.send(Err(refusal)).ok();
+            }
+        }
+        for waiting in demoted {
+            let digest = waiting.digest;
+            if let Some(ticket) = state.open.get_mut(&digest).and_then(|open| open.ticket.take()) {
+                state.backlog.leave(ticket);
+            }
+            if state.queues[Class::Penalised as usize].push(waiting) {
+                self.arrivals[Class::Penalised as usize].notify_one();
+            } else {
+                state.close(digest);
             }
         }
         self.context.metrics.queued.set(state.queued());
@@ -338,9 +361,6 @@ impl State {
             return Vec::new();
         }
         queues[class as usize].take(now, |waiting| {
-            if let Some(ticket) = waiting.ticket.filter(|_| waiting.first) {
-                backlog.served_first(ticket, now);
-            }
             // It is gone if it went through another validator meanwhile.
             let on_credit = open.get(&waiting.digest)?.payment.is_none();
             // Otherwise a bond would buy a whole queue's worth before its first charge.
@@ -386,4 +406,27 @@ impl State {
     fn queued(&self) -> i64 {
         self.queues.iter().map(Queue::len).sum::<usize>() as i64
     }
+}
+
+/// What claims or reports ask of the [`Backlog`], if they name a sender with a bond in that role.
+///
+/// A relay needs one receipt for each of its channels, and a prober's 900 reports of an epoch fit
+/// in one transaction.
+/// Each quota is twice that, since a submission can be made afresh before the last is answered.
+fn bonded_submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submission> {
+    let (sender, role, items, needed) = match transaction {
+        Transaction::Claims(claims) => {
+            let Claims { receipts, close } = claims.unverified();
+            let items = receipts.len().max(close.len());
+            (claims.signer(), Role::Relay, items, ledger.channel_count(claims.signer()))
+        }
+        Transaction::Reports(reports) => {
+            let Reports { reports: sent, channels, .. } = reports.unverified();
+            let items = sent.len().max(channels.len());
+            (reports.signer(), Role::Prober, items, Transaction::MAX_ITEMS)
+        }
+        _ => return None,
+    };
+    ledger.stake(sender, role)?;
+    Some(Submission { sender, items, quota: 2 * needed })
 }

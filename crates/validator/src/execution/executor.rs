@@ -9,8 +9,8 @@ use std::time::Duration;
 use tollgate_engine::{Block, Committee, EngineState, Log, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, Lookup, LookupResults, Membership};
 use tollgate_protocol::{
-    Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
-    ValidatorList, Verified,
+    Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, ValidatorId, ValidatorList,
+    Verified,
 };
 
 use crate::admission::service::Admission;
@@ -168,9 +168,28 @@ impl Cursor<'_> {
         let began = context.now();
         let height = block.height;
         let engine_state = self.log.engine_state();
-        let claimants = bonded_claimants(&ledger, &batches);
-        let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
+        let arrivals = payload.batches.iter().map(|entry| mempool.arrived(entry.digest));
+        // After a stall, the block that begins a grace may hold nearly all of its claims.
+        let claimants = if ledger.in_grace() || block.time >= before.epoch_ends {
+            bonded_claimants(&ledger, batches.iter().zip(arrivals))
+        } else {
+            Vec::new()
+        };
         let filed = self.executor.nullifiers.filed();
+        if let Some(epoch) = before.closing() {
+            let ended = Timestamp(before.epoch_ends.0 - context.network.params().epoch_ms);
+            tracing::debug!(
+                %epoch,
+                proposed_ms = block.time.ms_since(ended),
+                executed_ms = context.host.now().ms_since(ended),
+                proposer = format_args!("{:.4}", block.proposer),
+                bytes = payload.size(),
+                claimants = claimants.len(),
+                drained = payload.drained.is_some(),
+                behind = admission.backlog(|backlog| backlog.word()).is_some_and(|(_, behind)| behind),
+                "a block of the grace"
+            );
+        }
         let network = context.network.clone();
         let charges = admission.charges.clone();
         let execute = move || {
@@ -186,7 +205,6 @@ impl Cursor<'_> {
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
-        admission.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
         admission.refund(digests.clone().zip(paid));
         let replies = admission.claim(digests);
@@ -199,6 +217,7 @@ impl Cursor<'_> {
         }
         self.log.acknowledge(&ledger.nominees());
         self.publish(&ledger);
+        admission.backlog(|backlog| backlog.served(&claimants));
 
         self.unsaved_bytes += payload.size() as u64;
         if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
@@ -289,22 +308,22 @@ async fn recall(executor: &Executor, batches: &[Transactions]) -> LookupResults 
     lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
 }
 
-/// In a grace, each bonded relay with claims in these batches, and whether they filled a transaction.
-fn bonded_claimants(ledger: &Ledger, batches: &[Transactions]) -> Vec<(RelayId, bool)> {
-    if !ledger.in_grace() {
-        return Vec::new();
+/// Each bonded relay with claims in these batches, and when that batch arrived.
+fn bonded_claimants<'a>(
+    ledger: &Ledger,
+    batches: impl Iterator<Item = (&'a Transactions, Duration)>,
+) -> Vec<(RelayId, Duration)> {
+    let mut claimants = Vec::new();
+    for (batch, arrived) in batches {
+        for checked in batch.iter() {
+            if let Ok(Body::Claims { sender, .. }) = &checked.body
+                && ledger.stake(sender.key(), Role::Relay).is_some()
+            {
+                claimants.push((*sender, arrived));
+            }
+        }
     }
-    let claimant = |body: &Body| match body {
-        Body::Claims { sender, receipts, .. } => (ledger.stake(sender.key(), Role::Relay))
-            .map(|_| (*sender, receipts.len() == Transaction::MAX_ITEMS)),
-        _ => None,
-    };
-    batches
-        .iter()
-        .flat_map(|batch| batch.iter())
-        .flat_map(|checked| &checked.body)
-        .filter_map(claimant)
-        .collect()
+    claimants
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.

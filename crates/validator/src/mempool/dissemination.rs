@@ -119,6 +119,11 @@ impl Mempool {
         self.pool.lock().carries(transaction, &committee, now)
     }
 
+    /// When a batch came here, which is now if it had to be fetched.
+    pub fn arrived(&self, digest: Digest) -> Duration {
+        self.pool.lock().arrived(digest).unwrap_or_else(|| self.context.now())
+    }
+
     /// Disseminates this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         self.nullifiers.read_ahead(&checked).await;

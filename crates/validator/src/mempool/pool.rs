@@ -153,6 +153,11 @@ impl<T> Pool<T> {
         self.pending.get(&digest).map(|pending| &pending.companion)
     }
 
+    /// When a batch came here.
+    pub fn arrived(&self, digest: Digest) -> Option<Duration> {
+        self.pending.get(&digest).map(|pending| pending.arrived)
+    }
+
     pub fn is_being_written(&self, digest: Digest) -> bool {
         self.pending.get(&digest).is_some_and(|pending| !pending.durable)
     }
