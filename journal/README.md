@@ -29,6 +29,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
 | [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? |
 | [catch-up](catch-up.md) | How soon after outages, one or many, is the backlog paid? |
+| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? It replaces the rules of the last two. |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? |
