@@ -8,7 +8,7 @@ And the end of an epoch was decided by special cases in two places: [the ledger'
 
 ## Outages
 
-The sweep in `crates/ledger/src/clock/tests.rs` gives the median and the worst catch-up, in hundredths of an epoch. We tried about 1,500 variants on a copy of it.
+The sweep in `crates/ledger/src/clock/tests.rs` gives the median and the worst catch-up, in hundredths of an epoch. We tried about 1,800 variants on a copy of it.
 
 | Rule, with 20 s epochs | One outage | Two | Three | Four |
 | --- | --- | --- | --- | --- |
