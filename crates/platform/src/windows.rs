@@ -6,37 +6,41 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Seek, SeekFrom};
 use std::os::windows::fs::OpenOptionsExt;
+use std::os::windows::io::AsRawHandle;
 use std::path::Path;
 
 use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close, ctrl_shutdown};
 use windows_permissions::constants::{AceType, SeObjectType, SecurityInformation};
 use windows_permissions::utilities::current_process_sid;
-use windows_permissions::wrappers::{GetNamedSecurityInfo, SetSecurityInfo};
+use windows_permissions::wrappers::GetNamedSecurityInfo;
 use windows_permissions::{LocalBox, SecurityDescriptor};
+use windows_sys::Win32::Foundation::GENERIC_WRITE;
+use windows_sys::Win32::Security::{
+    DACL_SECURITY_INFORMATION, PROTECTED_DACL_SECURITY_INFORMATION, SetKernelObjectSecurity,
+};
+use windows_sys::Win32::Storage::FileSystem::{FILE_FLAG_BACKUP_SEMANTICS, WRITE_DAC};
 
 pub const HOW_TO_HIDE: &str = "run `icacls FILE /inheritance:r /grant:r %USERNAME%:F` on it";
 
 /// The system and the administrators, who can take any file anyway.
 const PRIVILEGED: [&str; 2] = ["S-1-5-18", "S-1-5-32-544"];
-const GENERIC_WRITE: u32 = 0x4000_0000;
-const WRITE_DAC: u32 = 0x0004_0000;
-const FILE_FLAG_BACKUP_SEMANTICS: u32 = 0x0200_0000;
 
 /// The file is not shared while it is open, so nobody can open it before its list is set.
 pub fn open_private(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     let mut file = options.access_mode(GENERIC_WRITE | WRITE_DAC).share_mode(0).open(path)?;
     let sddl = format!("D:P(A;;FA;;;{})(A;;FA;;;SY)", current_process_sid()?);
     let descriptor: LocalBox<SecurityDescriptor> = sddl.parse()?;
-    let parts = SecurityInformation::Dacl | SecurityInformation::ProtectedDacl;
-    SetSecurityInfo(
-        &mut file,
-        SeObjectType::SE_FILE_OBJECT,
-        parts,
-        None,
-        None,
-        descriptor.dacl(),
-        None,
-    )?;
+    // `SetSecurityInfo` adds only the passing on of a list to a folder's contents, and under Wine it
+    // merges the folder's list in although this one is protected.
+    #[allow(unsafe_code, reason = "no safe wrapper has this call")]
+    // SAFETY: the handle is open and the descriptor is valid until the call returns, which keeps neither.
+    let is_set = unsafe {
+        let parts = DACL_SECURITY_INFORMATION | PROTECTED_DACL_SECURITY_INFORMATION;
+        SetKernelObjectSecurity(file.as_raw_handle(), parts, descriptor.as_ptr().cast()) != 0
+    };
+    if !is_set {
+        return Err(io::Error::last_os_error());
+    }
     // An explicit access mode overrides `append`.
     file.seek(SeekFrom::End(0))?;
     Ok(file)
