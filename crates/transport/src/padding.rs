@@ -21,6 +21,8 @@ use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tollgate_runtime::random_range;
 
 const HEADER_BYTES: usize = 5;
+/// Chromium's first write is always HTTP/2's preface, 4 settings and a window update, so ours is as long.
+const BROWSER_PREFACE_BYTES: usize = 24 + (9 + 4 * 6) + (9 + 4);
 const LONGEST_PAYLOAD: usize = (1 << 24) - 1;
 
 /// How both ends blur sizes and times. Each amount of padding is uniform from zero to its bound.
@@ -103,6 +105,8 @@ pub struct Padded<T> {
 enum Mode {
     Off,
     UntilPeerPads,
+    /// A client that pads, before its first write.
+    Starting,
     On,
 }
 
@@ -118,6 +122,11 @@ impl<T> Padded<T> {
     /// Has a client pad from now on, and so its server too.
     pub fn start_padding(&mut self) {
         self.mode = Mode::On;
+    }
+
+    /// The same, and its next write is as long as a browser's first. It is for a relay with a cover site.
+    pub fn start_padding_as_browser(&mut self) {
+        self.mode = Mode::Starting;
     }
 
     /// Takes word of new streams from here.
@@ -150,7 +159,11 @@ impl<T> Padded<T> {
         }
     }
 
-    fn padding_for(&self, payload: usize) -> u16 {
+    fn padding_for(&mut self, payload: usize) -> u16 {
+        if self.mode == Mode::Starting {
+            self.mode = Mode::On;
+            return BROWSER_PREFACE_BYTES.saturating_sub(HEADER_BYTES + payload) as u16;
+        }
         if self.mode != Mode::On {
             return 0;
         }
@@ -292,7 +305,8 @@ mod tests {
         let openings = StreamOpenings::default();
         stream.follow(&openings);
         assert_eq!(overheads(&mut stream, 138, 10).await, [0].into());
-        stream.start_padding();
+        stream.start_padding_as_browser();
+        assert_eq!(overheads(&mut stream, 52, 1).await, [70 - 52 - HEADER_BYTES].into());
         assert!(overheads(&mut stream, 138, 300).await.len() > 100);
         assert_eq!(overheads(&mut stream, 1800, 300).await, [0].into());
         openings.record();

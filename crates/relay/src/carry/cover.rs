@@ -106,7 +106,7 @@ impl Cover {
     pub(super) async fn imitate(&self, secret: BridgeSecret) -> Shape {
         // Just after a start, a short wait is better than a handshake that is not the site's.
         let mut shapes = self.shapes.subscribe();
-        let _ = timeout_at(self.started + SITE_TIMEOUT / 4, shapes.wait_for(Option::is_some)).await;
+        let _ = timeout_at(self.started + SITE_TIMEOUT / 3, shapes.wait_for(Option::is_some)).await;
         let chosen = shapes
             .borrow()
             .as_deref()

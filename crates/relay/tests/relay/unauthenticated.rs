@@ -145,6 +145,7 @@ async fn a_users_handshake_names_the_site_and_has_its_sizes() {
     let hello = first_record(&sent);
     assert!(String::from_utf8_lossy(hello).contains("site.example"));
 
+    assert_eq!(record_sizes(&sent)[1..4], [1, 53, 87], "as Chromium's records begin");
     let flight = record_sizes(&answer(site, hello).await)[..3].to_vec();
     assert!(flight[2] > 2000 && !shape.afterwards.is_empty());
     let tickets = shape.afterwards.iter().map(|size| usize::from(*size));

@@ -1,6 +1,6 @@
 //! What an observer sees of a server's half of a handshake, and how to measure that on a real site.
 
-use std::io;
+use std::io::{self, Write as _};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +31,8 @@ pub struct Shape {
     pub has_version_first: bool,
     /// The lengths of the encrypted records of its first flight.
     pub flight: Vec<u16>,
-    /// The lengths of the records that follow the client's `Finished`: session tickets, mostly.
+    /// The lengths of the records that follow the client's `Finished` and HTTP/2 preface: session
+    /// tickets, settings and their acknowledgement.
     pub afterwards: Vec<u16>,
     /// How long it took to connect to it and get its hello.
     pub delay: Duration,
@@ -41,7 +42,7 @@ pub struct Shape {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum UnfitSite {
-    #[error("the connection failed: {0}")]
+    #[error(transparent)]
     Connection(#[from] io::Error),
     #[error("it does not answer a browser with TLS 1.3 and X25519 or X25519MLKEM768")]
     Handshake,
@@ -91,8 +92,11 @@ impl Shape {
             return Err(UnfitSite::Handshake);
         }
         let mut site = connect().await?;
-        finish_plain_handshake(&mut site, disguise).await?;
-        let afterwards = Self::read_sizes(&mut site).await?;
+        let preface = finish_plain_handshake(&mut site, disguise, suite).await?;
+        let mut afterwards = Self::read_sizes(&mut site).await?;
+        // A browser sends its preface a moment later, so the site answers it in a record of its own.
+        site.write_all(&preface).await?;
+        afterwards.extend(Self::read_sizes(&mut site).await?);
         Ok(Self { suite, group, has_version_first, flight, afterwards, delay })
     }
 
@@ -115,12 +119,19 @@ impl Shape {
     }
 }
 
-/// Returns once our `Finished` is sent, and whatever the site sent without waiting for it is read.
+/// Sends our `Finished`, after reading whatever the site sent without waiting for it. It returns the
+/// record that holds HTTP/2's preface.
 async fn finish_plain_handshake(
     site: &mut impl Transport,
     disguise: Disguise,
-) -> Result<(), UnfitSite> {
-    let mut config = tollgate_tls::client_config(aws_lc_rs::default_provider().into(), AnySite);
+    suite: u16,
+) -> Result<Vec<u8>, UnfitSite> {
+    /// HTTP/2's connection preface, with an empty `SETTINGS` frame (RFC 9113, section 3.4).
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    // A ticket's length depends on the suite's hash.
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|known| u16::from(known.suite()) != suite);
+    let mut config = tollgate_tls::client_config(provider.into(), AnySite);
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let name = disguise.site.and_then(|site| ServerName::try_from(site.as_str().to_owned()).ok());
     let name = name.unwrap_or(std::net::Ipv4Addr::UNSPECIFIED.into());
@@ -143,7 +154,13 @@ async fn finish_plain_handshake(
             tls.process_new_packets().or(Err(UnfitSite::Handshake))?;
         }
     }
-    if tls.alpn_protocol() == Some(b"h2") { Ok(()) } else { Err(UnfitSite::NoHttp2) }
+    if tls.alpn_protocol() != Some(b"h2") {
+        return Err(UnfitSite::NoHttp2);
+    }
+    let mut preface = Vec::new();
+    tls.writer().write_all(PREFACE)?;
+    tls.write_tls(&mut preface)?;
+    Ok(preface)
 }
 
 /// Only sizes are taken from the site, so it does not matter who signed its certificate.
