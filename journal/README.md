@@ -70,6 +70,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [directory](directory.md) | Who learns a relay's address? |
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? |
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
+| [cover](cover.md) | How does a relay pass for a web site, with no TLS stack of our own? |
 | [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? |
 | [market-attacks](market-attacks.md) | What does a relay gain by reading the client's rule, or by splitting its link? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
