@@ -84,6 +84,7 @@ We took that because a ring with a tenth of the names could otherwise watch near
 | What each of the largest earns, over the smallest | | 4.2 | 3.0 | **1.7** | at least 1.3 |
 
 The full run, and those below, were made just before one last change, by which untimed paths are no longer drawn at random. A full run on two hosts of 5 cores was void.
+So was one on a single host of 8 cores, whose open files rose from 16,000 to the limit of 20,000 as downloads piled up. No single host with enough cores was tried.
 
 **One run says little.** Relays of one size differ in earnings by about 40%, by the luck of which users they are dealt. With ten cheats of a kind, a gain is
 good to about a fifth. The model expects 1.17, so we expect perhaps one run in three to miss 1.25.
