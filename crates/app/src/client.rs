@@ -1,6 +1,7 @@
 //! `tollgate client`: the local proxy.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         && matches!(Access::find(&config, None, None).await, Err(StartError::NoNetwork));
     let show_page = |server: &Server| {
         if is_attended {
-            open_in_browser(&server.link());
+            open_in_browser(&server.link(), &config.data);
         }
     };
     let start = async {
@@ -158,11 +159,18 @@ async fn join_by_page(server: &mut Server, config: &Config) -> (Arc<Client>, Inv
 }
 
 /// On a server there is nobody to look, and a text browser would take over the terminal.
-fn open_in_browser(link: &str) {
+fn open_in_browser(link: &str, data: &Path) {
     let signs = ["DISPLAY", "WAYLAND_DISPLAY", "BROWSER", "TERMUX_VERSION"];
     let has_screen =
         !cfg!(target_os = "linux") || signs.iter().any(|name| std::env::var_os(name).is_some());
-    if has_screen && let Err(error) = open::that_detached(link) {
+    // Any user can read a browser's command line, so the key goes in a private file that redirects.
+    let open = || {
+        let file = std::path::absolute(data.join("open.html"))?;
+        let redirect = format!(r#"<!doctype html><meta http-equiv="refresh" content="0;{link}">"#);
+        files::write(&file, redirect.as_bytes())?;
+        anyhow::Ok(open::that_detached(file)?)
+    };
+    if has_screen && let Err(error) = open() {
         tracing::debug!(%error, "no browser could be opened");
     }
 }
