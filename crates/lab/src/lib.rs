@@ -21,6 +21,7 @@ pub mod report;
 pub mod rig;
 pub mod rng_seed;
 pub mod scenario;
+pub mod soak;
 pub mod swarm;
 mod tool;
 pub mod usage;

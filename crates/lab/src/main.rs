@@ -10,6 +10,7 @@ use tollgate_lab::attack::Censor;
 use tollgate_lab::flood::Flood;
 use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
+use tollgate_lab::soak::Soak;
 use tollgate_lab::swarm::{Batch, Swarm};
 use tollgate_lab::{full, live};
 use tracing_subscriber::EnvFilter;
@@ -28,6 +29,8 @@ enum Command {
     Flood(Flood),
     /// Runs many idle relays against the validators, each with its own address and connections.
     Swarm(Swarm),
+    /// Runs days of load through the ledger alone, on virtual time, and prints its memory in each epoch.
+    Soak(Soak),
     /// Measures what a censor learns of the relays in a day, with funded clients or with one prober.
     Censor(Censor),
     /// Writes a live run's reports again, from what it left in its folder.
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::Flood(flood) => flood.run(),
         Command::Swarm(swarm) => swarm.run(),
         Command::SwarmRelays { batch } => Batch::run(&batch).map(|()| ExitCode::SUCCESS),
+        Command::Soak(soak) => soak.run(),
         Command::Censor(censor) => censor.run(),
         Command::RigValidator { folder, place } => {
             rig::serve(&folder, place, true).map(|()| ExitCode::SUCCESS)

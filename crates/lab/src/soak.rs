@@ -1,0 +1,184 @@
+//! A soak test of the ledger's memory: days of load at full size, on virtual time.
+//!
+//! Memory levels off only after two days, when abandoned channels begin to expire, and no run of real
+//! validators lasts that long. So this drives the real [`Ledger`] alone, with the usual lifetimes, one
+//! block for each second. It snapshots and flushes in each epoch as a validator does. Nothing is
+//! signed, and there are no receipts, since they leave no records.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Context, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
+use tollgate_ledger::{Block, Ledger, Lookup, Preload};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{
+    AccountId, AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, Checked, Claims,
+    Denomination, Digest, Epoch, Genesis, Network, Note, NoteRequest, Params, PublicKey, Purpose,
+    Rate, RelayId, Signature, Signed, Spend, ThresholdSignature, Timestamp, Transaction, TxResult,
+    ValidatorId, Verified, codec,
+};
+use tollgate_wallet::ChannelSize;
+
+use crate::usage::{GIB, Usage};
+
+const EPOCH_S: u64 = 600;
+/// How long a channel is in use before its relay closes it.
+const SESSION_S: u64 = 3 * EPOCH_S;
+const BANK: PublicKey = PublicKey([1; 32]);
+
+/// The load. The defaults are Driftway's at its peak, all day.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Soak {
+    /// For how many ten-minute epochs to run.
+    #[arg(long, default_value_t = 340)]
+    epochs: u64,
+    /// How many channels are opened in each second.
+    #[arg(long, default_value_t = 1700)]
+    channels_per_s: u64,
+    /// One channel in this many is abandoned, and stays until it expires.
+    #[arg(long, default_value_t = 5)]
+    abandon_one_in: u64,
+    /// How many relays they lead to.
+    #[arg(long, default_value_t = 40_000)]
+    relays: u64,
+}
+
+impl Soak {
+    /// Runs it, and prints a line of CSV for each epoch.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let (network, mut ledger) = self.found()?;
+        let (sender, blocks) = mpsc::sync_channel(16);
+        let params = network.params().clone();
+        thread::spawn(move || {
+            (0..self.epochs * EPOCH_S)
+                .try_for_each(|second| sender.send(self.block(&network, second)))
+        });
+        let mut out = io::stdout();
+        writeln!(out, "epoch,channels,accounts,nullifiers,resident_gib,peak_gib")?;
+        let mut snapshot_writer = None;
+        for (second, transactions) in (0..).zip(blocks) {
+            let epoch = Epoch(second / EPOCH_S);
+            // Every note is new, so the disk would say that it has none of them.
+            let lookups = Lookup::all(&params, epoch, &transactions);
+            let results = lookups.into_iter().map(|lookup| (lookup.fingerprint, None)).collect();
+            let block = Block {
+                height: second + 1,
+                time: Timestamp(second * 1000),
+                proposer: ValidatorId([0; 32]),
+                committee: 1,
+                backlog: false,
+                transactions: &transactions,
+            };
+            for outcome in ledger.execute_with(&block, results).outcomes {
+                if let TxResult::Refused(refusal) = outcome.result {
+                    bail!("in second {second} a transaction was refused: {refusal}");
+                }
+            }
+            if second % EPOCH_S == EPOCH_S / 2 {
+                let mut snapshot = ledger.snapshot();
+                snapshot_writer = Some(thread::spawn(move || {
+                    let flushed = snapshot.flush_nullifiers();
+                    snapshot.write(io::sink()).map(|_| flushed.before)
+                }));
+            }
+            if second % EPOCH_S == EPOCH_S - 1
+                && let Some(writer) = snapshot_writer.take()
+            {
+                ledger.drop_nullifiers(writer.join().ok().context("a snapshot failed")??);
+                let counts = ledger.record_counts();
+                let usage = Usage::of(std::process::id()).context("cannot read the memory used")?;
+                let resident = usage.bytes as f64 / GIB;
+                let peak = usage.peak_bytes as f64 / GIB;
+                write!(out, "{epoch},{},{},", counts.channels, counts.accounts)?;
+                writeln!(out, "{},{resident:.3},{peak:.3}", counts.nullifiers)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn found(self) -> anyhow::Result<(Network, Ledger)> {
+        let bank = Allocation { account: BANK.into(), amount: Amount(1 << 60) };
+        let authority = Authority::new(Params::for_epoch_ms(EPOCH_S * 1000), vec![bank]);
+        let mut preload = Preload::new(authority.network());
+        for relay in 0..self.relays {
+            preload.relay(self.relay(relay), Rate::mbps(100), AddressTag([0; 16]));
+        }
+        let mut bytes = Vec::new();
+        let snapshot = Some(preload.finish().write(&mut bytes)?);
+        let network = Network::new(Genesis { snapshot, ..authority.network().genesis().clone() })?;
+        let ledger = Ledger::inherit(&network, &*bytes)?;
+        Ok((network, ledger))
+    }
+
+    /// Opens this second's channels, closes those whose session ends, and collects change that is due.
+    fn block(self, network: &Network, second: u64) -> Vec<Verified<Checked>> {
+        let params = network.params();
+        let epoch = Epoch(second / EPOCH_S);
+        let opened = |ago_s: u64| match second.checked_sub(ago_s) {
+            Some(then) => then * self.channels_per_s..(then + 1) * self.channels_per_s,
+            None => 0..0,
+        };
+        let is_abandoned = |number: &u64| number.is_multiple_of(self.abandon_one_in);
+        let value = ChannelSize::FIRST.value();
+        let denomination = Denomination::split(value).next().expect("a channel is worth a note");
+        let account_tx = |signer, nonce, action| {
+            Transaction::Account(unsigned(
+                signer,
+                AccountTx { nonce, valid_through: epoch.next(), action },
+            ))
+        };
+
+        let request = |number: u64| {
+            let mut blinded = BlindedMessage([0; 48]);
+            blinded.0[..8].copy_from_slice(&number.to_le_bytes());
+            NoteRequest { denomination, blinded }
+        };
+        let withdrawal =
+            account_tx(BANK, second, Action::Withdraw(opened(0).map(request).collect()));
+        let openings = opened(0).into_par_iter().map(|number| {
+            let generation = params.generation(epoch);
+            let signature = ThresholdSignature([0; 48]);
+            Transaction::Spend(Spend {
+                notes: vec![Note { key: key(number), generation, denomination, signature }],
+                purpose: Purpose::Channel(self.relay(number)),
+                signatures: vec![Signature([0; 64])],
+            })
+        });
+        let ended = opened(SESSION_S).into_par_iter().filter(|number| !is_abandoned(number));
+        let expiry_s = (params.channel_epochs + params.claim_epochs + 1) * EPOCH_S;
+        let expired = opened(expiry_s).into_par_iter().filter(is_abandoned);
+        let collect = |channel: PublicKey| {
+            let to = AccountId::from(BANK);
+            account_tx(channel, 0, Action::Transfer { to, amount: value - params.open_fee })
+        };
+        let closings = ended.flat_map_iter(|number| {
+            let channel = key(number);
+            let claims = Claims { receipts: Vec::new(), close: vec![channel.into()] };
+            [Transaction::Claims(unsigned(self.relay(number).key(), claims)), collect(channel)]
+        });
+        let mut transactions = vec![withdrawal];
+        transactions.par_extend(openings.chain(closings).chain(expired.map(key).map(collect)));
+        Transaction::check_prevalidated(network, transactions)
+    }
+
+    fn relay(self, channel: u64) -> RelayId {
+        RelayId(Digest::of("relay", &(channel % self.relays)).0)
+    }
+}
+
+/// The key of a channel's note. One that is no curve point is also the channel's id, which saves the
+/// ledger a multiplication, and the run half of its time.
+fn key(number: u64) -> PublicKey {
+    let mut candidates = (0u8..).map(|attempt| PublicKey(Digest::of("note", &(number, attempt)).0));
+    let is_no_point = |key: &PublicKey| key.bind(Default::default()) == *key;
+    candidates.find(is_no_point).expect("half of all keys are no point")
+}
+
+fn unsigned<T: BorshSerialize + BorshDeserialize>(signer: PublicKey, statement: T) -> Signed<T> {
+    borsh::from_slice(&codec::encode(&(signer, statement, Signature([0; 64]))))
+        .expect("a signed statement is these three")
+}
