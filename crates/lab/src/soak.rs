@@ -12,6 +12,7 @@ use std::thread;
 
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use rayon::prelude::*;
 use tollgate_ledger::{Block, Ledger, Lookup, Preload};
 use tollgate_protocol::testing::Authority;
@@ -34,12 +35,17 @@ const BANK: PublicKey = PublicKey([1; 32]);
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Soak {
     /// For how many ten-minute epochs to run.
-    #[arg(long, default_value_t = 340)]
+    #[arg(long, default_value_t = 330)]
     epochs: u64,
+    /// Before this epoch only the channels that will be abandoned are opened, which is ten times as fast.
+    /// The others leave nothing behind after 12 epochs.
+    #[arg(long, default_value_t = 285)]
+    full_load_from: u64,
     /// How many channels are opened in each second.
     #[arg(long, default_value_t = 1700)]
     channels_per_s: u64,
-    /// One channel in this many is abandoned, and stays until it expires.
+    /// One channel in this many is abandoned. Half of those are closed by their relays when they expire.
+    /// The relays of the rest have left by then, so they stay for the claim window too.
     #[arg(long, default_value_t = 5)]
     abandon_one_in: u64,
     /// How many relays they lead to.
@@ -118,11 +124,14 @@ impl Soak {
     fn block(self, network: &Network, second: u64) -> Vec<Verified<Checked>> {
         let params = network.params();
         let epoch = Epoch(second / EPOCH_S);
-        let opened = |ago_s: u64| match second.checked_sub(ago_s) {
-            Some(then) => then * self.channels_per_s..(then + 1) * self.channels_per_s,
-            None => 0..0,
-        };
         let is_abandoned = |number: &u64| number.is_multiple_of(self.abandon_one_in);
+        let loses_relay = |number: &u64| number.is_multiple_of(2 * self.abandon_one_in);
+        let opened = |ago_s: u64| {
+            let Some(then) = second.checked_sub(ago_s) else { return Vec::new() };
+            let all = then * self.channels_per_s..(then + 1) * self.channels_per_s;
+            all.filter(|number| is_abandoned(number) || then / EPOCH_S >= self.full_load_from)
+                .collect()
+        };
         let value = ChannelSize::FIRST.value();
         let denomination = Denomination::split(value).next().expect("a channel is worth a note");
         let account_tx = |signer, nonce, action| {
@@ -137,8 +146,11 @@ impl Soak {
             blinded.0[..8].copy_from_slice(&number.to_le_bytes());
             NoteRequest { denomination, blinded }
         };
-        let withdrawal =
-            account_tx(BANK, second, Action::Withdraw(opened(0).map(request).collect()));
+        let withdrawal = account_tx(
+            BANK,
+            second,
+            Action::Withdraw(opened(0).into_iter().map(request).collect()),
+        );
         let openings = opened(0).into_par_iter().map(|number| {
             let generation = params.generation(epoch);
             let signature = ThresholdSignature([0; 48]);
@@ -148,20 +160,23 @@ impl Soak {
                 signatures: vec![Signature([0; 64])],
             })
         });
-        let ended = opened(SESSION_S).into_par_iter().filter(|number| !is_abandoned(number));
-        let expiry_s = (params.channel_epochs + params.claim_epochs + 1) * EPOCH_S;
-        let expired = opened(expiry_s).into_par_iter().filter(is_abandoned);
+        let mut ended = opened(SESSION_S);
+        ended.retain(|number| !is_abandoned(number));
+        let expired = opened(params.channel_epochs * EPOCH_S).into_iter().filter(is_abandoned);
+        ended.extend(expired.filter(|number| !loses_relay(number)));
+        let forgotten_s = (params.channel_epochs + params.claim_epochs + 1) * EPOCH_S;
+        let forgotten = opened(forgotten_s).into_par_iter().filter(loses_relay);
         let collect = |channel: PublicKey| {
             let to = AccountId::from(BANK);
             account_tx(channel, 0, Action::Transfer { to, amount: value - params.open_fee })
         };
-        let closings = ended.flat_map_iter(|number| {
+        let closings = ended.into_par_iter().flat_map_iter(|number| {
             let channel = key(number);
             let claims = Claims { receipts: Vec::new(), close: vec![channel.into()] };
             [Transaction::Claims(unsigned(self.relay(number).key(), claims)), collect(channel)]
         });
         let mut transactions = vec![withdrawal];
-        transactions.par_extend(openings.chain(closings).chain(expired.map(key).map(collect)));
+        transactions.par_extend(openings.chain(closings).chain(forgotten.map(key).map(collect)));
         Transaction::check_prevalidated(network, transactions)
     }
 
@@ -174,7 +189,7 @@ impl Soak {
 /// ledger a multiplication, and the run half of its time.
 fn key(number: u64) -> PublicKey {
     let mut candidates = (0u8..).map(|attempt| PublicKey(Digest::of("note", &(number, attempt)).0));
-    let is_no_point = |key: &PublicKey| key.bind(Default::default()) == *key;
+    let is_no_point = |key: &PublicKey| CompressedEdwardsY(key.0).decompress().is_none();
     candidates.find(is_no_point).expect("half of all keys are no point")
 }
 

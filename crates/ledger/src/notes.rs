@@ -79,7 +79,8 @@ impl Notes {
     /// Takes back notes that passed [`Self::check_spendable`].
     pub fn spend(&mut self, now: Now, notes: &[Note], purpose: Purpose) {
         for note in notes {
-            self.add(now, Lookup::spent(note.generation, note.key), note.denomination);
+            let spent = Lookup::spent(note.generation, note.key);
+            self.nullifiers.add(now.epoch, Nullifier::short(spent.fingerprint));
             self.outstanding -= note.denomination.value();
         }
         if let Some(purchase) = Lookup::purchase(notes, purpose) {
@@ -150,7 +151,7 @@ impl Lookup {
     }
 
     fn spent(generation: Generation, key: PublicKey) -> Self {
-        Self::since(generation, Fingerprint::of("spent", &(generation, key)))
+        Self::since(generation, Fingerprint::of("spent", &(generation, key)).shortened())
     }
 
     /// A channel of one note is named after that note, and such channels are most of what

@@ -26,7 +26,7 @@ state! {
     pub struct Nullifier {
         /// What it is found by.
         pub fingerprint: Fingerprint,
-        /// The size of the note, or of the first.
+        /// The size that was paid for an issued note.
         pub denomination: Denomination,
     }
 
@@ -63,7 +63,31 @@ pub struct FlushedNullifiers {
     pub nullifiers: BTreeMap<Epoch, Vec<Nullifier>>,
 }
 
+impl Nullifier {
+    /// One that says only that something happened, under the short form of this fingerprint.
+    pub fn short(fingerprint: Fingerprint) -> Self {
+        Self { fingerprint: fingerprint.shortened(), denomination: Denomination::SMALLEST }
+    }
+
+    /// Whether it is one of [those](Self::short), which take half as much disk.
+    pub fn is_short(&self) -> bool {
+        *self == Self::short(self.fingerprint)
+    }
+}
+
 impl Fingerprint {
+    /// The length of a spent note's fingerprint, which zeros follow.
+    ///
+    /// A collision there can only refuse a good note, and never pass a spent one. Among a year's 2^36
+    /// that happens to 1 note in 2^44, and to cause it takes a second preimage of a key that is still
+    /// secret. The other fingerprints stand for a right, such as to a signature, and are not shortened.
+    pub const SHORT_BYTES: usize = 10;
+
+    pub(crate) fn shortened(mut self) -> Self {
+        self.0[Self::SHORT_BYTES..].fill(0);
+        self
+    }
+
     pub(crate) fn of(domain: &str, value: &impl BorshSerialize) -> Self {
         let digest = Digest::of(domain, value);
         Self(digest.prefix())

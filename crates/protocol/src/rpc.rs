@@ -117,6 +117,8 @@ message! {
         WorkRequired(Challenge),
         #[error("the request was sealed to a key that is no longer in use")]
         StaleKey,
+        #[error("this validator has kept only the summary of that epoch; ask one that keeps more")]
+        Pruned,
     }
 }
 

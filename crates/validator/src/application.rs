@@ -86,6 +86,6 @@ impl Application for EngineAdapter {
     }
 
     fn is_ready_to_join(&self) -> bool {
-        self.0.read(Weak::upgrade).is_some_and(|validator| validator.archive.is_whole())
+        self.0.read(Weak::upgrade).is_some_and(|validator| validator.is_whole())
     }
 }

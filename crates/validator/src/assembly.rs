@@ -28,7 +28,7 @@ use crate::signing::validator_list::ListSigner;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::storage::snapshot::{self, Loaded, Manifest, Position};
-use crate::sync::epochs::Archive;
+use crate::sync::epochs::{Archive, History};
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::sync::snapshots::Snapshots;
@@ -50,6 +50,8 @@ pub struct Setup {
     pub workers: usize,
     /// How much one IP prefix may ask for free.
     pub rate_limits: RateLimits,
+    /// How much of the settled epochs it keeps.
+    pub history: History,
 }
 
 impl Validator {
@@ -63,7 +65,7 @@ impl Validator {
             Option<EngineState>,
         ) -> Result<(Engine, Log, Inbox), E>,
     ) -> Result<Arc<Self>, E> {
-        let Setup { network, id, endpoints, host, disk, workers, rate_limits } = setup;
+        let Setup { network, id, endpoints, host, disk, workers, rate_limits, history } = setup;
         let (kept, loaded) = newest_sound(&network, &*disk);
         let (resume, InitialState { ledger, carried }) = resume_from(loaded, genesis)?;
         let Carried { draw, catalogue, uncertified } = carried;
@@ -97,7 +99,7 @@ impl Validator {
         let certifier = Certifier::new(context.clone());
         let admission =
             Admission::start(context.clone(), mempool.clone(), certifier.clone(), charges, workers);
-        let archive = Archive::start(context.clone(), peers.clone());
+        let archive = Archive::start(context.clone(), peers.clone(), history);
         let snapshots = Snapshots::start(
             context.clone(),
             peers.clone(),

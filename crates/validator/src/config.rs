@@ -21,6 +21,7 @@ use crate::api::server;
 use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
 use crate::storage::disk::{Disk, Folder};
+use crate::sync::epochs::History;
 use crate::validator::Validator;
 
 /// The engine's part of the data folder.
@@ -49,6 +50,9 @@ pub struct Config {
     /// How much one IP prefix may ask for free.
     #[serde(default, alias = "allowance")]
     pub rate_limits: RateLimits,
+    /// How much of the settled epochs to keep.
+    #[serde(default)]
+    pub history: History,
     /// The pace of the log.
     #[serde(default)]
     pub timing: Timing,
@@ -109,6 +113,7 @@ impl Config {
             genesis_snapshot: None,
             workers: None,
             rate_limits: RateLimits::default(),
+            history: History::default(),
             timing: Timing::default(),
         }
     }
@@ -182,6 +187,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         disk: Arc::new(disk),
         workers: workers.map_or(1, NonZeroUsize::get),
         rate_limits: config.rate_limits,
+        history: config.history,
     };
     let launch = |application, resume| {
         let network = network.clone();

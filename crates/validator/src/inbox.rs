@@ -76,6 +76,7 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::Manifest => validator.snapshots.serve_manifest(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,
-        Fetch::Notes { span, chunk } => validator.nullifiers.serve(span, chunk).await,
+        Fetch::Nullifiers { span, offset } => validator.nullifiers.serve(span, offset).await,
+        Fetch::NullifierPage { span, page } => validator.nullifiers.serve_page(span, page).await,
     }
 }

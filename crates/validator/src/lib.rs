@@ -43,4 +43,5 @@ pub use config::{Config, Handle, Hooks, StartError, Wrapper, export, start};
 pub use execution::restart::{ExportError, Handover, InitialState};
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
+pub use sync::epochs::History;
 pub use validator::{Status, Validator};

@@ -53,6 +53,8 @@ pub struct Status {
     pub id: ValidatorId,
     /// It has everything that was final when it started, and is not far behind now.
     pub caught_up: bool,
+    /// It still lacks old epochs or old nullifiers, so its disk cannot stand in for another's yet.
+    pub backfilling: bool,
     /// The newest epoch that it can show.
     pub settled_epoch: Option<Epoch>,
     /// The epoch in which traffic now falls.
@@ -82,7 +84,8 @@ impl Validator {
         let Progress { tip, executed_at, .. } = self.context.progress.get();
         Status {
             id: self.context.me,
-            caught_up: engine.caught_up && self.archive.is_whole(),
+            caught_up: engine.caught_up && self.archive.has_recent(),
+            backfilling: !self.is_whole(),
             settled_epoch: self.archive.newest(),
             epoch: tip.epoch,
             epoch_ends_ms: tip.epoch_ends,
@@ -94,6 +97,11 @@ impl Validator {
             committee: engine.committee,
             reachable: engine.reachable,
         }
+    }
+
+    /// Whether all of the network's history is on its disk.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.archive.is_whole() && self.nullifiers.is_whole()
     }
 
     /// The engine that it runs on.

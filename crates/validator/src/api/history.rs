@@ -12,7 +12,7 @@ use crate::validator::Validator;
 const EPOCHS: u64 = 24;
 
 #[derive(Clone, Default)]
-pub struct History(Arc<Mutex<BTreeMap<Epoch, Totals>>>);
+pub struct RecentTotals(Arc<Mutex<BTreeMap<Epoch, Totals>>>);
 
 /// The sums of an epoch's payout rows.
 #[derive(Clone, Copy, Default)]
@@ -27,7 +27,7 @@ pub struct Totals {
     pub fees: Amount,
 }
 
-impl History {
+impl RecentTotals {
     pub fn follow(validator: &Validator) -> Self {
         let history = Self::default();
         let archive = validator.archive.clone();

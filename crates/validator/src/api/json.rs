@@ -122,6 +122,7 @@ impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let status = match self.0 {
             RpcError::NotFound => StatusCode::NOT_FOUND,
+            RpcError::Pruned => StatusCode::GONE,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, Json(json!({ "error": self.0.to_string() }))).into_response()

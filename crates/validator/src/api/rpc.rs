@@ -156,6 +156,10 @@ impl Validator {
         let _waiting = self.limits.notes.take(from, notes.len()).ok_or(RpcError::Busy)?;
         let on_disk = self.mint.not_in_memory(notes).await as u64;
         if on_disk > 0 {
+            // A wallet that is being restored would otherwise queue ahead of blocks for peers' pages.
+            if !self.mint.can_answer_alone(notes) {
+                return Err(RpcError::CatchingUp);
+            }
             self.admission.charge(Category::OldNotes, origin, on_disk * Note::LOOKUP_US)?;
         }
         let mut paid = self.mint.paid(notes).await;

@@ -47,7 +47,7 @@ use crate::admission::charges::Requester;
 use crate::admission::quota::{Grant, Quota};
 use crate::admission::rate_limits::RateLimits;
 use crate::api::explorer;
-use crate::api::history::History;
+use crate::api::history::RecentTotals;
 use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
 use crate::validator::Validator;
@@ -161,7 +161,7 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
         _ => Ok(()),
     };
     let common = tollgate_web::common_routes(validator.context.metrics.registry(), health);
-    let history = History::follow(validator);
+    let history = RecentTotals::follow(validator);
     let memory = Quota::new(IN_FLIGHT_BYTES);
     let api = ApiState { validator: validator.clone(), history, memory };
     let pages = json::routes().merge(explorer::routes()).with_state(api.clone()).merge(common);

@@ -7,7 +7,7 @@ use tollgate_protocol::IpPrefix;
 use tollgate_protocol::rpc::RpcError;
 
 use crate::admission::quota::{Grant, Quota};
-use crate::api::history::History;
+use crate::api::history::RecentTotals;
 use crate::validator::Validator;
 
 /// What a request or its answer costs while it waits, besides its body.
@@ -17,7 +17,7 @@ pub const REQUEST_BYTES: usize = 4096;
 #[derive(Clone)]
 pub struct ApiState {
     pub validator: Arc<Validator>,
-    pub history: History,
+    pub history: RecentTotals,
     /// For requests and answers on their way.
     pub memory: Quota,
 }

@@ -83,7 +83,7 @@ pub fn apply(
     block: &Block,
     payload: &Payload,
     transactions: &[Verified<Checked>],
-    recalled: LookupResults,
+    lookup_results: LookupResults,
 ) -> Executed {
     let members = before.committee().members();
     ledger.follow_committee(members, before.incoming());
@@ -95,7 +95,7 @@ pub fn apply(
         backlog: payload.drained.is_none() || payload.drained != tip_of(ledger).closing(),
         transactions,
     };
-    ledger.execute_with(&block, recalled)
+    ledger.execute_with(&block, lookup_results)
 }
 
 impl Executor {
@@ -122,14 +122,14 @@ impl Cursor<'_> {
                 let block = self.log.next().await?;
                 let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
                 let batches = executor.mempool.gather(&block, &payload).await;
-                let recalled = recall(executor, &batches).await;
-                Ok((block, payload, batches, recalled))
+                let lookup_results = look_up(executor, &batches).await;
+                Ok((block, payload, batches, lookup_results))
             };
             tokio::select! {
                 biased;
                 next = next => match next {
-                    Ok((block, payload, batches, recalled)) => {
-                        self.execute(block, payload, batches, recalled).await;
+                    Ok((block, payload, batches, lookup_results)) => {
+                        self.execute(block, payload, batches, lookup_results).await;
                     }
                     Err(stop) => return stop,
                 },
@@ -160,7 +160,7 @@ impl Cursor<'_> {
         block: Block,
         payload: Payload,
         batches: Vec<Transactions>,
-        recalled: LookupResults,
+        lookup_results: LookupResults,
     ) {
         let Executor { context, mempool, admission, certifier, snapshots, .. } = self.executor;
         let before = context.tip();
@@ -175,7 +175,7 @@ impl Cursor<'_> {
         } else {
             Vec::new()
         };
-        let filed = self.executor.nullifiers.filed();
+        let flushed = self.executor.nullifiers.flushed();
         if let Some(epoch) = before.closing() {
             let ended = Timestamp(before.epoch_ends.0 - context.network.params().epoch_ms);
             tracing::debug!(
@@ -196,9 +196,9 @@ impl Cursor<'_> {
             let transactions: Vec<_> =
                 batches.iter().flat_map(|batch| batch.iter()).cloned().collect();
             let executed =
-                apply(&mut ledger, &engine_state, &block, &payload, &transactions, recalled);
+                apply(&mut ledger, &engine_state, &block, &payload, &transactions, lookup_results);
             charges.settle(network.params(), &ledger, &transactions, &executed);
-            ledger.drop_nullifiers(filed);
+            ledger.drop_nullifiers(flushed);
             (executed, ledger.downgrade(), payload)
         };
         let (executed, ledger, payload) = context.host.compute(execute).await;
@@ -298,8 +298,8 @@ impl Cursor<'_> {
     }
 }
 
-/// The filed nullifiers that the next block may need.
-async fn recall(executor: &Executor, batches: &[Transactions]) -> LookupResults {
+/// The flushed nullifiers that the next block may need.
+async fn look_up(executor: &Executor, batches: &[Transactions]) -> LookupResults {
     let params = executor.context.network.params();
     let epoch = executor.context.tip().epoch;
     let lookups: Vec<_> =

@@ -46,16 +46,22 @@ impl Mint {
             .map(|(generation, blinded)| ledger.issued_note(*generation, blinded))
             .collect();
         drop(ledger);
-        // In this order, a nullifier that is being filed is in one place or the other.
+        // In this order, a nullifier that is being flushed is in one place or the other.
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
         let lookups: Vec<_> =
             others.map(|((generation, blinded), _)| Lookup::issued(*generation, blinded)).collect();
-        let mut filed = self.nullifiers.look_up(&lookups).await.into_iter();
+        let mut flushed = self.nullifiers.look_up(&lookups).await.into_iter();
         let paid = |(&(_, blinded), recent): (_, Option<_>)| {
-            let denomination = recent.or_else(|| Some(filed.next()??.1))?;
+            let denomination = recent.or_else(|| Some(flushed.next()??.1))?;
             Some(NoteRequest { denomination, blinded })
         };
         notes.iter().zip(recent).map(paid).collect()
+    }
+
+    /// Whether [`Self::paid`] would read only segments that are on this disk.
+    pub fn can_answer_alone(&self, notes: &[(Generation, BlindedMessage)]) -> bool {
+        let lookup = |(generation, blinded): &(_, _)| Lookup::issued(*generation, blinded);
+        self.nullifiers.can_answer_alone(&Vec::from_iter(notes.iter().map(lookup)))
     }
 
     /// How many of these notes [`Self::paid`] would look for on disk.

@@ -7,13 +7,14 @@ use tollgate_ledger::{FlushedNullifiers, Lookup};
 use tollgate_protocol::{Denomination, Epoch, Generation, Params};
 
 use crate::storage::disk::Disk;
+use crate::storage::page::Counts;
 use crate::storage::segment::{Damaged, Segment, Source};
 use crate::wire::message::Span;
 
 /// The segments that hold every nullifier from before an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Catalogue {
-    pub filed: Epoch,
+    pub flushed: Epoch,
     /// Oldest first. A span with no nullifiers has none.
     pub segments: Vec<Segment>,
 }
@@ -23,24 +24,35 @@ pub type Found = Option<(Generation, Denomination)>;
 
 impl Catalogue {
     pub fn nullifiers(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.nullifiers).sum()
+        self.segments.iter().map(|segment| segment.counts.all).sum()
     }
 
+    /// The segments in which a lookup's nullifier could be, newest first.
+    pub fn candidates(&self, params: &Params, lookup: &Lookup) -> impl Iterator<Item = &Segment> {
+        let is_in_range =
+            |segment: &&Segment| lookup.made_in.contains(&segment.span.generation(params));
+        self.segments.iter().rev().filter(is_in_range)
+    }
+
+    /// Answers a lookup from this disk alone. It blocks.
     pub fn find(
         &self,
         params: &Params,
         disk: &dyn Disk,
         lookup: &Lookup,
     ) -> Result<Found, Damaged> {
-        for segment in self.segments.iter().rev() {
-            let made = segment.span.generation(params);
-            if lookup.made_in.contains(&made)
-                && let Some(nullifier) = segment.find(disk, lookup.fingerprint)?
-            {
-                return Ok(Some((made, nullifier.denomination)));
+        for segment in self.candidates(params, lookup) {
+            if let Some(nullifier) = segment.find(disk, lookup.fingerprint)? {
+                return Ok(Some((segment.span.generation(params), nullifier.denomination)));
             }
         }
         Ok(None)
+    }
+
+    /// Whether nearly every spend and withdrawal reads this segment. The older ones are read only for
+    /// wallets that were shut for over a generation, or are being restored.
+    pub fn is_hot(&self, params: &Params, segment: &Segment) -> bool {
+        segment.span.generation(params).is_live_in(params.generation(self.flushed))
     }
 
     /// Writes the segments that a later catalogue has and this one has not.
@@ -48,28 +60,31 @@ impl Catalogue {
         &self,
         params: &Params,
         disk: &dyn Disk,
-        filing: FlushedNullifiers,
+        batch: FlushedNullifiers,
     ) -> Result<Self, Damaged> {
-        let FlushedNullifiers { before: filed, mut nullifiers } = filing;
-        let mut spans = BTreeMap::<Span, (u64, Vec<Source>)>::new();
-        let mut add = |first: Epoch, count, source| {
-            let (nullifiers, sources) = spans.entry(Span::of(params, first, filed)).or_default();
-            *nullifiers += count;
+        let FlushedNullifiers { before: flushed, mut nullifiers } = batch;
+        let mut spans = BTreeMap::<Span, (Counts, Vec<Source>)>::new();
+        let mut add = |first: Epoch, more: Counts, source| {
+            let (counts, sources) = spans.entry(Span::of(params, first, flushed)).or_default();
+            *counts = counts.plus(more);
             sources.push(source);
         };
-        self.segments
-            .iter()
-            .for_each(|segment| add(segment.span.start, segment.nullifiers, segment.source(disk)));
-        for (epoch, mut nullifiers) in nullifiers.split_off(&self.filed) {
-            nullifiers.sort_unstable();
-            add(epoch, nullifiers.len() as u64, Box::new(nullifiers.into_iter().map(Ok)));
+        for segment in &self.segments {
+            add(segment.span.start, segment.counts, segment.source(disk));
         }
-        let wanted = spans.into_iter().filter(|(span, _)| span.is_wanted(params, filed));
-        let segments = wanted.map(|(span, (nullifiers, sources))| {
-            let kept = self.segments.iter().find(|segment| segment.span == span);
-            kept.map_or_else(|| Segment::write(disk, span, nullifiers, sources), |kept| Ok(*kept))
-        });
-        Ok(Self { filed, segments: segments.collect::<Result<_, _>>()? })
+        for (epoch, mut nullifiers) in nullifiers.split_off(&self.flushed) {
+            nullifiers.sort_unstable();
+            add(epoch, Counts::of(&nullifiers), Box::new(nullifiers.into_iter().map(Ok)));
+        }
+        spans.retain(|span, _| span.is_wanted(params, flushed));
+        let mut segments = Vec::new();
+        for (span, (counts, sources)) in spans {
+            segments.push(match self.segments.iter().find(|segment| segment.span == span) {
+                Some(kept) => *kept,
+                None => Segment::write(disk, span, counts, sources)?,
+            });
+        }
+        Ok(Self { flushed, segments })
     }
 }
 
@@ -93,7 +108,7 @@ mod tests {
     fn validators_that_skip_different_snapshots_come_to_the_same_volumes_with_every_mark() {
         let params =
             Params { generation_epochs: 6, redeem_generations: 2, ..Params::for_epoch_ms(1000) };
-        let file_every = |step: usize, last: u64| {
+        let flush_every = |step: usize, last: u64| {
             let disk = MemoryDisk::default();
             let mut catalogue = Catalogue::default();
             for before in (0..last).step_by(step).chain([last]).map(Epoch) {
@@ -102,14 +117,14 @@ mod tests {
                 let nullifiers = epochs
                     .map(|epoch| (epoch, nullifiers(epoch.0)))
                     .filter(|pair| !pair.1.is_empty());
-                let filing = FlushedNullifiers { before, nullifiers: nullifiers.collect() };
-                catalogue = catalogue.extend(&params, &disk, filing).unwrap();
+                let batch = FlushedNullifiers { before, nullifiers: nullifiers.collect() };
+                catalogue = catalogue.extend(&params, &disk, batch).unwrap();
             }
             (disk, catalogue)
         };
         for last in 0..40 {
-            let (disk, catalogue) = file_every(1, last);
-            assert!([2, 5, 40].into_iter().all(|step| file_every(step, last).1 == catalogue));
+            let (disk, catalogue) = flush_every(1, last);
+            assert!([2, 5, 40].into_iter().all(|step| flush_every(step, last).1 == catalogue));
             for (epoch, nullifier) in
                 (0..40).flat_map(|epoch| nullifiers(epoch).into_iter().map(move |m| (epoch, m)))
             {

@@ -2,7 +2,7 @@
 //!
 //! The file is `checksum, version, certified summary, zstd(payouts, measurements, draw)`. The
 //! checksum lets a scrub find damage cheaply. What makes a file believable, from this disk or a peer's, is
-//! that its rows hash to the roots under the certificate.
+//! that its rows hash to the roots under the certificate. A *pruned* file ends after the summary.
 
 use std::io::Read;
 use std::sync::Arc;
@@ -117,12 +117,20 @@ impl Settled {
 
     /// The file that holds it.
     pub fn to_file(&self) -> Vec<u8> {
-        let mut file = codec::encode(&([0u8; CHECKSUM_BYTES], VERSION, &self.summary));
+        let mut file = head(&self.summary);
         let rows = codec::encode(&(&self.payouts.rows, &self.probes.rows, self.draw.as_deref()));
         zstd::stream::copy_encode(&*rows, &mut file, ZSTD_LEVEL).expect("memory takes any write");
-        let (checksum, content) = file.split_at_mut(CHECKSUM_BYTES);
-        checksum.copy_from_slice(blake3::hash(content).as_bytes());
-        file
+        with_checksum(file)
+    }
+
+    /// The file that holds an epoch's summary alone.
+    pub(crate) fn pruned_file(summary: &Certified<EpochSummary>) -> Vec<u8> {
+        with_checksum(head(summary))
+    }
+
+    /// Whether a file was written without rows. One that was only cut short fails its checksum.
+    pub(crate) fn is_pruned(file: &[u8]) -> bool {
+        borsh::from_slice::<Head>(file).is_ok() && Self::is_whole(file)
     }
 
     /// The epoch in a file, if every row of it is what the network certified for that epoch.
@@ -159,6 +167,18 @@ impl Settled {
         let parts = file.split_first_chunk::<CHECKSUM_BYTES>();
         parts.is_some_and(|(checksum, content)| blake3::hash(content) == *checksum)
     }
+}
+
+type Head = ([u8; CHECKSUM_BYTES], u8, Certified<EpochSummary>);
+
+fn head(summary: &Certified<EpochSummary>) -> Vec<u8> {
+    codec::encode::<Head>(&([0; CHECKSUM_BYTES], VERSION, summary.clone()))
+}
+
+fn with_checksum(mut file: Vec<u8>) -> Vec<u8> {
+    let (checksum, content) = file.split_at_mut(CHECKSUM_BYTES);
+    checksum.copy_from_slice(blake3::hash(content).as_bytes());
+    file
 }
 
 fn split<'a>(
@@ -217,6 +237,7 @@ mod tests {
             let mut garbled = honest.clone();
             garbled[place] ^= 1;
             assert!(!Settled::is_whole(&garbled) && read(4, &honest[..place]).is_none());
+            assert!(!Settled::is_pruned(&honest[..place]));
         }
     }
 }

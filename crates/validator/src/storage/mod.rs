@@ -4,5 +4,6 @@ pub mod batches;
 pub mod catalogue;
 pub mod disk;
 pub mod epoch;
+pub mod page;
 pub mod segment;
 pub mod snapshot;

@@ -1,37 +1,47 @@
 //! One file of the nullifier store, like an SSTable: the nullifiers of a span of epochs, in order.
 //!
-//! Fingerprints are spread evenly, so a nullifier's own value says which page it is on, and finding it takes
-//! one read and no index in memory. Pages are planned seven eighths full. What does not fit moves on to
-//! the next, and nullifiers that were ground to pile up are found by bisection.
+//! Fingerprints are spread evenly, so a nullifier's own value says which [page](super::page) it is on, and
+//! finding it takes about one read and no index in memory. Pages are planned 96% full. What does not fit
+//! spills to the next, and nullifiers that were ground to pile up are found by bisection.
 //!
-//! Every page has a checksum that covers its place. A wrong "not there" would let a note be spent
-//! twice, so whatever is missing or garbled is an error, never an answer.
+//! ```text
+//! file  = page..., index          page = checksum, content
+//! index = for each chunk of 64 pages, the hash of their checksums          digest = the index's hash
+//! ```
+//!
+//! A wrong "not there" would let a note be spent twice, so whatever is missing or garbled is an error,
+//! never an answer. A page from this disk is checked by its checksum, which covers its position. One
+//! from a peer is checked against the digest, through that Merkle tree.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
+use blake3::OUT_LEN;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Fingerprint, Nullifier};
-use tollgate_protocol::{Digest, Epoch, Generation, Params, codec};
+use tollgate_protocol::{Digest, Epoch, Generation, Params};
 
 use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
+use crate::storage::page::{self, Counts, PageReader, PageWriter};
 use crate::wire::message::{CHUNK_BYTES, Span};
 
-/// A peer's file while it is being fetched.
-pub const INCOMING: &str = "notes/incoming";
-const PAGE_BYTES: usize = 4096;
-const NULLIFIER_BYTES: usize = 16;
-/// What is left of a page after its checksum and its count.
-const MARKS_AT_MOST: usize = 253;
-const MARKS_PLANNED: u64 = 220;
+const PAGE_BYTES: usize = OUT_LEN + page::CONTENT_BYTES;
+const PAGES_PER_CHUNK: u64 = (CHUNK_BYTES / PAGE_BYTES) as u64;
+const PLANNED_BITS_PER_PAGE: u64 = page::CAPACITY_BITS as u64 * 96 / 100;
 
 /// What a snapshot says of a segment. It is the same on every validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     pub span: Span,
-    pub nullifiers: u64,
+    pub counts: Counts,
     pub pages: u64,
-    /// Of the whole file.
     pub digest: Digest,
+}
+
+/// A segment's index, which has been checked against its digest.
+pub struct Index {
+    segment: Segment,
+    pub bytes: Vec<u8>,
 }
 
 /// This segment's file is missing, cut short or garbled.
@@ -41,15 +51,24 @@ pub struct Damaged(pub Segment);
 /// Nullifiers in order.
 pub type Source<'a> = Box<dyn Iterator<Item = Result<Nullifier, Damaged>> + 'a>;
 
+/// A search for one fingerprint. The caller supplies its pages, from the disk or from a peer.
+pub struct Search {
+    wanted: Fingerprint,
+    /// The pages on which it can still be.
+    candidates: Range<u64>,
+    stride: u64,
+    pub found: Option<Nullifier>,
+}
+
 impl Span {
-    /// The span that holds an epoch once all before `filed` are filed.
+    /// The span that holds an epoch once all before `flushed` are flushed.
     ///
     /// A generation that is over is one span, and the last is divided as the bits of its length are.
     /// So spans only ever merge, a nullifier is rewritten ten times in all, and there are ten at most.
-    pub(crate) fn of(params: &Params, epoch: Epoch, filed: Epoch) -> Self {
+    pub(crate) fn of(params: &Params, epoch: Epoch, flushed: Epoch) -> Self {
         let first = epoch.0 - epoch.0 % params.generation_epochs;
         let place = epoch.0 - first;
-        let length = filed.0 - first;
+        let length = flushed.0 - first;
         if length >= params.generation_epochs {
             return Self { start: Epoch(first), end: Epoch(first + params.generation_epochs) };
         }
@@ -58,11 +77,11 @@ impl Span {
         Self { start, end: start.plus(1 << bit) }
     }
 
-    /// Whether a nullifier store filed this far has any use for it, now or later.
-    pub(crate) fn is_wanted(self, params: &Params, filed: Epoch) -> bool {
-        self.end > filed
-            || (self == Self::of(params, self.start, filed)
-                && self.generation(params).is_redeemable_in(params.generation(filed), params))
+    /// Whether a nullifier store flushed this far has any use for it, now or later.
+    pub(crate) fn is_wanted(self, params: &Params, flushed: Epoch) -> bool {
+        self.end > flushed
+            || (self == Self::of(params, self.start, flushed)
+                && self.generation(params).is_redeemable_in(params.generation(flushed), params))
     }
 
     pub(crate) fn generation(self, params: &Params) -> Generation {
@@ -83,18 +102,20 @@ impl Span {
 }
 
 impl Segment {
-    /// Merges sources that have so many `nullifiers` in all into a new file. It blocks.
+    /// Merges sources that have these `counts` in all into a new file. It blocks.
     pub fn write(
         disk: &dyn Disk,
         span: Span,
-        nullifiers: u64,
+        counts: Counts,
         sources: Vec<Source>,
     ) -> Result<Self, Damaged> {
-        let segment = Self { span, nullifiers, pages: 0, digest: Digest::ZERO };
-        let page = Default::default();
-        let unsynced = Default::default();
-        let hasher = Default::default();
-        let mut writer = Writer { disk, segment, page, unsynced, hasher };
+        let mut writer = Writer {
+            disk,
+            segment: Self { span, counts, pages: 0, digest: Digest::ZERO },
+            page: PageWriter::new(counts),
+            unsynced: Vec::new(),
+            index: Vec::new(),
+        };
         disk.remove(&span.file());
         let mut heads = Vec::new();
         for mut source in sources {
@@ -112,126 +133,220 @@ impl Segment {
 
     /// The nullifier with this fingerprint, if it has one. It blocks.
     pub fn find(&self, disk: &dyn Disk, wanted: Fingerprint) -> Result<Option<Nullifier>, Damaged> {
-        // No page before `low` can have it, and none from `high` on.
-        let mut low = self.home(wanted);
-        let mut high = self.pages;
-        let mut stride = 0;
-        while low < high {
-            let page = low + stride.min((high - low) / 2);
-            let nullifiers = self.read(disk, page..page + 1)?;
-            match nullifiers.binary_search_by_key(&wanted, |nullifier| nullifier.fingerprint) {
-                Ok(place) => return Ok(Some(nullifiers[place])),
-                Err(MARKS_AT_MOST) => low = page + 1,
-                Err(0) => high = page,
-                Err(_) => break,
-            }
-            stride = 2 * stride + 1;
+        let mut search = self.search(wanted);
+        while let Some(page) = search.next_page() {
+            search.advance(self.read(disk, page..page + 1)?.remove(0));
         }
-        Ok(None)
+        Ok(search.found)
+    }
+
+    pub fn search(&self, wanted: Fingerprint) -> Search {
+        Search { wanted, candidates: self.home(wanted)..self.pages, stride: 0, found: None }
     }
 
     /// All its nullifiers. They are read as they are asked for, which blocks.
     pub fn source(self, disk: &dyn Disk) -> Source<'_> {
-        let at_once = CHUNK_BYTES / PAGE_BYTES;
-        Box::new((0..self.pages).step_by(at_once).flat_map(move |first| {
-            let (nullifiers, damage) =
-                match self.read(disk, first..self.pages.min(first + at_once as u64)) {
-                    Ok(nullifiers) => (nullifiers, None),
-                    Err(damage) => (Vec::new(), Some(Err(damage))),
-                };
-            nullifiers.into_iter().map(Ok).chain(damage)
+        Box::new((0..self.chunks()).flat_map(move |chunk| {
+            let (pages, damage) = match self.read(disk, self.pages_of(chunk)) {
+                Ok(pages) => (pages, None),
+                Err(damage) => (Vec::new(), Some(Err(damage))),
+            };
+            pages.into_iter().flatten().map(Ok).chain(damage)
         }))
     }
 
     /// Whether the file is all there, as it was written. It blocks.
     pub fn is_whole(&self, disk: &dyn Disk) -> bool {
-        let mut hasher = blake3::Hasher::new();
-        for bytes in (0..self.chunks()).map_while(|chunk| read_chunk(disk, self.span, chunk)) {
-            hasher.update(&bytes);
-        }
-        *hasher.finalize().as_bytes() == self.digest.0
+        let Some(index) = self.read_index(disk) else { return false };
+        (0..self.chunks()).all(|chunk| index.read_chunk(disk, chunk).is_some())
     }
 
-    /// In how many pieces it travels.
+    /// The index on this disk, if it is sound. It is written last, so it shows that the file was
+    /// finished. It blocks.
+    pub fn read_index(&self, disk: &dyn Disk) -> Option<Index> {
+        let Range { start, end } = self.index_range();
+        self.check_index(disk.read(&self.span.file(), start, (end - start) as usize)?)
+    }
+
+    pub fn check_index(&self, bytes: Vec<u8>) -> Option<Index> {
+        (blake3::hash(&bytes) == self.digest.0).then_some(Index { segment: *self, bytes })
+    }
+
+    /// Where in the file its index is. It ends the file.
+    pub fn index_range(&self) -> Range<u64> {
+        let start = self.pages * PAGE_BYTES as u64;
+        start..start + self.chunks() * OUT_LEN as u64
+    }
+
+    /// In how many pieces its pages travel.
     pub fn chunks(&self) -> u64 {
-        self.pages.div_ceil((CHUNK_BYTES / PAGE_BYTES) as u64)
+        self.pages.div_ceil(PAGES_PER_CHUNK)
+    }
+
+    fn pages_of(&self, chunk: u64) -> Range<u64> {
+        chunk * PAGES_PER_CHUNK..self.pages.min((chunk + 1) * PAGES_PER_CHUNK)
     }
 
     /// The first page on which this fingerprint could be.
     fn home(&self, fingerprint: Fingerprint) -> u64 {
         let share = u64::from_be_bytes(std::array::from_fn(|place| fingerprint.0[place]));
-        ((u128::from(share) * u128::from(self.nullifiers.div_ceil(MARKS_PLANNED))) >> 64) as u64
+        let planned_pages = self.counts.expected_bits().div_ceil(PLANNED_BITS_PER_PAGE);
+        ((u128::from(share) * u128::from(planned_pages)) >> 64) as u64
     }
 
-    fn read(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<Nullifier>, Damaged> {
+    fn read(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<PageReader>, Damaged> {
         let length = (pages.end - pages.start) as usize * PAGE_BYTES;
         let bytes = disk.read(&self.span.file(), pages.start * PAGE_BYTES as u64, length);
-        let bytes = bytes.filter(|bytes| bytes.len() == length).ok_or(Damaged(*self))?;
-        let mut nullifiers = Vec::with_capacity(length / NULLIFIER_BYTES);
-        for (number, page) in pages.zip(bytes.chunks(PAGE_BYTES)) {
-            let (checksum, mut content) = page.split_at(blake3::OUT_LEN);
-            let sound = checksum == self.checksum(number, content).as_bytes();
-            let read = sound.then(|| Vec::<Nullifier>::deserialize(&mut content).ok()).flatten();
-            nullifiers.extend(read.ok_or(Damaged(*self))?);
-        }
-        Ok(nullifiers)
+        let bytes = bytes.filter(|bytes| self.are_sound(pages, bytes)).ok_or(Damaged(*self))?;
+        Ok(bytes.chunks(PAGE_BYTES).map(|page| self.reader(page)).collect())
+    }
+
+    fn reader(&self, page: &[u8]) -> PageReader {
+        PageReader::new(self.counts, &page[OUT_LEN..])
+    }
+
+    /// Whether these bytes are exactly these pages, by their checksums.
+    fn are_sound(&self, pages: Range<u64>, bytes: &[u8]) -> bool {
+        bytes.len() as u64 == (pages.end - pages.start) * PAGE_BYTES as u64
+            && (pages.zip(bytes.chunks(PAGE_BYTES)))
+                .all(|(number, page)| self.checksum(number, &page[OUT_LEN..]) == page[..OUT_LEN])
     }
 
     fn checksum(&self, page: u64, content: &[u8]) -> blake3::Hash {
-        blake3::keyed_hash(
-            &Digest::of("tollgate/notes/1", &(self.span, self.nullifiers, page)).0,
-            content,
-        )
+        let key = Digest::of("tollgate/notes/2", &(self.span, self.counts, page));
+        blake3::keyed_hash(&key.0, content)
     }
 }
 
-/// A piece of a span's file, unchecked. It blocks.
-pub fn read_chunk(disk: &dyn Disk, span: Span, chunk: u64) -> Option<Vec<u8>> {
-    let offset = chunk.checked_mul(CHUNK_BYTES as u64)?;
+impl Index {
+    /// A chunk of pages from this disk, if it is the certified one. It blocks.
+    pub fn read_chunk(&self, disk: &dyn Disk, chunk: u64) -> Option<Vec<u8>> {
+        self.check_chunk(chunk, read_at(disk, self.segment.span, chunk * CHUNK_BYTES as u64)?)
+    }
+
+    /// A chunk's pages without whatever follows them, if they are the certified ones.
+    pub fn check_chunk(&self, chunk: u64, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
+        let pages = self.segment.pages_of(chunk);
+        bytes.truncate((pages.end - pages.start) as usize * PAGE_BYTES);
+        let is_right =
+            self.segment.are_sound(pages, &bytes) && self.covers(chunk, &checksums(&bytes));
+        is_right.then_some(bytes)
+    }
+
+    /// The page in a peer's [`prove_page`], if it is the certified one.
+    pub fn check_page(&self, number: u64, proof: &[u8]) -> Option<PageReader> {
+        let chunk = number / PAGES_PER_CHUNK;
+        let siblings = self.segment.pages_of(chunk);
+        let (page, checksums) = proof.split_at_checked(PAGE_BYTES)?;
+        let checksums = checksums.get(..(siblings.end - siblings.start) as usize * OUT_LEN)?;
+        let listed = &checksums[(number - siblings.start) as usize * OUT_LEN..][..OUT_LEN];
+        let is_right = self.covers(chunk, checksums)
+            && page[..OUT_LEN] == *listed
+            && self.segment.are_sound(number..number + 1, page);
+        is_right.then(|| self.segment.reader(page))
+    }
+
+    fn covers(&self, chunk: u64, checksums: &[u8]) -> bool {
+        blake3::hash(checksums) == self.bytes[chunk as usize * OUT_LEN..][..OUT_LEN]
+    }
+}
+
+impl Search {
+    /// The page to look at next, until the answer is known.
+    pub fn next_page(&self) -> Option<u64> {
+        let Range { start, end } = self.candidates;
+        (start < end).then(|| start + self.stride.min((end - start) / 2))
+    }
+
+    /// Looks at the page that [`Self::next_page`] named.
+    pub fn advance(&mut self, page: PageReader) {
+        let Some(number) = self.next_page() else { return };
+        let spills = page.spills;
+        let mut has_lower = false;
+        let mut has_higher = false;
+        for nullifier in page {
+            match nullifier.fingerprint.cmp(&self.wanted) {
+                Ordering::Less => has_lower = true,
+                order => {
+                    self.found = order.is_eq().then_some(nullifier);
+                    has_higher = true;
+                    break;
+                }
+            }
+        }
+        self.stride = 2 * self.stride + 1;
+        if !has_lower && self.found.is_none() {
+            self.candidates.end = number;
+        } else if !has_higher && spills {
+            self.candidates.start = number + 1;
+        } else {
+            self.candidates = 0..0;
+        }
+    }
+}
+
+/// A chunk's worth of a span's file, unchecked. It blocks.
+pub fn read_at(disk: &dyn Disk, span: Span, offset: u64) -> Option<Vec<u8>> {
     disk.read(&span.file(), offset, CHUNK_BYTES)
+}
+
+/// A page, followed by the checksums of its chunk. It blocks.
+pub fn prove_page(disk: &dyn Disk, span: Span, page: u64) -> Option<Vec<u8>> {
+    let chunk = read_at(disk, span, (page / PAGES_PER_CHUNK).checked_mul(CHUNK_BYTES as u64)?)?;
+    let page = chunk.chunks_exact(PAGE_BYTES).nth((page % PAGES_PER_CHUNK) as usize)?;
+    Some([page, &checksums(&chunk)].concat())
+}
+
+fn checksums(pages: &[u8]) -> Vec<u8> {
+    pages.chunks_exact(PAGE_BYTES).flat_map(|page| &page[..OUT_LEN]).copied().collect()
 }
 
 struct Writer<'a> {
     disk: &'a dyn Disk,
     /// With the pages that are finished.
     segment: Segment,
-    page: Vec<Nullifier>,
+    page: PageWriter,
+    /// It starts at a chunk's first page.
     unsynced: Vec<u8>,
-    hasher: blake3::Hasher,
+    index: Vec<u8>,
 }
 
 impl Writer<'_> {
     fn push(&mut self, nullifier: Nullifier) {
         let home = self.segment.home(nullifier.fingerprint);
-        while self.segment.pages < home || self.page.len() == MARKS_AT_MOST {
-            self.turn_page();
+        while self.segment.pages < home {
+            self.turn_page(false);
         }
-        self.page.push(nullifier);
+        while !self.page.push(nullifier) {
+            self.turn_page(true);
+        }
     }
 
     fn finish(mut self) -> Segment {
-        self.turn_page();
-        self.sync();
-        Segment { digest: Digest(self.hasher.finalize().into()), ..self.segment }
+        self.turn_page(false);
+        self.extend_index();
+        self.unsynced.extend(&self.index);
+        self.disk.append(&self.segment.span.file(), &self.unsynced);
+        Segment { digest: Digest(blake3::hash(&self.index).into()), ..self.segment }
     }
 
-    fn turn_page(&mut self) {
-        if self.unsynced.len() >= SYNC_BYTES {
-            self.sync();
+    fn turn_page(&mut self, spills: bool) {
+        if self.unsynced.len() == SYNC_BYTES {
+            self.extend_index();
+            self.disk.append(&self.segment.span.file(), &self.unsynced);
+            self.unsynced.clear();
         }
-        let mut content = codec::encode(&self.page);
-        assert!(content.len() <= PAGE_BYTES - blake3::OUT_LEN, "a page has room for its marks");
-        content.resize(PAGE_BYTES - blake3::OUT_LEN, 0);
+        let content =
+            std::mem::replace(&mut self.page, PageWriter::new(self.segment.counts)).finish(spills);
         self.unsynced.extend(self.segment.checksum(self.segment.pages, &content).as_bytes());
         self.unsynced.extend(content);
         self.segment.pages += 1;
-        self.page.clear();
     }
 
-    fn sync(&mut self) {
-        self.hasher.update(&self.unsynced);
-        self.disk.append(&self.segment.span.file(), &self.unsynced);
-        self.unsynced.clear();
+    fn extend_index(&mut self) {
+        for chunk in self.unsynced.chunks(CHUNK_BYTES) {
+            self.index.extend(blake3::hash(&checksums(chunk)).as_bytes());
+        }
     }
 }
 
@@ -244,28 +359,33 @@ mod tests {
 
     const SPAN: Span = Span { start: Epoch(0), end: Epoch(1) };
 
-    /// An even spread, or else one in which every other nullifier was ground to start alike.
+    /// An even spread, or else one in which half were ground to start alike. Two in three are short.
     fn nullifier(number: u32, ground: bool) -> Nullifier {
-        let mut bytes = Digest::of("mark", &number).0;
+        let mut fingerprint = Fingerprint(Digest::of("nullifier", &number).prefix());
         if ground && number % 4 < 2 {
-            bytes[..8].fill(0x40);
+            fingerprint.0[..4].fill(0x40);
+        }
+        if !number.is_multiple_of(3) {
+            return Nullifier::short(fingerprint);
         }
         let denomination = Denomination::all().nth(number as usize % 7).unwrap();
-        Nullifier {
-            fingerprint: Fingerprint(std::array::from_fn(|place| bytes[place])),
-            denomination,
-        }
+        Nullifier { fingerprint, denomination }
+    }
+
+    fn spread(numbers: Range<u32>) -> Vec<Nullifier> {
+        numbers.map(|number| nullifier(number, false)).collect()
     }
 
     fn write(disk: &MemoryDisk, span: Span, mut nullifiers: Vec<Nullifier>) -> Segment {
         nullifiers.sort();
-        let count = nullifiers.len() as u64;
-        Segment::write(disk, span, count, vec![Box::new(nullifiers.into_iter().map(Ok))]).unwrap()
+        let counts = Counts::of(&nullifiers);
+        Segment::write(disk, span, counts, vec![Box::new(nullifiers.into_iter().map(Ok))]).unwrap()
     }
 
     #[test]
-    fn every_mark_is_found_and_no_other_however_they_pile_up() {
-        for (count, ground) in [(1, false), (253, false), (254, true), (9000, false), (9000, true)]
+    fn every_nullifier_is_found_and_no_other_however_they_pile_up() {
+        for (count, ground) in
+            [(1, false), (370, false), (800, true), (40_000, false), (9000, true)]
         {
             let disk = MemoryDisk::default();
             let nullifiers = (0..2 * count).map(|number| nullifier(number, ground));
@@ -278,23 +398,62 @@ mod tests {
     }
 
     #[test]
+    fn the_widest_and_narrowest_differences_read_back() {
+        let long = |byte, last| {
+            let mut fingerprint = Fingerprint([byte; 15]);
+            fingerprint.0[14] = last;
+            Nullifier { fingerprint, denomination: Denomination::LARGEST }
+        };
+        // All at the two ends, with the same 80 bits, so that one difference is too wide for a page.
+        for copies in [1, 100, 40_000] {
+            let disk = MemoryDisk::default();
+            let ends = [long(0, 0), long(0, 1), long(255, 254), long(255, 255)];
+            let nullifiers = ends.map(|end| vec![end; copies]).concat();
+            let segment = write(&disk, SPAN, nullifiers.clone());
+            assert_eq!(segment.source(&disk).collect::<Result<Vec<_>, _>>(), Ok(nullifiers));
+            for end in ends {
+                assert_eq!(segment.find(&disk, end.fingerprint), Ok(Some(end)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_million_nullifiers_take_little_more_than_their_entropy_and_about_one_read_each() {
+        let disk = MemoryDisk::default();
+        let nullifiers = spread(0..1_000_000);
+        let segment = write(&disk, SPAN, nullifiers.clone());
+        // 80 - log2(n) + log2(e) bits each, and for a third of them 43 more.
+        let entropy_bytes = (61.5 + 43.0 / 3.0) / 8.0 * 1e6;
+        assert!((segment.index_range().end as f64) < 1.08 * entropy_bytes, "{segment:?}");
+        let mut reads = 0;
+        for nullifier in nullifiers.iter().step_by(100) {
+            let mut search = segment.search(nullifier.fingerprint);
+            while let Some(page) = search.next_page() {
+                search.advance(segment.read(&disk, page..page + 1).unwrap().remove(0));
+                reads += 1;
+            }
+            assert_eq!(search.found, Some(*nullifier));
+        }
+        assert!(reads < 11_000, "{reads}");
+        assert!(segment.is_whole(&disk));
+    }
+
+    #[test]
     fn a_merge_gives_the_same_file_as_writing_everything_at_once() {
         let disk = MemoryDisk::default();
-        let nullifiers =
-            |range: Range<u32>| range.map(|number| nullifier(number, false)).collect::<Vec<_>>();
         let both = Span { start: Epoch(0), end: Epoch(2) };
-        let at_once = write(&disk, both, nullifiers(0..20_000));
-        let first = write(&disk, SPAN, nullifiers(0..19_000));
-        let second = write(&disk, Span { start: Epoch(1), ..both }, nullifiers(19_000..20_000));
+        let at_once = write(&disk, both, spread(0..40_000));
+        let first = write(&disk, SPAN, spread(0..39_000));
+        let second = write(&disk, Span { start: Epoch(1), ..both }, spread(39_000..40_000));
         let sources = vec![first.source(&disk), second.source(&disk)];
-        assert_eq!(Segment::write(&disk, both, 20_000, sources), Ok(at_once));
+        assert_eq!(Segment::write(&disk, both, at_once.counts, sources), Ok(at_once));
         assert!(at_once.is_whole(&disk));
     }
 
     #[test]
     fn a_page_that_is_garbled_misplaced_or_gone_is_never_taken_for_an_answer() {
         let disk = MemoryDisk::default();
-        let nullifiers = Vec::from_iter((0..900).map(|number| nullifier(number, false)));
+        let nullifiers = spread(0..1800);
         let segment = write(&disk, SPAN, nullifiers.clone());
         let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
         let harms: [fn(&mut Vec<u8>); 4] = [
@@ -307,29 +466,61 @@ mod tests {
             let mut file = sound.clone();
             harm(&mut file);
             disk.write(&SPAN.file(), &file);
-            let found: Vec<_> = nullifiers
-                .iter()
-                .map(|nullifier| segment.find(&disk, nullifier.fingerprint))
-                .collect();
+            let find = |nullifier: &Nullifier| segment.find(&disk, nullifier.fingerprint);
+            let found: Vec<_> = nullifiers.iter().map(find).collect();
             assert!(found.contains(&Err(Damaged(segment))) && !found.contains(&Ok(None)));
-            assert!(
-                !segment.is_whole(&disk)
-                    && segment.source(&disk).any(|nullifier| nullifier.is_err())
-            );
+            assert!(!segment.is_whole(&disk));
+            assert!(segment.source(&disk).any(|nullifier| nullifier.is_err()));
         }
     }
 
     #[test]
-    fn spans_cover_every_filed_epoch_once_and_only_ever_merge() {
-        let params = Params { generation_epochs: 21, ..Params::for_epoch_ms(1000) };
-        for (epoch, filed) in (0..70).flat_map(|filed| (0..filed).map(move |epoch| (epoch, filed)))
+    fn a_peer_cannot_leave_a_nullifier_out_even_with_good_checksums() {
+        let honest = MemoryDisk::default();
+        let mut nullifiers = spread(0..40_000);
+        let segment = write(&honest, SPAN, nullifiers.clone());
+        let index = segment.read_index(&honest).unwrap();
+        // The same counts give the same checksum keys.
+        let liar = MemoryDisk::default();
+        let spent = std::mem::replace(&mut nullifiers[1], nullifier(40_000, false));
+        assert_eq!(write(&liar, SPAN, nullifiers).counts, segment.counts);
+        assert_eq!(segment.find(&liar, spent.fingerprint), Ok(None));
+        assert!(segment.read_index(&liar).is_none());
+
+        let holds_spent = |page| {
+            let proof = prove_page(&honest, SPAN, page).unwrap();
+            index.check_page(page, &proof).unwrap().any(|nullifier| nullifier == spent)
+        };
+        let [page] = Vec::from_iter((0..segment.pages).filter(|page| holds_spent(*page)))[..]
+        else {
+            panic!("a nullifier is on one page")
+        };
+        let [true_proof, false_proof] =
+            [&honest, &liar].map(|disk| prove_page(disk, SPAN, page).unwrap());
+        let spliced = |at: usize, from: usize| {
+            [&true_proof[..from], &false_proof[from..at], &true_proof[at..]].concat()
+        };
+        for proof in
+            [false_proof.clone(), spliced(PAGE_BYTES, 0), spliced(PAGE_BYTES, OUT_LEN), Vec::new()]
         {
-            let [now, next] =
-                [filed, filed + 1].map(|filed| Span::of(&params, Epoch(epoch), Epoch(filed)));
-            assert!(now.start.0 <= epoch && epoch < now.end.0 && now.end.0 <= filed);
-            assert_eq!(now, Span::of(&params, now.start, Epoch(filed)));
+            assert!(index.check_page(page, &proof).is_none());
+        }
+        assert!(index.check_page(page ^ 1, &true_proof).is_none());
+        assert!(index.read_chunk(&liar, page / PAGES_PER_CHUNK).is_none());
+    }
+
+    #[test]
+    fn spans_cover_every_flushed_epoch_once_and_only_ever_merge() {
+        let params = Params { generation_epochs: 21, ..Params::for_epoch_ms(1000) };
+        for (epoch, flushed) in
+            (0..70).flat_map(|flushed| (0..flushed).map(move |epoch| (epoch, flushed)))
+        {
+            let [now, next] = [flushed, flushed + 1]
+                .map(|flushed| Span::of(&params, Epoch(epoch), Epoch(flushed)));
+            assert!(now.start.0 <= epoch && epoch < now.end.0 && now.end.0 <= flushed);
+            assert_eq!(now, Span::of(&params, now.start, Epoch(flushed)));
             assert!(next.start <= now.start && now.end <= next.end);
-            assert_eq!(now.is_wanted(&params, Epoch(filed + 1)), now == next);
+            assert_eq!(now.is_wanted(&params, Epoch(flushed + 1)), now == next);
         }
     }
 }

@@ -1,15 +1,18 @@
-//! Every settled epoch, for ever.
+//! Settled epochs: every summary for ever, and the rows of as many as [`History`] has room for.
 //!
 //! The log is pruned, so these files are the only record of old payouts. No snapshot is signed here
-//! until all the epochs before it are on this disk. A file that is missing or damaged is fetched
-//! from a peer, and until then this validator does not count as caught up.
+//! until the recent epochs before it are on this disk. A file that is missing or damaged is fetched from
+//! a peer. If it is recent, this validator does not count as caught up until then. Older ones are
+//! *backfilled* while it serves, and whoever asks for one meanwhile is told to ask another.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tollgate_engine::Watch;
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
@@ -24,11 +27,34 @@ use crate::wire::message::{CHUNK_BYTES, Fetch};
 /// Of the newest epochs, and again of the older ones last read. Driftway's take 50 MB each.
 const CACHED: usize = 2;
 const REPAIRS_AT_ONCE: usize = 4;
+/// After this many, a recent epoch that was found damaged meanwhile goes first.
+const BACKFILL_ROUND: usize = 256;
+/// The one member that still has an epoch's rows may be the last to connect.
+const AWAIT_ALL_PEERS: Duration = Duration::from_secs(60);
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
 const REPAIR_RETRY: Duration = Duration::from_millis(300);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
+/// How much of the settled epochs' rows a validator keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    /// The newest epochs, which are kept whatever their size, and fetched before it answers. The default
+    /// is as far as a relay that was away looks back.
+    pub recent_epochs: NonZeroU64,
+    /// Once the files take this much, older epochs keep only their certified summaries. The default is
+    /// five weeks of Driftway's, or years of a network of 1,000 relays.
+    pub max_bytes: u64,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { recent_epochs: const { NonZeroU64::new(144).unwrap() }, max_bytes: 50_000_000_000 }
+    }
+}
+
 pub struct Archive {
+    history: History,
     context: Arc<Context>,
     peers: Arc<Peers>,
     state: Watch<State>,
@@ -46,15 +72,17 @@ struct State {
     pending: BTreeMap<Epoch, EpochSummary>,
     missing: BTreeSet<Epoch>,
     recent: BTreeMap<Epoch, Arc<Settled>>,
+    /// Since nothing was last missing.
+    fetched_bytes: u64,
 }
 
 impl Archive {
-    pub fn start(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
+    pub fn start(context: Arc<Context>, peers: Arc<Peers>, history: History) -> Arc<Self> {
         let state = Default::default();
         let older = Default::default();
         let last_read = Default::default();
-        let archive = Arc::new(Self { context, peers, state, older, last_read });
-        archive.context.spawn(archive.clone().repair());
+        let archive = Arc::new(Self { history, context, peers, state, older, last_read });
+        archive.context.spawn(archive.clone().backfill());
         archive.context.spawn(archive.clone().scrub());
         archive
     }
@@ -64,7 +92,7 @@ impl Archive {
         let disk = self.context.disk.clone();
         let names = self.context.host.compute(move || disk.list(EPOCHS_DIR)).await;
         let stored: BTreeSet<u64> = names.iter().flat_map(|name| name.parse()).collect();
-        self.state.update(|state| {
+        self.update(|state| {
             let next = settled.map_or(Epoch(0), Epoch::next);
             let absent = (state.next.0..next.0).filter(|epoch| !stored.contains(epoch));
             state.missing.extend(absent.map(Epoch));
@@ -123,11 +151,17 @@ impl Archive {
         self.state.read(|state| state.missing.is_empty())
     }
 
-    /// Waits until this epoch and all before it are on disk.
+    pub fn has_recent(&self) -> bool {
+        self.state.read(|state| self.oldest_recent_missing(state).is_none())
+    }
+
+    /// Waits until this epoch and the recent ones before it are on disk.
     pub async fn durable_through(&self, settled: Option<Epoch>) {
         let later = |epoch: Option<&Epoch>| epoch.is_none_or(|epoch| Some(*epoch) > settled);
         self.state
-            .until(|state| later(state.missing.first()) && later(state.pending.keys().next()))
+            .until(|state| {
+                later(self.oldest_recent_missing(state)) && later(state.pending.keys().next())
+            })
             .await;
     }
 
@@ -143,10 +177,14 @@ impl Archive {
         let disk = self.context.disk.clone();
         let network = self.context.network.clone();
         let read = move || {
-            Settled::from_file(&network, epoch, &disk.read(&name(epoch), 0, Settled::MAX_BYTES)?)
+            let file = disk.read(&name(epoch), 0, Settled::MAX_BYTES)?;
+            if Settled::is_pruned(&file) {
+                return Some(Err(RpcError::Pruned));
+            }
+            Settled::from_file(&network, epoch, &file).map(Ok)
         };
         let (read, _guard) = self.context.host.compute(move || (read(), guard)).await;
-        let settled = Arc::new(read.ok_or_else(|| self.damaged(epoch))?);
+        let settled = Arc::new(read.ok_or_else(|| self.damaged(epoch))??);
         let mut last_read = self.last_read.lock();
         last_read.push_front(settled.clone());
         last_read.truncate(CACHED);
@@ -206,68 +244,138 @@ impl Archive {
 
     fn damaged(&self, epoch: Epoch) -> RpcError {
         tracing::warn!(%epoch, "an epoch's file is damaged, and will be fetched again");
-        self.state.update(|state| state.missing.insert(epoch));
+        self.update(|state| {
+            state.missing.insert(epoch);
+        });
         RpcError::CatchingUp
     }
 
-    async fn repair(self: Arc<Self>) {
+    /// Newest first.
+    async fn backfill(self: Arc<Self>) {
+        let newest = |state: &State| {
+            Vec::from_iter(state.missing.iter().rev().take(BACKFILL_ROUND).copied())
+        };
         loop {
-            let missing = |state: &State| state.missing.iter().rev().copied().collect::<Vec<_>>();
             self.state.until(|state| !state.missing.is_empty()).await;
-            let repair = async |epoch| {
-                for attempt in self.peers.attempts(FETCH_WITHIN) {
-                    if self.fetch(attempt, epoch).await.is_some() {
-                        self.state.update(|state| state.missing.remove(&epoch));
-                        break;
-                    }
-                }
-            };
-            stream::iter(self.state.read(missing))
-                .for_each_concurrent(REPAIRS_AT_ONCE, repair)
-                .await;
-            self.context.host.sleep(REPAIR_RETRY).await;
+            let began = self.context.now();
+            while !self.is_whole() {
+                let committee = self.context.committee();
+                let enough_pruned = match self.context.now() < began + AWAIT_ALL_PEERS {
+                    true => committee.members().iter().filter(|id| **id != self.context.me).count(),
+                    false => committee.max_faults() + 1,
+                };
+                stream::iter(self.state.read(newest))
+                    .for_each_concurrent(REPAIRS_AT_ONCE, |epoch| self.repair(epoch, enough_pruned))
+                    .await;
+                self.context.host.sleep(REPAIR_RETRY).await;
+            }
         }
     }
 
-    async fn fetch(&self, attempt: Attempt, epoch: Epoch) -> Option<()> {
+    /// Makes one try at each peer. An epoch that there is room for is taken without its rows only if no
+    /// peer sends them, and so many have pruned it. That is always more than may lie.
+    async fn repair(&self, epoch: Epoch, enough_pruned: usize) {
+        let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
+        let mut pruned_by = BTreeSet::new();
+        let mut file = None;
+        for attempt in self.peers.attempts(FETCH_WITHIN) {
+            let Some(fetched) = self.fetch(attempt, epoch, wants_rows).await else { continue };
+            if !wants_rows || !Settled::is_pruned(&fetched) {
+                file = Some(fetched);
+                break;
+            }
+            pruned_by.insert(attempt.peer);
+            if pruned_by.len() >= enough_pruned {
+                file = Some(fetched);
+            }
+        }
+        let Some(file) = file else { return };
+        let bytes = file.len() as u64;
+        let disk = self.context.disk.clone();
+        self.context.host.compute(move || disk.write(&name(epoch), &file)).await;
+        self.update(|state| {
+            state.missing.remove(&epoch);
+            state.fetched_bytes =
+                if state.missing.is_empty() { 0 } else { state.fetched_bytes + bytes };
+        });
+    }
+
+    /// An epoch's file, checked: with all of its rows, or pruned.
+    async fn fetch(&self, attempt: Attempt, epoch: Epoch, wants_rows: bool) -> Option<Vec<u8>> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
             let piece = self.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
             file.extend_from_slice(&piece);
-            if piece.len() != CHUNK_BYTES {
+            if piece.len() != CHUNK_BYTES || !wants_rows {
                 break;
             }
         }
-        let disk = self.context.disk.clone();
         let network = self.context.network.clone();
-        let keep = move || {
-            let settled = Settled::from_file(&network, epoch, &file)?;
-            disk.write(&name(epoch), &settled.to_file());
-            Some(())
+        let check = move || match wants_rows && !Settled::is_pruned(&file) {
+            true => Some(Settled::from_file(&network, epoch, &file)?.to_file()),
+            false => Some(Settled::pruned_file(&Settled::summary_of(&network, epoch, &file)?)),
         };
-        self.context.host.compute(keep).await
+        self.context.host.compute(check).await
     }
 
-    /// Finds damage while peers still have good copies, instead of when somebody asks.
+    /// Finds damage while peers still have good copies, instead of when somebody asks, and prunes the
+    /// rows that there is no more room for.
     async fn scrub(self: Arc<Self>) {
         self.state.until(|state| state.next > Epoch(0)).await;
         loop {
+            let mut newer_bytes = 0;
             for epoch in (0..self.state.read(|state| state.next.0)).rev().map(Epoch) {
-                let stored =
-                    |state: &State| !state.pending.contains_key(&epoch) && state.can_show(epoch);
-                let disk = self.context.disk.clone();
-                let read = move || disk.read(&name(epoch), 0, Settled::MAX_BYTES);
-                let whole = move || read().is_some_and(|file| Settled::is_whole(&file));
-                let began = self.context.now();
-                if self.state.read(stored) && !self.context.host.compute(whole).await {
-                    self.damaged(epoch);
+                let (is_stored, keeps_rows) = self.state.read(|state| {
+                    let is_stored = !state.pending.contains_key(&epoch) && state.can_show(epoch);
+                    (is_stored, self.has_room(state, epoch, newer_bytes))
+                });
+                if !is_stored {
+                    continue;
                 }
-                // Years of epochs take hours to read, and the log needs the disk meanwhile.
+                let context = self.context.clone();
+                let scrub = move || scrub_file(&context.network, &*context.disk, epoch, keeps_rows);
+                let began = self.context.now();
+                match self.context.host.compute(scrub).await {
+                    Some(bytes) => newer_bytes += bytes,
+                    None => drop(self.damaged(epoch)),
+                }
+                // Weeks of epochs take many minutes to read, and the log needs the disk meanwhile.
                 self.context.host.sleep(4 * (self.context.now() - began)).await;
             }
             self.context.host.sleep(SCRUB_EVERY).await;
         }
     }
+
+    /// Whether to keep an epoch's rows, when the files of later epochs take so many bytes.
+    fn has_room(&self, state: &State, epoch: Epoch, newer_bytes: u64) -> bool {
+        epoch >= self.oldest_recent(state) || newer_bytes < self.history.max_bytes
+    }
+
+    fn oldest_recent(&self, state: &State) -> Epoch {
+        Epoch(state.next.0.saturating_sub(self.history.recent_epochs.get()))
+    }
+
+    fn oldest_recent_missing<'a>(&self, state: &'a State) -> Option<&'a Epoch> {
+        state.missing.range(self.oldest_recent(state)..).next()
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        self.state.update(|state| {
+            change(state);
+            self.context.metrics.missing_epochs.set(state.missing.len() as i64);
+        });
+    }
+}
+
+/// Checks an epoch's file, and returns the bytes of it that are kept, unless it is damaged.
+fn scrub_file(network: &Network, disk: &dyn Disk, epoch: Epoch, keeps_rows: bool) -> Option<u64> {
+    let mut file =
+        disk.read(&name(epoch), 0, Settled::MAX_BYTES).filter(|file| Settled::is_whole(file))?;
+    if !keeps_rows && !Settled::is_pruned(&file) {
+        file = Settled::pruned_file(&Settled::summary_of(network, epoch, &file)?);
+        disk.write(&name(epoch), &file);
+    }
+    Some(file.len() as u64)
 }
 
 impl State {

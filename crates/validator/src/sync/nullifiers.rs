@@ -1,50 +1,57 @@
-//! The nullifiers of notes that the ledger has filed: on disk, in a few sorted [segments](crate::storage::segment).
+//! The nullifiers that the ledger has flushed: on disk, in a few sorted [segments](crate::storage::segment).
 //!
-//! Each snapshot files the epochs before its own, and lists the segments that then hold everything. Which
-//! those are follows from the epoch alone, so the list is certified with the snapshot, and a segment
-//! from a peer is checked against it. The ledger forgets nullifiers only once their segment is durable here,
-//! whenever that is, so no block ever waits for one to be written.
+//! Each snapshot flushes the epochs before its own, and lists the segments that then hold everything.
+//! Which those are follows from the epoch alone, so the list is certified with the snapshot, and every
+//! page from a peer is checked against it. The ledger drops nullifiers only once their segment is durable
+//! here, whenever that is, so no block ever waits for one to be written.
 //!
-//! A damaged segment is fetched again, and until then whatever needs it waits. If peers have merged it
-//! away, the executor is seen to be stuck, and goes on from their next snapshot.
+//! A segment that is missing or damaged is *backfilled* from peers. Meanwhile lookups read its pages from
+//! them, each with a Merkle proof. So a wiped validator waits only for the [hot](Catalogue::is_hot)
+//! segments, however many years the network has run. If peers have merged a needed segment away, the
+//! executor is seen to be stuck, and goes on from their next snapshot.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
-use tollgate_ledger::{FlushedNullifiers, Lookup};
+use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, Semaphore};
+use tollgate_engine::Watch;
+use tollgate_ledger::{Fingerprint, FlushedNullifiers, Lookup, Nullifier};
 use tollgate_protocol::{Checked, Epoch, Verified};
 
 use crate::context::Context;
 use crate::storage::catalogue::{Catalogue, Found};
 use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
-use crate::storage::segment::{self, Damaged, Segment};
-use crate::sync::peers::{Attempt, Peers};
+use crate::storage::segment::{self, Damaged, Index, Segment};
+use crate::sync::peers::Peers;
 use crate::wire::message::{CHUNK_BYTES, Fetch, Span};
 
 /// A disk answers many reads at once hardly slower than one.
-const THREADS_AT_MOST: usize = 16;
-const LOOKUPS_AT_LEAST: usize = 32;
-/// Several seconds of Driftway's.
-const REMEMBERED: usize = 50_000;
-/// At 100 Mbit/s.
-const CHUNK_WITHIN: Duration = Duration::from_millis(20);
-const CHUNKS_AT_ONCE: usize = 8;
-const REPAIR_RETRY: Duration = Duration::from_millis(500);
+const MAX_THREADS: usize = 16;
+const MIN_LOOKUPS_PER_THREAD: usize = 32;
+/// Several seconds of Driftway's lookups.
+const CACHED_LOOKUPS: usize = 50_000;
+/// With [`Download::background`], this stays within the reads that one peer serves at a time.
+const CONCURRENT_PAGES: usize = 32;
+const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(500);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 pub struct NullifierStore {
     context: Arc<Context>,
     peers: Arc<Peers>,
     current: Mutex<Current>,
-    /// How far the newest finished snapshot had filed.
+    /// The current segments whose files are missing or damaged.
+    missing: Watch<BTreeMap<Span, Arc<Missing>>>,
+    /// How far the newest finished snapshot had flushed.
     kept: Mutex<Epoch>,
-    /// Held by whoever writes a file, until the last write is over even if it was cancelled.
-    write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held by whoever changes a segment's file, until the last write is over even if it was cancelled.
+    write_lock: Arc<AsyncMutex<()>>,
+    for_snapshot: Download,
+    page_reads: Semaphore,
 }
 
 #[derive(Default)]
@@ -54,89 +61,137 @@ struct Current {
     answers: [HashMap<Lookup, Found>; 2],
 }
 
-type WriteGuard = Arc<OwnedMutexGuard<()>>;
+/// A segment that is to be had only from peers.
+struct Missing {
+    segment: Segment,
+    index: OnceCell<Arc<Index>>,
+}
 
-impl NullifierStore {
-    pub fn start(context: Arc<Context>, peers: Arc<Peers>, catalogue: Catalogue) -> Arc<Self> {
-        let kept = Mutex::new(catalogue.filed);
-        let current = Default::default();
-        let write_lock = Default::default();
-        let nullifiers = Arc::new(Self { context, peers, current, kept, write_lock });
-        nullifiers.adopt(catalogue);
-        nullifiers.context.spawn(nullifiers.clone().scrub());
-        nullifiers
+/// Where one segment at a time is put together, and how fast.
+struct Download {
+    file: &'static str,
+    /// Held like [`NullifierStore::write_lock`].
+    lock: Arc<AsyncMutex<()>>,
+    concurrent_chunks: usize,
+}
+
+impl Download {
+    /// 10 MiB in flight, which fills 1 Gbit/s at 80 ms.
+    fn for_snapshot() -> Self {
+        Self { file: "notes/incoming", lock: Arc::default(), concurrent_chunks: 40 }
     }
 
-    /// The nullifiers of all epochs before this are here.
-    pub fn filed(&self) -> Epoch {
-        self.current().filed
+    /// It shares each link with the log's batches, so it keeps little queued ahead of them.
+    fn background() -> Self {
+        Self { file: "notes/backfill", lock: Arc::default(), concurrent_chunks: 8 }
+    }
+}
+
+impl NullifierStore {
+    /// It blocks, to see which segments are on the disk.
+    pub fn start(context: Arc<Context>, peers: Arc<Peers>, catalogue: Catalogue) -> Arc<Self> {
+        let absent = absent(&catalogue, &*context.disk);
+        let store = Arc::new(Self {
+            context,
+            peers,
+            current: Mutex::default(),
+            missing: Watch::default(),
+            kept: Mutex::new(catalogue.flushed),
+            write_lock: Arc::default(),
+            for_snapshot: Download::for_snapshot(),
+            page_reads: Semaphore::new(CONCURRENT_PAGES),
+        });
+        store.set_catalogue(catalogue, absent);
+        store.context.spawn(store.clone().backfill());
+        store.context.spawn(store.clone().scrub());
+        store
+    }
+
+    /// The nullifiers of all epochs before this are in the store.
+    pub fn flushed(&self) -> Epoch {
+        self.current().flushed
+    }
+
+    /// Whether every segment is on this disk, as far as is known.
+    pub fn is_whole(&self) -> bool {
+        self.missing.read(BTreeMap::is_empty)
     }
 
     /// Answers each lookup, however long that takes. It is safe to cancel.
     pub async fn look_up(&self, lookups: &[Lookup]) -> Vec<Found> {
-        let each = lookups.len().div_ceil(THREADS_AT_MOST).max(LOOKUPS_AT_LEAST);
-        loop {
-            match try_join_all(lookups.chunks(each).map(|some| self.search(some))).await {
-                Ok(found) => return found.concat(),
-                Err(Damaged(segment)) => self.repair(segment).await,
-            }
-        }
+        let each = lookups.len().div_ceil(MAX_THREADS).max(MIN_LOOKUPS_PER_THREAD);
+        let look_up = async |lookups: &[Lookup]| match self.search_disk(lookups).await {
+            Ok(found) => found,
+            Err(_) => join_all(lookups.iter().map(|lookup| self.search_with_peers(lookup))).await,
+        };
+        join_all(lookups.chunks(each).map(look_up)).await.concat()
+    }
+
+    /// Whether these lookups need no segment that is known to be missing.
+    pub fn can_answer_alone(&self, lookups: &[Lookup]) -> bool {
+        let catalogue = self.current();
+        let params = self.context.network.params();
+        let mut needed = lookups.iter().flat_map(|lookup| catalogue.candidates(params, lookup));
+        self.missing.read(|missing| !needed.any(|segment| missing.contains_key(&segment.span)))
     }
 
     /// Does a batch's reading on one thread, as part of checking it. Then its block need not wait for
     /// the disk, and whoever sends costly lookups uses up their own share of the checking.
     pub async fn read_ahead(&self, batch: &[Verified<Checked>]) {
         let lookups = Lookup::all(self.context.network.params(), self.context.tip().epoch, batch);
-        // Damage is for the executor to find, which must wait for it to be repaired.
-        self.search(&lookups).await.ok();
+        // What is missing here is left to the executor, which asks peers.
+        self.search_disk(&lookups).await.ok();
     }
 
     /// Writes what a snapshot has given up, and returns the catalogue for it. There is none if that
     /// takes a damaged segment, or a peer's snapshot has overtaken it.
-    pub async fn file(&self, filing: FlushedNullifiers) -> Option<Catalogue> {
+    pub async fn flush(&self, batch: FlushedNullifiers) -> Option<Catalogue> {
         let write_lock = self.write_lock.clone().lock_owned().await;
         let context = self.context.clone();
         let before = self.current();
-        if before.filed > filing.before {
+        if before.flushed > batch.before {
             return None;
         }
         let extend = move || {
             let _write_lock = write_lock;
-            before.extend(context.network.params(), &*context.disk, filing)
+            before.extend(context.network.params(), &*context.disk, batch)
         };
         match self.context.host.compute(extend).await {
             Ok(catalogue) => {
-                self.adopt(catalogue.clone());
+                self.set_catalogue(catalogue.clone(), Vec::new());
                 Some(catalogue)
             }
             Err(Damaged(segment)) => {
-                self.repair(segment).await;
+                self.mark_missing(segment);
                 None
             }
         }
     }
 
-    /// Gets the segments of a peer's snapshot that are not here. It is safe to cancel.
+    /// Gets the hot segments of a peer's snapshot that are not here. It is safe to cancel.
     pub async fn fetch(&self, catalogue: &Catalogue) -> Option<()> {
         let own = self.current();
-        for segment in catalogue.segments.iter().filter(|segment| !own.segments.contains(segment)) {
-            self.obtain(*segment).await?;
+        for segment in &catalogue.segments {
+            let is_here = own.segments.contains(segment)
+                && !self.missing.read(|missing| missing.contains_key(&segment.span));
+            if !is_here && catalogue.is_hot(self.context.network.params(), segment) {
+                self.download(&Missing::new(*segment), &self.for_snapshot).await?;
+            }
         }
         Some(())
     }
 
-    /// Goes by a catalogue whose segments are durable here, unless it has a later one.
-    pub fn adopt(&self, catalogue: Catalogue) {
-        let mut current = self.current.lock();
-        if catalogue.filed >= current.catalogue.filed {
-            self.context.metrics.flushed_nullifiers.set(catalogue.nullifiers() as i64);
-            *current = Current { catalogue: Arc::new(catalogue), ..Current::default() };
-        }
+    /// Goes by the catalogue of a peer's snapshot, unless it has a later one.
+    pub async fn adopt(&self, catalogue: Catalogue) {
+        let disk = self.context.disk.clone();
+        let survey = move || (absent(&catalogue, &*disk), catalogue);
+        let (absent, catalogue) = self.context.host.compute(survey).await;
+        self.set_catalogue(catalogue, absent);
     }
 
-    /// A snapshot that had filed this far is finished. Deletes what neither it nor the one before needs.
-    pub async fn prune(&self, filed: Epoch) {
-        let older = std::mem::replace(&mut *self.kept.lock(), filed).min(filed);
+    /// A snapshot that had flushed this far is finished. Deletes what neither it nor the one before needs.
+    pub async fn prune(&self, flushed: Epoch) {
+        let older = std::mem::replace(&mut *self.kept.lock(), flushed).min(flushed);
         let context = self.context.clone();
         let delete = move || {
             let names = context.disk.list(NOTES_DIR);
@@ -148,17 +203,63 @@ impl NullifierStore {
         self.context.host.compute(delete).await;
     }
 
-    /// Answers [`Fetch::Notes`].
-    pub async fn serve(&self, span: Span, chunk: u64) -> Option<Vec<u8>> {
-        let disk = self.context.disk.clone();
-        self.context.host.compute(move || segment::read_chunk(&*disk, span, chunk)).await
+    /// Answers [`Fetch::Nullifiers`].
+    pub async fn serve(&self, span: Span, offset: u64) -> Option<Vec<u8>> {
+        self.on_disk(move |disk| segment::read_at(disk, span, offset)).await
+    }
+
+    /// Answers [`Fetch::NullifierPage`].
+    pub async fn serve_page(&self, span: Span, page: u64) -> Option<Vec<u8>> {
+        self.on_disk(move |disk| segment::prove_page(disk, span, page)).await
     }
 
     fn current(&self) -> Arc<Catalogue> {
         self.current.lock().catalogue.clone()
     }
 
-    async fn search(&self, lookups: &[Lookup]) -> Result<Vec<Found>, Damaged> {
+    fn set_catalogue(&self, catalogue: Catalogue, absent: Vec<Segment>) {
+        let mut current = self.current.lock();
+        if catalogue.flushed < current.catalogue.flushed {
+            return;
+        }
+        let bytes: u64 = catalogue.segments.iter().map(|segment| segment.index_range().end).sum();
+        self.context.metrics.flushed_nullifiers.set(catalogue.nullifiers() as i64);
+        self.context.metrics.nullifier_bytes.set(bytes as i64);
+        self.update_missing(|missing| {
+            missing.retain(|_, missing| catalogue.segments.contains(&missing.segment));
+            for segment in absent {
+                missing.entry(segment.span).or_insert_with(|| Missing::new(segment));
+            }
+        });
+        *current = Current { catalogue: Arc::new(catalogue), ..Current::default() };
+    }
+
+    /// Has a segment backfilled, unless it was only deleted under its reader.
+    fn mark_missing(&self, segment: Segment) -> Option<Arc<Missing>> {
+        let current = self.current.lock();
+        if !current.catalogue.segments.contains(&segment) {
+            return None;
+        }
+        let damaged = || {
+            tracing::warn!(file = segment.span.file(), "a file of nullifiers is damaged");
+            Missing::new(segment)
+        };
+        Some(
+            self.update_missing(|missing| {
+                missing.entry(segment.span).or_insert_with(damaged).clone()
+            }),
+        )
+    }
+
+    fn update_missing<T>(&self, change: impl FnOnce(&mut BTreeMap<Span, Arc<Missing>>) -> T) -> T {
+        self.missing.update(|missing| {
+            let result = change(missing);
+            self.context.metrics.missing_segments.set(missing.len() as i64);
+            result
+        })
+    }
+
+    async fn search_disk(&self, lookups: &[Lookup]) -> Result<Vec<Found>, Damaged> {
         let catalogue = {
             let Current { catalogue, answers } = &*self.current.lock();
             let known = |lookup| match catalogue.segments.is_empty() {
@@ -180,7 +281,7 @@ impl NullifierStore {
         let found = self.context.host.compute(search).await?;
         let Current { catalogue: current, answers: [newer, older] } = &mut *self.current.lock();
         if Arc::ptr_eq(current, &catalogue) {
-            if newer.len() >= REMEMBERED {
+            if newer.len() >= CACHED_LOOKUPS {
                 *older = std::mem::take(newer);
             }
             newer.extend(lookups.iter().cloned().zip(found.iter().copied()));
@@ -188,79 +289,151 @@ impl NullifierStore {
         Ok(found)
     }
 
-    /// Makes one try, unless the segment was only deleted under its reader.
-    async fn repair(&self, segment: Segment) {
-        if self.current().segments.contains(&segment) {
-            tracing::warn!(
-                file = segment.span.file(),
-                "a file of notes is damaged, and is fetched"
-            );
-            if self.obtain(segment).await.is_none() {
-                self.context.host.sleep(REPAIR_RETRY).await;
+    /// Tries until every segment that the answer depends on has been read, here or at a peer.
+    async fn search_with_peers(&self, lookup: &Lookup) -> Found {
+        let params = self.context.network.params();
+        'retry: loop {
+            let catalogue = self.current();
+            let candidates: Vec<_> = catalogue.candidates(params, lookup).copied().collect();
+            let searches =
+                candidates.iter().map(|segment| self.search_segment(*segment, lookup.fingerprint));
+            for (segment, result) in candidates.iter().zip(join_all(searches).await) {
+                match result {
+                    Ok(None) => {}
+                    Ok(Some(nullifier)) => {
+                        return Some((segment.span.generation(params), nullifier.denomination));
+                    }
+                    Err(Damaged(_)) => {
+                        self.context.host.sleep(RETRY).await;
+                        continue 'retry;
+                    }
+                }
             }
+            return None;
         }
     }
 
-    async fn obtain(&self, segment: Segment) -> Option<()> {
-        let write_lock = Arc::new(self.write_lock.clone().lock_owned().await);
-        if self.is_whole(segment).await {
-            return Some(());
-        }
-        let chunks = u32::try_from(segment.chunks()).unwrap_or(u32::MAX);
-        for attempt in self.peers.attempts(Duration::from_secs(2) + CHUNK_WITHIN * chunks) {
-            if self.download(attempt, segment, &write_lock).await == Some(true) {
-                return Some(());
-            }
-        }
-        None
-    }
-
-    /// Whether the peer's file was the right one. Pages of a wrong one must never be read, since a
-    /// liar can make their checksums, so it has another name until it is known to be right.
-    async fn download(
+    async fn search_segment(
         &self,
-        attempt: Attempt,
         segment: Segment,
-        write_lock: &WriteGuard,
-    ) -> Option<bool> {
-        let span = segment.span;
-        let mut hasher = blake3::Hasher::new();
-        let mut unsynced = Vec::new();
-        self.change(write_lock, |disk| disk.remove(segment::INCOMING)).await;
-        let ask = |chunk| self.peers.ask_in(attempt, Fetch::Notes { span, chunk });
-        let mut chunks = stream::iter(0..segment.chunks()).map(ask).buffered(CHUNKS_AT_ONCE);
-        for left in (0..segment.chunks()).rev() {
-            unsynced.extend(chunks.next().await?.filter(|bytes| bytes.len() <= CHUNK_BYTES)?);
-            if unsynced.len() >= SYNC_BYTES || left == 0 {
-                let bytes = std::mem::take(&mut unsynced);
-                hasher.update(&bytes);
-                self.change(write_lock, move |disk| disk.append(segment::INCOMING, &bytes)).await;
-            }
+        wanted: Fingerprint,
+    ) -> Result<Option<Nullifier>, Damaged> {
+        let _permit = self.page_reads.acquire().await;
+        if let Ok(found) = self.on_disk(move |disk| segment.find(disk, wanted)).await {
+            return Ok(found);
         }
-        let is_right = *hasher.finalize().as_bytes() == segment.digest.0;
-        if is_right {
-            self.change(write_lock, move |disk| disk.rename(segment::INCOMING, &span.file())).await;
+        let missing = self.mark_missing(segment).ok_or(Damaged(segment))?;
+        let index = self.index(&missing).await.ok_or(Damaged(segment))?;
+        let mut search = segment.search(wanted);
+        while let Some(page) = search.next_page() {
+            let want = Fetch::NullifierPage { span: segment.span, page };
+            let proved = self.peers.ask_any(want, |proof| index.check_page(page, &proof)).await;
+            search.advance(proved.ok_or(Damaged(segment))?);
+            self.context.metrics.borrowed_pages.inc();
         }
-        Some(is_right)
+        Ok(search.found)
     }
 
-    async fn change(
+    /// A segment's index, from the file here if that part of it is sound, or else from a peer.
+    async fn index(&self, missing: &Missing) -> Option<Arc<Index>> {
+        let segment = missing.segment;
+        let obtain = async || {
+            if let Some(index) = self.on_disk(move |disk| segment.read_index(disk)).await {
+                return Ok(Arc::new(index));
+            }
+            for attempt in self.peers.attempts(INDEX_TIMEOUT) {
+                let ask = |offset| {
+                    self.peers.ask_in(attempt, Fetch::Nullifiers { span: segment.span, offset })
+                };
+                let pieces = join_all(segment.index_range().step_by(CHUNK_BYTES).map(ask)).await;
+                let bytes = pieces.into_iter().flatten().flatten().collect();
+                if let Some(index) = segment.check_index(bytes) {
+                    return Ok(Arc::new(index));
+                }
+            }
+            Err(())
+        };
+        missing.index.get_or_try_init(obtain).await.ok().cloned()
+    }
+
+    /// Puts a segment's file together from the chunks that are sound here, and the rest from all peers
+    /// at once. It is safe to cancel.
+    async fn download(&self, missing: &Missing, download: &Download) -> Option<()> {
+        let segment = missing.segment;
+        let lock = Arc::new(download.lock.clone().lock_owned().await);
+        if !self.on_disk(move |disk| segment.is_whole(disk)).await {
+            let index = self.index(missing).await?;
+            let file = download.file;
+            self.while_holding(&lock, move |disk| disk.remove(file)).await;
+            let chunks = stream::iter(0..segment.chunks())
+                .map(|chunk| self.chunk(segment.span, &index, chunk));
+            let mut chunks = chunks.buffered(download.concurrent_chunks);
+            let mut unsynced = Vec::new();
+            while let Some(chunk) = chunks.next().await {
+                unsynced.extend(chunk?);
+                if unsynced.len() >= SYNC_BYTES {
+                    let bytes = std::mem::take(&mut unsynced);
+                    self.while_holding(&lock, move |disk| disk.append(file, &bytes)).await;
+                }
+            }
+            unsynced.extend(&index.bytes);
+            let write_lock = self.write_lock.clone().lock_owned().await;
+            let finish = move |disk: &dyn Disk| {
+                let _write_lock = write_lock;
+                disk.append(file, &unsynced);
+                disk.rename(file, &segment.span.file());
+            };
+            self.while_holding(&lock, finish).await;
+        }
+        self.update_missing(|missing| missing.remove(&segment.span));
+        Some(())
+    }
+
+    async fn chunk(&self, span: Span, index: &Arc<Index>, chunk: u64) -> Option<Vec<u8>> {
+        let local = index.clone();
+        if let Some(bytes) = self.on_disk(move |disk| local.read_chunk(disk, chunk)).await {
+            return Some(bytes);
+        }
+        let want = Fetch::Nullifiers { span, offset: chunk * CHUNK_BYTES as u64 };
+        self.peers.ask_any(want, |bytes| index.check_chunk(chunk, bytes)).await
+    }
+
+    async fn on_disk<T: Send + 'static>(
         &self,
-        write_lock: &WriteGuard,
+        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> T {
+        let disk = self.context.disk.clone();
+        self.context.host.compute(move || work(&*disk)).await
+    }
+
+    async fn while_holding(
+        &self,
+        lock: &Arc<OwnedMutexGuard<()>>,
         change: impl FnOnce(&dyn Disk) + Send + 'static,
     ) {
-        let disk = self.context.disk.clone();
-        let write_lock = write_lock.clone();
-        let change = move || {
-            let _write_lock = write_lock;
-            change(&*disk);
-        };
-        self.context.host.compute(change).await;
+        let lock = lock.clone();
+        self.on_disk(move |disk| {
+            let _lock = lock;
+            change(disk);
+        })
+        .await;
     }
 
-    async fn is_whole(&self, segment: Segment) -> bool {
-        let disk = self.context.disk.clone();
-        self.context.host.compute(move || segment.is_whole(&*disk)).await
+    /// Newest first, since those are read most.
+    async fn backfill(self: Arc<Self>) {
+        let download = Download::background();
+        loop {
+            self.missing.until(|missing| !missing.is_empty()).await;
+            self.context.host.sleep(RETRY).await;
+            for missing in self.missing.get().into_values().rev() {
+                let is_done = |all: &BTreeMap<Span, _>| !all.contains_key(&missing.segment.span);
+                tokio::select! {
+                    biased;
+                    () = self.missing.until(is_done) => {}
+                    _ = self.download(&missing, &download) => {}
+                }
+            }
+        }
     }
 
     /// Old generations are hardly ever read, and damage must be found while peers have good copies.
@@ -272,12 +445,24 @@ impl NullifierStore {
         loop {
             for &segment in &self.current().segments {
                 let began = context.now();
-                if !self.is_whole(segment).await {
-                    self.repair(segment).await;
+                if !self.on_disk(move |disk| segment.is_whole(disk)).await {
+                    self.mark_missing(segment);
                 }
                 host.sleep(4 * (context.now() - began)).await;
             }
             host.sleep(SCRUB_EVERY).await;
         }
     }
+}
+
+impl Missing {
+    fn new(segment: Segment) -> Arc<Self> {
+        Arc::new(Self { segment, index: OnceCell::new() })
+    }
+}
+
+/// The segments whose files were never finished on this disk. It blocks.
+fn absent(catalogue: &Catalogue, disk: &dyn Disk) -> Vec<Segment> {
+    let is_absent = |segment: &Segment| segment.read_index(disk).is_none();
+    catalogue.segments.iter().copied().filter(is_absent).collect()
 }

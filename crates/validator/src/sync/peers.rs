@@ -90,6 +90,20 @@ impl Peers {
         self.context.host.within(left, self.ask_chunk(attempt.peer, want)).await?
     }
 
+    /// The first answer that passes `check`. Peers are asked one at a time from a random start, so
+    /// many such calls are spread over all of them. One whose answer fails is then asked last.
+    pub async fn ask_any<T>(&self, want: Fetch, check: impl Fn(Vec<u8>) -> Option<T>) -> Option<T> {
+        let mut peers = self.shuffled();
+        self.put_laggards_last(&mut peers);
+        for peer in peers {
+            match self.ask_chunk(peer, want).await.and_then(&check) {
+                Some(checked) => return Some(checked),
+                None => self.note_pace(peer, TIMEOUT),
+            }
+        }
+        None
+    }
+
     /// A chunk of a file, by which the peer's pace is judged.
     pub async fn ask_chunk(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         let began = self.context.now();

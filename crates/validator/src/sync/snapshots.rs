@@ -117,9 +117,9 @@ impl Snapshots {
     /// Makes a fetched snapshot the one that a restart goes on from.
     pub async fn adopt(&self, manifest: Manifest, catalogue: Catalogue) {
         self.due.set(None);
-        let filed = catalogue.filed;
-        self.nullifiers.adopt(catalogue);
-        self.finish(manifest, filed).await;
+        let flushed = catalogue.flushed;
+        self.nullifiers.adopt(catalogue).await;
+        self.finish(manifest, flushed).await;
     }
 
     async fn offers(
@@ -203,10 +203,10 @@ impl Snapshots {
             let height = position.engine_state.height();
             let disk = context.disk.clone();
             let began = context.now();
-            let file = move || (position.ledger.flush_nullifiers(), position);
-            let (filing, position) = host.compute(file).await;
-            let Some(catalogue) = self.nullifiers.file(filing).await else { continue };
-            let filed = catalogue.filed;
+            let flush = move || (position.ledger.flush_nullifiers(), position);
+            let (batch, position) = host.compute(flush).await;
+            let Some(catalogue) = self.nullifiers.flush(batch).await else { continue };
+            let flushed = catalogue.flushed;
             let write = move || {
                 snapshot::delete(&*disk, height);
                 snapshot::write(&*disk, position, &catalogue)
@@ -225,7 +225,7 @@ impl Snapshots {
                 _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(LAST_CALL)) } => continue,
             };
             unfinished.keep();
-            if let Some(oldest) = self.finish(Manifest { seal, chunks }, filed).await {
+            if let Some(oldest) = self.finish(Manifest { seal, chunks }, flushed).await {
                 context.engine.prune(oldest);
                 let batches = batches.clone();
                 host.compute(move || batches.prune(oldest)).await;
@@ -234,7 +234,7 @@ impl Snapshots {
     }
 
     /// Returns the height before which the log is no longer needed.
-    async fn finish(&self, manifest: Manifest, filed: Epoch) -> Option<u64> {
+    async fn finish(&self, manifest: Manifest, flushed: Epoch) -> Option<u64> {
         let disk = self.context.disk.clone();
         let saved = manifest.clone();
         self.context.host.compute(move || saved.save(&*disk)).await;
@@ -255,7 +255,7 @@ impl Snapshots {
             }
         };
         self.context.host.compute(delete).await;
-        self.nullifiers.prune(filed).await;
+        self.nullifiers.prune(flushed).await;
         oldest
     }
 }

@@ -6,7 +6,7 @@ use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Digest, Epoch};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// Snapshots and epochs travel in pieces of this size, between which votes can pass.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -45,8 +45,10 @@ pub enum Fetch {
     Snapshot { height: u64, chunk: u32 },
     /// A piece of a settled epoch's file. The last is short.
     Epoch { epoch: Epoch, chunk: u32 },
-    /// A piece of the file of the notes' nullifiers that were made in a span of epochs.
-    Notes { span: Span, chunk: u64 },
+    /// A chunk's worth of the file of the nullifiers that were made in a span of epochs.
+    Nullifiers { span: Span, offset: u64 },
+    /// One page of that file, with the checksums that prove it.
+    NullifierPage { span: Span, page: u64 },
 }
 
 /// The epochs from `start` until just before `end`, all of one generation.

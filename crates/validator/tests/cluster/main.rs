@@ -6,5 +6,6 @@ mod charges;
 mod encryption;
 mod faults;
 mod floods;
+mod history;
 mod rig;
 mod service;

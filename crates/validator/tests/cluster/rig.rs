@@ -16,7 +16,7 @@ use tollgate_protocol::{
     SecretKey, Signed, Spend, Transaction,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
-use tollgate_validator::{Config, Handle, Hooks, RateLimits, Validator};
+use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, Validator};
 
 /// Far longer than anything takes, even on a loaded machine.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -50,6 +50,10 @@ pub async fn eventually<T>(what: &str, attempt: impl AsyncFn() -> Option<T>) -> 
 impl Rig {
     /// Four founders, none started yet, and so many funded validators who are not founders.
     pub fn new(epoch_ms: u64, outsiders: usize) -> Self {
+        Self::with_params(Params::for_epoch_ms(epoch_ms), outsiders)
+    }
+
+    pub fn with_params(params: Params, outsiders: usize) -> Self {
         // Left for `cargo clean`: a validator that is still writing as its folder goes stops the process.
         let mut folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         folder.disable_cleanup(true);
@@ -62,7 +66,7 @@ impl Rig {
             name: "test".into(),
             key: founding.key(),
             mint: founding.mint(),
-            params: Params::for_epoch_ms(epoch_ms),
+            params,
             validators: founding.validators(),
             accounts: (funded.map(|key| Allocation { account: key.id(), amount: Amount(1 << 50) }))
                 .collect(),
@@ -108,6 +112,11 @@ impl Rig {
         self.configs.iter_mut().for_each(|config| config.rate_limits = rate_limits);
     }
 
+    /// Sets how much of the settled epochs one keeps, likewise.
+    pub fn set_history(&mut self, validator: usize, history: History) {
+        self.configs[validator].history = history;
+    }
+
     /// Sets how many threads each checks signatures on, likewise.
     pub fn set_workers(&mut self, workers: usize) {
         self.configs.iter_mut().for_each(|config| config.workers = workers.try_into().ok());
@@ -136,6 +145,12 @@ impl Rig {
 
     pub fn data(&self, validator: usize) -> PathBuf {
         self.configs[validator].data.clone()
+    }
+
+    /// The height of the oldest snapshot on a validator's disk, before which its log is pruned.
+    pub fn oldest_snapshot(&self, validator: usize) -> Option<u64> {
+        let kept = std::fs::read_dir(self.data(validator).join("snapshots")).ok()?.flatten();
+        kept.filter_map(|file| file.path().file_stem()?.to_str()?.parse().ok()).min()
     }
 
     /// An uplink to one validator alone.

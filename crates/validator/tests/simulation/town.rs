@@ -78,6 +78,7 @@ impl Town {
         let machine = self.simulation.machine(key(number).id(), move |boot: Boot| {
             let endpoints: Vec<_> = founding.validators().into_iter().map(endpoint).collect();
             let setup = Setup {
+                history: Default::default(),
                 network: network.clone(),
                 id: key(number).id(),
                 endpoints: endpoints.clone(),

@@ -41,6 +41,10 @@ fn frame_or_excuse(validator: &Validator, body: Result<Markup, RpcError>) -> Res
             let advice = "The epoch has not settled yet, or the relay had no part in it.";
             (StatusCode::NOT_FOUND, "There is nothing here.", advice)
         }
+        Err(RpcError::Pruned) => {
+            let advice = "It has kept only the epoch's summary. Try one that keeps more history.";
+            (StatusCode::GONE, "This validator no longer has those rows.", advice)
+        }
         Err(_) => {
             let advice = "It is catching up, or cannot reach the others. Try another.";
             (StatusCode::SERVICE_UNAVAILABLE, "This validator cannot answer now.", advice)

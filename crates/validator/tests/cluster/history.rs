@@ -1,0 +1,151 @@
+//! A validator that lacks old history serves while it backfills, and keeps only so many epochs' rows.
+
+use std::fs;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_protocol::{
+    Action, BlindedNote, Denomination, Epoch, Note, NoteRequest, Params, Purpose, Refusal,
+    SecretKey, Spend, Transaction, ValidatorId,
+};
+use tollgate_uplink::CallError;
+use tollgate_validator::wire::{Fetch, PeerMessage};
+use tollgate_validator::{History, Hooks};
+
+use crate::rig::{Rig, eventually};
+
+/// While it is set, loses requests for epoch 0 and for the first chunk of each file of nullifiers.
+struct NoBackfill(AtomicBool);
+
+impl Interceptor for NoBackfill {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let is_backfill = matches!(
+            (topic, PeerMessage::decode(&body)),
+            (
+                Topic::Application,
+                Ok(PeerMessage::Ask(
+                    _,
+                    Fetch::Nullifiers { offset: 0, .. } | Fetch::Epoch { epoch: Epoch(0), .. }
+                ))
+            )
+        );
+        if !(is_backfill && self.0.load(Relaxed)) {
+            wire.send(topic, to, body);
+        }
+    }
+}
+
+/// A note of the present generation. Generations are short here, so it may take a few tries.
+async fn withdraw(rig: &Rig) -> (Note, SecretKey) {
+    let attempt = async || {
+        let key = SecretKey::generate();
+        let generation = rig.network.params().generation(rig.uplink.tip().await.ok()?.epoch);
+        let note = [BlindedNote::new(&key, generation)];
+        let blinded = note[0].blind(rig.network.id());
+        let request = NoteRequest { denomination: Denomination::LARGEST, blinded };
+        let withdrawal = rig.uplink.sign_order(&rig.user, Action::Withdraw(vec![request])).await;
+        rig.uplink.submit(withdrawal.ok()?).await.ok()?;
+        Some((rig.uplink.notes(&note).await.ok()?[0], key))
+    };
+    eventually("a note", attempt).await
+}
+
+/// Pays a note into a new account, by way of one validator.
+async fn deposit(rig: &Rig, validator: usize, note: &(Note, SecretKey)) -> Result<(), Refusal> {
+    let purpose = Purpose::Deposit(SecretKey::generate().id());
+    let spend =
+        Transaction::Spend(Spend::new(rig.network.id(), std::slice::from_ref(note), purpose));
+    let submit = async || match rig.through(validator).submit(spend.clone()).await {
+        Ok(_) => Some(Ok(())),
+        Err(CallError::Refused(refusal)) => Some(Err(refusal)),
+        Err(_) => None,
+    };
+    eventually("an answer", submit).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifiers() {
+    let mut rig =
+        Rig::with_params(Params { generation_epochs: 2, ..Params::for_epoch_ms(2_000) }, 0);
+    for validator in 0..4 {
+        rig.start(validator);
+    }
+    let spent = withdraw(&rig).await;
+    let unspent = withdraw(&rig).await;
+    assert_eq!(deposit(&rig, 0, &spent).await, Ok(()));
+    let is_cold = rig.validator(0).status().epoch.plus(6);
+    rig.stop(3).await;
+    fs::remove_dir_all(rig.data(3)).unwrap();
+    rig.settle(0, is_cold.0).await;
+    let snapshots = rig.metric(0, "snapshots_total").await;
+    let is_pruned = async || {
+        let later = rig.metric(0, "snapshots_total").await >= snapshots + 2;
+        (later && (0..3).all(|peer| rig.oldest_snapshot(peer) > Some(100))).then_some(())
+    };
+    eventually("the log to be pruned", is_pruned).await;
+
+    let cut = Arc::new(NoBackfill(AtomicBool::new(true)));
+    rig.set_history(3, History { recent_epochs: NonZeroU64::MIN, ..History::default() });
+    rig.start_with(3, Hooks { interceptor: Some(cut.clone()), ..Hooks::default() });
+    assert_eq!(deposit(&rig, 3, &spent).await, Err(Refusal::SpentNote));
+    assert_eq!(deposit(&rig, 3, &unspent).await, Ok(()));
+    assert!(rig.metric(3, "borrowed_pages_total").await > 0);
+    eventually("it to answer", async || rig.validator(3).status().caught_up.then_some(())).await;
+    assert!(rig.validator(3).status().backfilling);
+    assert_eq!(rig.http(3, "GET /v1/epochs/0", &[]).await.0, 503);
+
+    cut.0.store(false, Relaxed);
+    eventually("the backfill", async || (!rig.validator(3).status().backfilling).then_some(()))
+        .await;
+    assert_eq!(rig.get(3, "/v1/epochs/0").await, rig.get(0, "/v1/epochs/0").await);
+    let borrowed = rig.metric(3, "borrowed_pages_total").await;
+    assert_eq!(deposit(&rig, 3, &spent).await, Err(Refusal::SpentNote));
+    assert_eq!(rig.metric(3, "borrowed_pages_total").await, borrowed);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them() {
+    let mut rig = Rig::started(1_000).await;
+    rig.settle(0, 3).await;
+    let summary = rig.get(0, "/v1/epochs/0").await;
+    let rows =
+        async |rig: &Rig, validator| rig.http(validator, "GET /v1/epochs/0/payouts", &[]).await.0;
+    let prune = async |rig: &mut Rig, validator| {
+        rig.settle(validator, 3).await;
+        let file = rig.data(validator).join("epochs/0");
+        let size = async || Some(fs::metadata(&file).ok()?.len());
+        let whole = eventually("the file", size).await;
+        rig.stop(validator).await;
+        rig.set_history(validator, History { recent_epochs: NonZeroU64::MIN, max_bytes: 0 });
+        rig.start(validator);
+        eventually("pruning", async || size().await.filter(|size| *size < whole)).await;
+        // Until then it may still have the rows in its cache.
+        rig.stop(validator).await;
+        rig.start(validator);
+    };
+    let lose_epochs = async |rig: &mut Rig| {
+        rig.stop(3).await;
+        fs::remove_dir_all(rig.data(3).join("epochs")).unwrap();
+        rig.start(3);
+        assert_eq!(rig.get(3, "/v1/epochs/0").await, summary);
+    };
+    for validator in 0..4 {
+        let has_snapshot =
+            async || (rig.metric(validator, "snapshots_total").await >= 2).then_some(());
+        eventually("a snapshot after those epochs", has_snapshot).await;
+    }
+    prune(&mut rig, 0).await;
+    prune(&mut rig, 1).await;
+    assert_eq!(rig.get(1, "/v1/epochs/0").await, summary);
+    assert_eq!(rows(&rig, 1).await, 410);
+    lose_epochs(&mut rig).await;
+    assert_eq!(rows(&rig, 3).await, 200);
+    prune(&mut rig, 2).await;
+    lose_epochs(&mut rig).await;
+    assert_eq!(rows(&rig, 3).await, 410);
+    rig.finish().await;
+}
