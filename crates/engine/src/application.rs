@@ -25,6 +25,12 @@ pub trait Application: Send + Sync + 'static {
     /// [`Log`]: crate::Log
     fn propose(&self, ancestors: &[Block]) -> Bytes;
 
+    /// Whether nothing waits for the log's clock just now, so that empty blocks can be far apart. Work
+    /// that arrives is still proposed at once. It must not block.
+    fn can_rest(&self) -> bool {
+        false
+    }
+
     /// Whether to vote for a block. Every final block passed this on more than a third of the
     /// validators, so waiting here until the data that it names is durable keeps that data alive.
     /// `false` must mean that no honest validator would ever accept it. To abstain, keep waiting.

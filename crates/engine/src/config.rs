@@ -45,6 +45,14 @@ pub struct Timing {
     pub leader_timeout: Duration,
 }
 
+impl Timing {
+    /// The time between empty blocks while the application [can rest](crate::Application::can_rest). It
+    /// leaves the other half of the leader's time for the block to arrive.
+    pub fn resting_block(&self) -> Duration {
+        self.idle_block.max(self.leader_timeout / 2)
+    }
+}
+
 impl Default for Timing {
     fn default() -> Self {
         Self {

@@ -16,6 +16,9 @@ use crate::wire::batch::Payload;
 /// How long a validator that is a block behind its asker takes to make up its mind.
 const ENDORSE_WITHIN: Duration = Duration::from_secs(2);
 
+/// The tip is up to one resting block old, and the next comes one later.
+const WAKE_BEFORE_EPOCH_END_MS: u64 = 1_500;
+
 /// The engine needs this before it starts, and the validator needs the engine. Until the validator
 /// exists, and after it is gone, it proposes nothing and abstains.
 #[derive(Default)]
@@ -35,6 +38,13 @@ impl Application for EngineAdapter {
         let max_liars = context.committee().max_faults();
         let drained = admission.backlog(|backlog| backlog.drained(max_liars, context.now()));
         Payload { drained, batches: mempool.select(ancestors) }.encode()
+    }
+
+    /// Only the end of an epoch, and its grace, wait for empty blocks.
+    fn can_rest(&self) -> bool {
+        let Some(validator) = self.0.read(Weak::upgrade) else { return false };
+        let tip = validator.context.tip();
+        tip.closing().is_none() && tip.epoch_ends.ms_since(tip.time) > WAKE_BEFORE_EPOCH_END_MS
     }
 
     async fn verify(&self, block: &Block) -> bool {

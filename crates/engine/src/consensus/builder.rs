@@ -4,7 +4,8 @@
 //! withholds its vote while a block is ahead of its own clock, so a quorum's clocks bound the log's.
 //! A slow clock only repeats the parent's time, and the next leader moves it on.
 //!
-//! **Pace.** A leader waits a moment for work before it proposes an empty block. And nobody votes
+//! **Pace.** A leader waits a moment for work before it proposes an empty block, and longer if the
+//! application can rest: each block costs every validator several syncs. And nobody votes
 //! while too many final blocks await execution, so the log goes no faster than a quorum executes.
 
 use std::sync::Arc;
@@ -115,7 +116,7 @@ impl Builder {
         let shared = &self.run.shared;
         let host = &self.run.shared.host;
         let parent_age = Duration::from_millis(shared.now().0.saturating_sub(parent_time.0));
-        let idle_at = host.uptime() + shared.timing.idle_block.saturating_sub(parent_age);
+        let idle_at = host.uptime() + self.idle_pause().saturating_sub(parent_age);
         if parent_age < shared.timing.busy_block {
             host.sleep(shared.timing.busy_block - parent_age).await;
         }
@@ -130,6 +131,17 @@ impl Builder {
             }
             host.within(left, woken).await;
         }
+    }
+
+    /// The time between empty blocks. Recoveries and changes of committee count blocks, so neither rests.
+    fn idle_pause(&self) -> Duration {
+        let shared = &self.run.shared;
+        let changes_committee =
+            shared.position.read(|at| at.round().is_some() || !at.incoming().is_empty());
+        if changes_committee || !self.run.nonces().is_empty() || !shared.application.can_rest() {
+            return shared.timing.idle_block;
+        }
+        shared.timing.resting_block()
     }
 
     fn dealing(&self) -> Option<Bytes> {
