@@ -139,6 +139,15 @@ impl Statement for Serial {
     const DOMAIN: &'static str = "tollgate/note/1";
 }
 
+/// What the mint would be shown of a note with no blinding at all. Its signature is then the note's.
+pub(crate) fn unblinded(
+    network: NetworkId,
+    key: PublicKey,
+    generation: Generation,
+) -> BlindedMessage {
+    BlindedMessage(ThresholdSignature::from(Serial { key, generation }.point(network)).0)
+}
+
 impl Serial {
     fn point(&self, network: NetworkId) -> G1 {
         let domain = Self::DOMAIN.as_bytes();
@@ -183,6 +192,10 @@ impl BlindedNote {
 }
 
 impl Note {
+    /// A busy mint signs requests for at most this many notes first. It is what a newcomer needs to
+    /// connect: a pass, and a channel for each of two hops.
+    pub const URGENT_COUNT: usize = 3;
+
     /// The key of the channel or pass that a spend buys, if this is its first note.
     ///
     /// The mint cannot see a note's key, so a buyer can use one key in two generations. Binding the

@@ -10,9 +10,10 @@ use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use crate::merkle::Tree;
 use crate::rpc::{Reply, Request, Response};
 use crate::{
-    Allocation, Amount, BlindSignature, BlindedNote, ByteCount, Certified, Checkpoint,
-    Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Network, Note,
-    NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey, Statement, ValidatorId,
+    Allocation, Amount, BlindSignature, BlindedMessage, BlindedNote, ByteCount, Certified,
+    Checkpoint, Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis,
+    Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey,
+    Statement, ValidatorId,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -108,6 +109,12 @@ impl Default for Authority {
 
 fn secret(index: usize) -> Private {
     Private::new(Scalar::map(b"tollgate/test/1", &index.to_le_bytes()))
+}
+
+/// A request for a note that hides nothing, so that the mint's answer is the note's signature as it is.
+/// The mint does the same work for it, and a load generator a quarter.
+pub fn unblinded(network: &Network, key: &SecretKey, generation: Generation) -> BlindedMessage {
+    crate::note::unblinded(network.id(), key.public(), generation)
 }
 
 /// The row of a relay that was paid for all that it carried.

@@ -113,7 +113,7 @@ impl Validator {
             directory: DirectoryService::start(context.clone(), archive.clone(), workers),
             gateway: GatewayKeys::start(context.clone()),
             list_signer: ListSigner::start(context.clone()),
-            mint: Mint::new(context.clone(), nullifiers.clone()),
+            mint: Mint::start(context.clone(), nullifiers.clone()),
             barrier: ReadBarrier::new(context.clone(), admission.clone()),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),

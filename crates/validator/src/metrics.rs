@@ -58,6 +58,7 @@ metrics! {
     fetched_batches: Counter = "Batches that had to be asked for",
     snapshots: Counter = "Certified snapshots written or fetched",
     minted: Counter = "Blind notes signed for those who asked here",
+    mint_rounds: Counter = "The rounds in which those were signed together",
     known_relays: Gauge = "Relays whose address is known",
     connections: Gauge = "Open connections to the public port",
     replies: Family<[(&'static str, &'static str); 1], Counter> = "Requests, by what came of them",

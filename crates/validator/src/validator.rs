@@ -41,7 +41,7 @@ pub struct Validator {
     pub(crate) directory: Arc<DirectoryService>,
     pub(crate) gateway: Arc<GatewayKeys>,
     pub(crate) list_signer: Arc<ListSigner>,
-    pub(crate) mint: Mint,
+    pub(crate) mint: Arc<Mint>,
     pub(crate) barrier: ReadBarrier,
     pub(crate) limits: ReadLimits,
 }

@@ -60,6 +60,8 @@ pub struct ReadLimits {
     pub lookups: Limit<IpPrefix>,
     /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
     pub notes: Quota,
+    /// The same for requests of up to [a few](tollgate_protocol::Note::URGENT_COUNT), which larger ones must not crowd out.
+    pub urgent_notes: Quota,
 }
 
 impl ReadLimits {
@@ -69,6 +71,7 @@ impl ReadLimits {
             rows: limit(rate_limits.rows_per_s),
             lookups: limit(rate_limits.lookups_per_s),
             notes: Quota::new(WAITING_NOTES),
+            urgent_notes: Quota::new(WAITING_NOTES),
         }
     }
 }

@@ -153,7 +153,9 @@ impl Validator {
             return Err(RpcError::Malformed("too many notes at once".into()));
         }
         self.charge_rows(from, notes.len())?;
-        let _waiting = self.limits.notes.take(from, notes.len()).ok_or(RpcError::Busy)?;
+        let is_urgent = notes.len() <= Note::URGENT_COUNT;
+        let room = if is_urgent { &self.limits.urgent_notes } else { &self.limits.notes };
+        let _waiting = room.take(from, notes.len()).ok_or(RpcError::Busy)?;
         let on_disk = self.mint.not_in_memory(notes).await as u64;
         if on_disk > 0 {
             // A wallet that is being restored would otherwise queue ahead of blocks for peers' pages.

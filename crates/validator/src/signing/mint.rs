@@ -2,40 +2,62 @@
 //!
 //! Nothing is signed until somebody asks, and nothing has to be kept: a blinded note's signature is
 //! always the same, so it can be made again for a wallet that is being restored.
+//!
+//! Requests are signed together, as in a database's group commit: a round among the validators ends in
+//! a pairing for each size of note, which costs as much as five notes. When the mint is behind, small
+//! requests [go first](super::mint_queue).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
+use tollgate_engine::{BadNotes, Watch};
 use tollgate_ledger::Lookup;
-use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
     BlindSignature, BlindedMessage, Generation, NoteRequest, Transaction, codec,
 };
 
 use crate::context::Context;
+use crate::signing::mint_queue::MintQueue;
 use crate::sync::nullifiers::NullifierStore;
 
 /// To make the validators sign a note twice, one must have paid for this many others.
 const REMEMBERED: usize = 1 << 16;
-const SIGNINGS_AT_ONCE: usize = 64;
+/// Rounds under way at a time. With full rounds of 0.3 s that is 6,800 notes a second, which is as many as
+/// 8 cores sign when four validators ask.
+const CONCURRENT_ROUNDS: usize = 8;
 /// A height, and a generation for each note.
 const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MAX_ITEMS;
 
 pub struct Mint {
     context: Arc<Context>,
     nullifiers: Arc<NullifierStore>,
-    signings: Semaphore,
+    queue: Watch<MintQueue<Waiter>>,
     /// What was signed lately: the newer signatures, and the older.
     signed: Mutex<[BTreeMap<BlindedMessage, BlindSignature>; 2]>,
 }
 
+/// Notes that are paid for, and where their signatures go. Dropping it tells the asker to try again.
+struct Waiter {
+    notes: Vec<(Generation, NoteRequest)>,
+    reply: oneshot::Sender<Result<Vec<BlindSignature>, RpcError>>,
+}
+
 impl Mint {
-    pub fn new(context: Arc<Context>, nullifiers: Arc<NullifierStore>) -> Self {
-        let signings = Semaphore::new(SIGNINGS_AT_ONCE);
-        let signed = Mutex::default();
-        Self { context, nullifiers, signings, signed }
+    pub fn start(context: Arc<Context>, nullifiers: Arc<NullifierStore>) -> Arc<Self> {
+        let mint = Arc::new(Self {
+            context,
+            nullifiers,
+            queue: Watch::default(),
+            signed: Mutex::default(),
+        });
+        for _ in 0..CONCURRENT_ROUNDS {
+            mint.context.spawn(mint.clone().run_rounds());
+        }
+        mint
     }
 
     /// What was paid for each of these notes, as far as the ledger here knows.
@@ -96,32 +118,61 @@ impl Mint {
         asked: &[(Generation, BlindedMessage)],
         notes: &[Option<NoteRequest>],
     ) -> Result<Vec<Option<BlindSignature>>, RpcError> {
-        let _turn = self.signings.acquire().await;
         let mut signatures: Vec<_> = notes.iter().map(|note| self.recall(note.as_ref()?)).collect();
-        let wanted: BTreeMap<_, _> = (asked.iter().zip(notes).zip(&signatures))
-            .filter(|(_, signature)| signature.is_none())
-            .filter_map(|((&(generation, blinded), note), _)| {
-                Some((blinded, (generation, (*note)?)))
-            })
-            .collect();
+        let mut places = Vec::new();
+        let mut wanted = Vec::new();
+        for (place, ((generation, _), note)) in asked.iter().zip(notes).enumerate() {
+            if let (Some(note), None) = (note, signatures[place]) {
+                places.push(place);
+                wanted.push((*generation, *note));
+            }
+        }
         if wanted.is_empty() {
             return Ok(signatures);
         }
-        let (generations, requests): (Vec<_>, _) = wanted.values().copied().unzip();
-        let evidence = codec::encode(&(self.context.tip().height, generations));
-        let minted = self.context.engine.mint(requests, evidence).await;
-        let minted = minted.map_err(|error| RpcError::Malformed(error.to_string()))?;
-        self.context.metrics.minted.inc_by(minted.len() as u64);
-        let minted: BTreeMap<_, _> = wanted.into_keys().zip(minted).collect();
-        for (note, signature) in notes.iter().zip(&mut signatures) {
-            *signature = signature.or_else(|| minted.get(&note.as_ref()?.blinded).copied());
+        let (reply, minted) = oneshot::channel();
+        self.queue.update(|queue| queue.push(wanted.len(), Waiter { notes: wanted, reply }));
+        for (place, signature) in places.into_iter().zip(minted.await.or(Err(RpcError::NotYet))??) {
+            signatures[place] = Some(signature);
         }
+        Ok(signatures)
+    }
+
+    async fn run_rounds(self: Arc<Self>) {
+        loop {
+            self.queue.until(|queue| !queue.is_empty()).await;
+            let waiters =
+                self.queue.update(|queue| queue.take_round(|waiter| !waiter.reply.is_closed()));
+            let limit = Duration::from_millis(rpc::WAIT_MS);
+            self.context.host.within(limit, self.sign_together(waiters)).await;
+        }
+    }
+
+    async fn sign_together(&self, waiters: Vec<Waiter>) {
+        // Anyone can pay for bytes that are no curve point, and they must not spoil the others' round.
+        let is_sound =
+            |waiter: &Waiter| waiter.notes.iter().all(|(_, note)| note.blinded.point().is_some());
+        let sort = move || waiters.into_iter().partition::<Vec<_>, _>(is_sound);
+        let (waiters, unsound) = self.context.host.compute(sort).await;
+        for waiter in unsound {
+            waiter.reply.send(Err(RpcError::Malformed(BadNotes.to_string()))).ok();
+        }
+        let notes = waiters.iter().flat_map(|waiter| &waiter.notes).copied();
+        let (generations, requests): (Vec<_>, Vec<_>) = notes.unzip();
+        let evidence = codec::encode(&(self.context.tip().height, generations));
+        let Ok(minted) = self.context.engine.mint(requests.clone(), evidence).await else { return };
+        self.context.metrics.minted.inc_by(minted.len() as u64);
+        self.context.metrics.mint_rounds.inc();
         let mut signed = self.signed.lock();
         if signed[0].len() >= REMEMBERED {
             signed[1] = std::mem::take(&mut signed[0]);
         }
-        signed[0].extend(minted);
-        Ok(signatures)
+        signed[0].extend(requests.iter().map(|note| note.blinded).zip(minted.iter().copied()));
+        drop(signed);
+        let mut minted = minted.into_iter();
+        for Waiter { notes, reply } in waiters {
+            reply.send(Ok(minted.by_ref().take(notes.len()).collect())).ok();
+        }
     }
 
     /// Whether every one of these was paid for, in that size, by the height that the asker names.

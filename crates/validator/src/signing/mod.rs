@@ -4,4 +4,5 @@ pub mod checkpoints;
 pub mod directory;
 pub mod gateway;
 pub mod mint;
+mod mint_queue;
 pub mod validator_list;
