@@ -18,6 +18,9 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Status {
     /// Whether it answers.
     pub caught_up: bool,
+    /// Whether it still lacks old history.
+    #[serde(default)]
+    pub backfilling: bool,
     /// The epoch in which traffic now falls.
     pub epoch: Epoch,
     /// When that is due to end.

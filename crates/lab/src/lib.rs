@@ -7,6 +7,7 @@
 mod api;
 pub mod attack;
 mod child;
+pub mod crowd;
 mod disk;
 pub mod flood;
 pub mod full;
@@ -17,6 +18,7 @@ pub mod measures;
 pub mod outages;
 pub mod population;
 mod reading;
+pub mod rejoin;
 pub mod report;
 pub mod rig;
 pub mod rng_seed;

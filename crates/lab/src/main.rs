@@ -7,7 +7,9 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Parser;
 use tollgate_lab::attack::Censor;
+use tollgate_lab::crowd::Crowd;
 use tollgate_lab::flood::Flood;
+use tollgate_lab::rejoin::Rejoin;
 use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
 use tollgate_lab::soak::Soak;
@@ -29,6 +31,10 @@ enum Command {
     Flood(Flood),
     /// Runs many idle relays against the validators, each with its own address and connections.
     Swarm(Swarm),
+    /// Brings a crowd of newcomers to the mint, and times their first bytes.
+    Crowd(Crowd),
+    /// Wipes a validator of a network with many spent notes, and times its return.
+    Rejoin(Rejoin),
     /// Runs days of load through the ledger alone, on virtual time, and prints its memory in each epoch.
     Soak(Soak),
     /// Measures what a censor learns of the relays in a day, with funded clients or with one prober.
@@ -74,6 +80,8 @@ fn main() -> ExitCode {
         Command::Flood(flood) => flood.run(),
         Command::Swarm(swarm) => swarm.run(),
         Command::SwarmRelays { batch } => Batch::run(&batch).map(|()| ExitCode::SUCCESS),
+        Command::Crowd(crowd) => crowd.run(),
+        Command::Rejoin(rejoin) => rejoin.run(),
         Command::Soak(soak) => soak.run(),
         Command::Censor(censor) => censor.run(),
         Command::RigValidator { folder, place } => {

@@ -1,7 +1,10 @@
 //! A network that is born busy: the snapshot for a genesis to name.
 
-use tollgate_protocol::{AddressTag, Amount, ChannelTerms, Network, ProberId, Rate, RelayId};
+use tollgate_protocol::{
+    AccountId, AddressTag, Amount, ChannelTerms, Epoch, Network, ProberId, Rate, RelayId,
+};
 
+use crate::accounts::Now;
 use crate::stakes::Entry;
 use crate::{Ledger, Snapshot};
 
@@ -30,6 +33,12 @@ impl Preload {
     /// Adds a prober.
     pub fn prober(&mut self, id: ProberId, stake: Amount, link: Rate) {
         self.0.state.stakes.enter(id.account(), Entry::Prober { link }, stake);
+    }
+
+    /// Adds to an account's balance.
+    pub fn account(&mut self, id: AccountId, amount: Amount) {
+        let now = Now { params: self.0.network.params(), epoch: Epoch(0) };
+        self.0.state.accounts.credit(now, id, amount);
     }
 
     /// Adds an open channel, unless there is one of that id.

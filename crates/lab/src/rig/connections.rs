@@ -16,7 +16,7 @@ use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
 
 use super::Rig;
 
-/// Connections to every validator, with all that passes over them on record.
+/// Connections to every validator.
 #[derive(Clone)]
 pub struct Connections {
     network: Network,
@@ -30,18 +30,30 @@ pub type RoundTrip = Arc<dyn Fn(usize) -> Option<Duration> + Send + Sync>;
 impl Connections {
     const COUNT: u8 = 200;
 
-    /// On loopback each connection has an address of its own, since validators are fair among addresses.
+    /// With all that passes over them on record.
     pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
+        Self::wrapped(rig, |route| recorder.tap(&rig.network, route))
+    }
+
+    /// For a load that is too heavy to record.
+    pub fn unrecorded(rig: &Rig) -> Self {
+        Self::wrapped(rig, |route| route)
+    }
+
+    /// On loopback each connection has an address of its own, since validators are fair among addresses.
+    fn wrapped(rig: &Rig, wrap: impl Fn(Arc<dyn Route>) -> Arc<dyn Route>) -> Self {
         let line = |line| {
             let source = rig.local.then_some(Ipv4Addr::new(127, 0, 1, line).into());
             let route =
                 |endpoint: &Endpoint| Arc::new(Direct::new(rig.network.id(), endpoint, source));
-            rig.endpoints
-                .iter()
-                .map(|endpoint| recorder.tap(&rig.network, route(endpoint)))
-                .collect()
+            rig.endpoints.iter().map(|endpoint| wrap(route(endpoint))).collect()
         };
         Self { network: rig.network.clone(), routes: (1..=Self::COUNT).map(line).collect() }
+    }
+
+    /// The uplink of a node that is some way off.
+    pub fn distant_uplink(&self, node: usize, reach: &RoundTrip) -> Uplink {
+        Uplink::new(self.network.clone(), self.routes(node, reach))
     }
 
     /// The uplink of a node that is next door to the validators.

@@ -120,6 +120,7 @@ impl Rig {
     const NETWORK: &str = "network.toml";
     const FOUNDING: &str = "founding";
     const GENESIS: &str = "genesis";
+    const UNLIMITED: &str = "unlimited";
 
     /// Founds a network in the folder `rig` under `out`, replacing any that was there.
     pub fn found(
@@ -189,6 +190,37 @@ impl Rig {
     pub fn serve(&self, place: usize) -> anyhow::Result<()> {
         ensure!(place < self.endpoints.len(), "there is no validator {place}");
         serve(&self.folder, place, false)
+    }
+
+    /// Waits, for as long as the validators that were started here run.
+    pub fn attend<Never>(&mut self) -> anyhow::Result<Never> {
+        loop {
+            self.check()?;
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    }
+
+    /// Has validators that are started from now on ask for no proof of work, whatever the load.
+    pub fn lift_allowances(&self) -> std::io::Result<()> {
+        fs::write(self.folder.join(Self::UNLIMITED), [])
+    }
+
+    /// Replaces the genesis, before any validator has started.
+    pub fn set_genesis(&mut self, genesis: Genesis) -> anyhow::Result<()> {
+        let file = NetworkFile { genesis, endpoints: self.endpoints.clone() };
+        tollgate_config::save(&self.folder.join(Self::NETWORK), &file)?;
+        self.network = Network::new(file.genesis)?;
+        Ok(())
+    }
+
+    /// The file of the state that the genesis names.
+    pub fn genesis_path(&self) -> PathBuf {
+        self.folder.join(Self::GENESIS)
+    }
+
+    /// A validator's data folder.
+    pub fn data(&self, place: usize) -> PathBuf {
+        Disk::data_under(&node::home(&self.folder, place))
     }
 
     /// Starts a validator, unless it is running or on another host.

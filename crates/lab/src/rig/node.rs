@@ -38,7 +38,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         let loopback = host.parse().ok().filter(Ipv4Addr::is_loopback);
         Ok((loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port.parse()?).into())
     };
-    let config = Config {
+    let mut config = Config {
         network: folder.join(Rig::NETWORK),
         founding: folder.join(Rig::FOUNDING),
         key: identity(folder, place),
@@ -52,6 +52,13 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         },
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
     };
+    if folder.join(Rig::UNLIMITED).exists() {
+        let RateLimits { work_us_per_s, all_work_us_per_s, all_port_us_per_s, .. } =
+            &mut config.rate_limits;
+        for limit in [work_us_per_s, all_work_us_per_s, all_port_us_per_s] {
+            *limit = NonZeroU32::MAX;
+        }
+    }
     let runtime = tokio::runtime::Runtime::new()?;
     let wan = Arc::new(Wan::new(runtime.handle().clone()));
     if attended {

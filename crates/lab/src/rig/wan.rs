@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
-use tollgate_protocol::ValidatorId;
+use tollgate_protocol::{Endpoint, ValidatorId};
 
 /// What becomes of one validator's messages to the others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,14 @@ pub struct Paths {
     pub delays: BTreeMap<ValidatorId, Option<Duration>>,
     /// The speed of its link, if that has a limit.
     pub mbps: Option<f64>,
+}
+
+impl Paths {
+    /// The same round trip to every validator.
+    pub fn uniform(validators: &[Endpoint], round_trip: Duration, mbps: Option<f64>) -> Self {
+        let delays = validators.iter().map(|validator| (validator.id, Some(round_trip / 2)));
+        Self { delays: delays.collect(), mbps }
+    }
 }
 
 /// Holds each message back for as long as its path takes, and keeps them in order.

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Replay;
-use tollgate_ledger::{BadSnapshot, Event, Ledger, Lookup, Settlement, Snapshot};
+use tollgate_ledger::{
+    BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, Nullifier, Settlement, Snapshot,
+};
 use tollgate_protocol::{
     Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction, ValidatorId,
 };
@@ -126,7 +128,51 @@ impl Handover {
         }
     }
 
-    pub(crate) fn write(&self, ledger: &Snapshot, mut to: impl Write) -> io::Result<()> {
+    /// The handover of a network that never ran, for measuring one with a long past. Its `ledger` has
+    /// settled these epochs, and is taken to have made these `nullifiers` in the first. They are written
+    /// to `disk`, which blocks.
+    pub fn preloaded(
+        network: &Network,
+        disk: &dyn Disk,
+        ledger: &Ledger,
+        settled: Vec<Settlement>,
+        nullifiers: Vec<Nullifier>,
+    ) -> Result<(Self, Snapshot), ExportError> {
+        let uncertified = |Settlement { summary, payouts, measurements, .. }| Uncertified {
+            summary,
+            payouts,
+            measurements,
+            draw: None,
+        };
+        let carried = Carried {
+            uncertified: settled.into_iter().map(uncertified).collect(),
+            ..Carried::default()
+        };
+        let mut snapshot = ledger.snapshot();
+        let mut flushed = snapshot.flush_nullifiers();
+        flushed.nullifiers.insert(Epoch(0), nullifiers);
+        Self::seal(network, disk, snapshot, flushed, carried)
+    }
+
+    fn seal(
+        network: &Network,
+        disk: &dyn Disk,
+        snapshot: Snapshot,
+        flushed: FlushedNullifiers,
+        mut carried: Carried,
+    ) -> Result<(Self, Snapshot), ExportError> {
+        carried.catalogue = carried.catalogue.extend(network.params(), disk, flushed)?;
+        let handover = Self {
+            genesis: network.genesis().clone(),
+            checkpoint: snapshot.checkpoint().ok_or(ExportError::Empty)?,
+            ledger: snapshot.write(io::sink()).expect("a sink takes any write"),
+            carried,
+        };
+        Ok((handover, snapshot))
+    }
+
+    /// Writes the whole file.
+    pub fn write(&self, ledger: &Snapshot, mut to: impl Write) -> io::Result<()> {
         to.write_all(&borsh::to_vec(&(HEADER, self))?)?;
         ledger.write(to).map(drop)
     }
@@ -180,16 +226,10 @@ pub(crate) fn export(
     }
     carried.uncertified.retain(|settled| !epochs::is_stored(network, &**disk, settled.epoch()));
 
-    // Filing makes the result the same whichever snapshot the replay began from.
+    // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
-    carried.catalogue = carried.catalogue.extend(params, &**disk, snapshot.flush_nullifiers())?;
-    let handover = Handover {
-        genesis: network.genesis().clone(),
-        checkpoint: ledger.checkpoint().ok_or(ExportError::Empty)?,
-        ledger: snapshot.write(io::sink()).expect("a sink takes any write"),
-        carried,
-    };
-    Ok((handover, snapshot))
+    let flushed = snapshot.flush_nullifiers();
+    Handover::seal(network, &**disk, snapshot, flushed, carried)
 }
 
 impl From<Damaged> for ExportError {
