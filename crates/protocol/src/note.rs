@@ -204,49 +204,61 @@ impl Note {
         self.key.bind(self.generation)
     }
 
-    /// Whether the mint signed each note. It costs one pairing check for each denomination, plus a
-    /// few more for each forgery.
+    /// Whether the mint signed each note. It costs one multi-pairing, with a term for each denomination,
+    /// plus a few more for each forgery.
     pub fn verify_all(network: &Network, notes: &[Note]) -> Vec<bool> {
-        let mut valid = vec![false; notes.len()];
-        for denomination in Denomination::all() {
-            let candidates: Vec<_> = (notes.iter().enumerate())
-                .filter(|(_, note)| note.denomination == denomination)
-                .filter_map(|(place, note)| {
-                    let signature = note.signature.point()?;
-                    let serial = Serial { key: note.key, generation: note.generation };
-                    Some(Candidate { place, serial: serial.point(network.id()), signature })
-                })
-                .collect();
-            verify_batch(network, denomination, &candidates, &mut valid);
+        let mut candidates = Vec::new();
+        for (place, note) in notes.iter().enumerate() {
+            let Some(signature) = note.signature.point() else { continue };
+            let serial = Serial { key: note.key, generation: note.generation }.point(network.id());
+            candidates.push(Candidate {
+                place,
+                denomination: note.denomination,
+                serial,
+                signature,
+            });
         }
+        candidates.sort_by_key(|candidate| candidate.denomination);
+        let mut valid = vec![false; notes.len()];
+        verify_batch(network, &candidates, &mut valid);
         valid
     }
 }
 
 struct Candidate {
     place: usize,
+    denomination: Denomination,
     serial: G1,
     signature: G1,
 }
 
-fn verify_batch(network: &Network, size: Denomination, notes: &[Candidate], valid: &mut [bool]) {
-    if notes.is_empty() {
-        return;
+/// Checks notes that are sorted by denomination, and bisects them if any is forged.
+fn verify_batch(network: &Network, notes: &[Candidate], valid: &mut [bool]) {
+    let mut keys = Vec::new();
+    let mut serials = Vec::new();
+    let mut signatures = Vec::new();
+    for alike in notes.chunk_by(|a, b| a.denomination == b.denomination) {
+        // Without secret weights, two forgeries could cancel each other out.
+        let weights: Vec<_> = alike.iter().map(|_| SmallScalar::random(rand::rng())).collect();
+        let sum = |part: fn(&Candidate) -> G1| {
+            G1::msm(&alike.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
+        };
+        keys.push(*network.mint_key(alike[0].denomination));
+        serials.push(sum(|note| note.serial));
+        signatures.push(sum(|note| note.signature));
     }
-    // Without secret weights, two forgeries could cancel each other out.
-    let weights: Vec<_> = notes.iter().map(|_| SmallScalar::random(rand::rng())).collect();
-    let sum = |part: fn(&Candidate) -> G1| {
-        G1::msm(&notes.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
+    let verdict = match keys[..] {
+        [] => return,
+        [key] => MinSig::verify(&key, &serials[0], &signatures[0]),
+        _ => MinSig::batch_verify(&mut rand::rng(), &keys, &serials, &signatures, &Sequential),
     };
-    let serials = sum(|note| note.serial);
-    let signatures = sum(|note| note.signature);
-    if MinSig::verify(network.mint_key(size), &serials, &signatures).is_ok() {
+    if verdict.is_ok() {
         for note in notes {
             valid[note.place] = true;
         }
     } else if notes.len() > 1 {
         for half in notes.chunks(notes.len().div_ceil(2)) {
-            verify_batch(network, size, half, valid);
+            verify_batch(network, half, valid);
         }
     }
 }
