@@ -4,6 +4,7 @@
 //! kind of [`TxResult`](crate::TxResult). So a sender that hears nothing just sends again, to anyone.
 
 use std::iter::{once, repeat};
+use std::sync::Arc;
 
 use crate::{
     AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
@@ -383,10 +384,10 @@ pub struct Checked {
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "the variants mirror those of Transaction")]
 pub enum Body {
-    /// A receipt is `None` where it was forged.
+    /// A receipt is `None` where it was forged. Clones share the list, since a block is put together from them.
     Claims {
         sender: RelayId,
-        receipts: Vec<Option<Verified<Receipt>>>,
+        receipts: Arc<[Option<Verified<Receipt>>]>,
         close: Vec<ChannelId>,
     },
     /// There is at least one note, and the mint signed each. They may be spent, or repeat.
@@ -439,7 +440,7 @@ mod tests {
         use Refusal::*;
         assert_eq!(refusals, [BadSignature, ForgedNote, Malformed, Oversized]);
         let Ok(Body::Claims { receipts, .. }) = &checked[5].body else { panic!("{checked:?}") };
-        assert_eq!(*receipts, [None, Some(Verified(receipt))]);
+        assert_eq!(**receipts, [None, Some(Verified(receipt))]);
 
         let forged = Receipt { total: ByteCount(6), ..receipt };
         let sound = vec![
