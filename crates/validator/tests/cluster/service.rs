@@ -6,13 +6,13 @@ use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_engine::{Application, Subject};
-use tollgate_protocol::rpc::{self, Request, RpcError};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    ByteCount, Epoch, IpPrefix, Query, Receipt, Refusal, SecretKey, Transaction, TxResult,
+    Action, BlindedMessage, BlindedNote, ByteCount, Denomination, Epoch, Generation, IpPrefix,
+    NoteRequest, Query, Receipt, Refusal, SecretKey, Transaction, TxResult,
 };
 use tollgate_uplink::{CallError, Direct, Route};
-use tollgate_validator::Hooks;
-use tollgate_validator::RateLimits;
+use tollgate_validator::{Hooks, RateLimits, Status};
 
 use crate::rig::{Rig, eventually};
 
@@ -207,5 +207,53 @@ async fn a_peer_that_lost_a_prefix_certificate_is_helped_to_that_one_and_no_othe
     })
     .await;
     assert!(endorses([127, 0, 0, 1]).await && !endorses([127, 0, 1, 1]).await);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_idle_log_makes_no_more_than_two_blocks_a_second() {
+    let rig = Rig::started(600_000).await;
+    for validator in 0..4 {
+        eventually("a recovery", async || {
+            rig.validator(validator).status().caught_up.then_some(())
+        })
+        .await;
+    }
+    let reach = async |height| {
+        eventually("blocks", async || {
+            Some(rig.validator(0).status()).filter(|status| status.height >= height)
+        })
+        .await
+    };
+    // By then every validator has heard that the others have recovered.
+    let first = reach(rig.validator(0).status().height + 8).await;
+    let last = reach(first.height + 6).await;
+    assert!(last.time_ms.ms_since(first.time_ms) >= 450 * (last.height - first.height));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_to_the_mint_share_rounds_and_one_that_is_no_curve_point_spoils_none() {
+    const WALLETS: usize = 200;
+    let rig = Rig::started(600_000).await;
+    let blind = |_| BlindedNote::new(&SecretKey::generate(), Generation(0)).blind(rig.network.id());
+    let mut points: Vec<_> = (0..WALLETS).map(blind).collect();
+    points[WALLETS / 2] = BlindedMessage([0; 48]);
+    let request = |&blinded: &_| NoteRequest { denomination: Denomination::SMALLEST, blinded };
+    let paid = rig.order(&rig.user, Action::Withdraw(points.iter().map(request).collect())).await;
+    let validator = rig.validator(0);
+    let has_run = |status: &Status| status.caught_up && status.height >= paid.checkpoint.height;
+    eventually("the withdrawal", async || Some(validator.status()).filter(has_run)).await;
+
+    let from = IpPrefix::of([192, 0, 2, 1].into());
+    let ask = |&point: &_| validator.answer(Request::Mint(vec![(Generation(0), point)]), from);
+    for (wallet, reply) in join_all(points.iter().map(ask)).await.into_iter().enumerate() {
+        match reply {
+            Ok(Response::Minted(signatures)) => assert!(signatures[0].is_some()),
+            Err(RpcError::Malformed(_)) if wallet == WALLETS / 2 => {}
+            other => panic!("wallet {wallet}: {other:?}"),
+        }
+    }
+    assert!(rig.metric(0, "mint_rounds_total").await < WALLETS as u64 / 2);
     rig.finish().await;
 }
