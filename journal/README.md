@@ -33,6 +33,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? |
+| [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 
 ## Validators
 
@@ -55,6 +56,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [stale-reads](stale-reads.md) | What does a validator answer when it cannot know that it is behind? |
 | [peak](peak.md) | What went wrong at the end of an epoch, at full size? |
 | [allocator](allocator.md) | Which allocator? |
+| [flood-cost](flood-cost.md) | Where does a receipt's cost go? |
 | [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
 
 ## Relays and clients
@@ -77,6 +79,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
+| [newcomers](newcomers.md) | How large a crowd can the mint serve? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
 | [clones](clones.md) | What if one wallet runs on two devices? |
 | [exit-policies](exit-policies.md) | Routing by exits' policies, scoring narrow exits, and guarding the operator's own network |
