@@ -30,7 +30,7 @@ pub enum BadSnapshot {
     NotTheGenesis,
 }
 
-const HEADER: [u8; 16] = *b"tollgate/state/7";
+const HEADER: [u8; 16] = *b"tollgate/state/8";
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Snapshot {
