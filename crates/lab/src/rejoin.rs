@@ -48,7 +48,7 @@ pub struct Rejoin {
     /// then needs a snapshot, with the present generation's nullifiers, before it answers.
     #[arg(long, default_value_t = 300)]
     down_s: u64,
-    /// Where the report and the logs go. It needs 40 bytes for each note while it runs.
+    /// Where the report and the logs go. It needs 50 bytes for each note while it runs.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
@@ -88,16 +88,13 @@ impl Rejoin {
     }
 
     fn nullifiers(&self, network: &Network) -> Vec<Nullifier> {
-        let made_up = |number: u64| {
-            let fingerprint = Fingerprint(Digest::of("nullifier", &number).prefix());
-            match number % 2 {
-                0 => Nullifier::short(fingerprint),
-                _ => Nullifier { fingerprint, denomination: Denomination::LARGEST },
-            }
-        };
+        let nullifier =
+            |fingerprint| Nullifier { fingerprint, denomination: Denomination::LARGEST };
+        let made_up =
+            |number: u64| nullifier(Fingerprint(Digest::of("nullifier", &number).prefix()));
         let spent = Transaction::check_prevalidated(network, vec![question(0)]);
         let known = Lookup::all(network.params(), Default::default(), &spent);
-        let known = known.into_par_iter().map(|lookup| Nullifier::short(lookup.fingerprint));
+        let known = known.into_par_iter().map(|lookup| nullifier(lookup.fingerprint));
         let mut all: Vec<_> = (0..2 * self.notes as usize)
             .into_par_iter()
             .map(|number| made_up(number as u64))

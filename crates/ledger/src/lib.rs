@@ -50,7 +50,9 @@ mod validators;
 pub use block::{Block, Event, Executed, Settlement};
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, replay_scores};
-pub use nullifiers::{Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier};
+pub use nullifiers::{
+    Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier, gather_results,
+};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};
 pub use validators::{Candidate, Membership};

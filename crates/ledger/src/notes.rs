@@ -79,8 +79,7 @@ impl Notes {
     /// Takes back notes that passed [`Self::check_spendable`].
     pub fn spend(&mut self, now: Now, notes: &[Note], purpose: Purpose) {
         for note in notes {
-            let spent = Lookup::spent(note.generation, note.key);
-            self.nullifiers.add(now.epoch, Nullifier::short(spent.fingerprint));
+            self.add(now, Lookup::spent(note.generation, note.key), note.denomination);
             self.outstanding -= note.denomination.value();
         }
         if let Some(purchase) = Lookup::purchase(notes, purpose) {
@@ -151,7 +150,7 @@ impl Lookup {
     }
 
     fn spent(generation: Generation, key: PublicKey) -> Self {
-        Self::since(generation, Fingerprint::of("spent", &(generation, key)).shortened())
+        Self::since(generation, Fingerprint::of("spent", &(generation, key)))
     }
 
     /// A channel of one note is named after that note, and such channels are most of what

@@ -26,7 +26,7 @@ state! {
     pub struct Nullifier {
         /// What it is found by.
         pub fingerprint: Fingerprint,
-        /// The size that was paid for an issued note.
+        /// The size of the note, or of the first.
         pub denomination: Denomination,
     }
 
@@ -63,31 +63,23 @@ pub struct FlushedNullifiers {
     pub nullifiers: BTreeMap<Epoch, Vec<Nullifier>>,
 }
 
-impl Nullifier {
-    /// One that says only that something happened, under the short form of this fingerprint.
-    pub fn short(fingerprint: Fingerprint) -> Self {
-        Self { fingerprint: fingerprint.shortened(), denomination: Denomination::SMALLEST }
+/// Gathers the answers to a block's lookups.
+///
+/// Two lookups can have one fingerprint and different ranges, if someone has found a collision. The
+/// newest answer is then right for both, since every range is open-ended. The last one need not be: it
+/// could hide that a note is spent.
+pub fn gather_results(
+    answers: impl IntoIterator<Item = (Fingerprint, Option<(Generation, Denomination)>)>,
+) -> LookupResults {
+    let mut results = LookupResults::new();
+    for (fingerprint, found) in answers {
+        let newest = results.entry(fingerprint).or_default();
+        *newest = found.max(*newest);
     }
-
-    /// Whether it is one of [those](Self::short), which take half as much disk.
-    pub fn is_short(&self) -> bool {
-        *self == Self::short(self.fingerprint)
-    }
+    results
 }
 
 impl Fingerprint {
-    /// The length of a spent note's fingerprint, which zeros follow.
-    ///
-    /// A collision there can only refuse a good note, and never pass a spent one. Among a year's 2^36
-    /// that happens to 1 note in 2^44, and to cause it takes a second preimage of a key that is still
-    /// secret. The other fingerprints stand for a right, such as to a signature, and are not shortened.
-    pub const SHORT_BYTES: usize = 10;
-
-    pub(crate) fn shortened(mut self) -> Self {
-        self.0[Self::SHORT_BYTES..].fill(0);
-        self
-    }
-
     pub(crate) fn of(domain: &str, value: &impl BorshSerialize) -> Self {
         let digest = Digest::of(domain, value);
         Self(digest.prefix())
@@ -171,5 +163,24 @@ impl Record for Nullifier {
 
     fn key(&self) -> &Fingerprint {
         &self.fingerprint
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_colliding_lookup_with_a_later_range_does_not_hide_a_spent_note() {
+        let params = Params::for_epoch_ms(600_000);
+        let fingerprint = Fingerprint([7; 15]);
+        let [spent, collision] = [0, 1].map(|first| Lookup::since(Generation(first), fingerprint));
+        let found = Some((Generation(0), Denomination::SMALLEST));
+        let mut nullifiers = Nullifiers::default();
+        nullifiers.drop_before(Epoch(params.generation_epochs + 1));
+        for answers in [[found, None], [None, found]] {
+            nullifiers.set_results(gather_results(answers.map(|answer| (fingerprint, answer))));
+            assert!(nullifiers.has(&params, &spent) && !nullifiers.has(&params, &collision));
+        }
     }
 }

@@ -305,7 +305,7 @@ async fn look_up(executor: &Executor, batches: &[Transactions]) -> LookupResults
     let lookups: Vec<_> =
         batches.iter().flat_map(|batch| Lookup::all(params, epoch, batch)).collect();
     let found = executor.nullifiers.look_up(&lookups).await;
-    lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
+    tollgate_ledger::gather_results(lookups.iter().map(|lookup| lookup.fingerprint).zip(found))
 }
 
 /// Each bonded relay with claims in these batches, and when that batch arrived.

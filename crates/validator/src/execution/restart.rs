@@ -198,11 +198,12 @@ pub(crate) fn export(
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
         let transactions = Transaction::check_prevalidated(network, transactions);
         let lookups = Lookup::all(params, executor::tip_of(&ledger).epoch, &transactions);
-        let mut recalled = tollgate_ledger::LookupResults::new();
+        let mut answers = Vec::new();
         for lookup in lookups {
             let found = carried.catalogue.find(params, &**disk, &lookup)?;
-            recalled.insert(lookup.fingerprint, found);
+            answers.push((lookup.fingerprint, found));
         }
+        let recalled = tollgate_ledger::gather_results(answers);
         let executed = executor::apply(
             &mut ledger,
             log.engine_state(),

@@ -5,11 +5,11 @@
 //!
 //! ```text
 //! page  = count: u16, spills: u8, entry...
-//! entry = difference >> k in unary, its low k bits, is_long: 1 bit, [40 more bits, denomination: 3 bits]
+//! entry = difference >> k in unary, its low k bits, the last 40 bits, denomination: 3 bits
 //! ```
 //!
-//! The first entry has its 80 bits in place of a difference. At a billion nullifiers, a short one takes
-//! 6.6 bytes and a long one 11.9.
+//! The first entry has its 80 bits in place of a difference. At a billion nullifiers, each takes
+//! 11.8 bytes.
 
 use tollgate_ledger::{Fingerprint, Nullifier};
 use tollgate_protocol::Denomination;
@@ -18,7 +18,7 @@ use tollgate_protocol::Denomination;
 pub const CONTENT_BYTES: usize = 4096 - blake3::OUT_LEN;
 const HEADER_BYTES: usize = 3;
 pub const CAPACITY_BITS: usize = 8 * (CONTENT_BYTES - HEADER_BYTES);
-const HEAD_BITS: u32 = 8 * Fingerprint::SHORT_BYTES as u32;
+const HEAD_BITS: u32 = 80;
 const TAIL_BITS: u32 = 8 * size_of::<Fingerprint>() as u32 - HEAD_BITS;
 const DENOMINATION_BITS: u32 = 3;
 
@@ -28,26 +28,23 @@ const DENOMINATION_BITS: u32 = 3;
 )]
 pub struct Counts {
     pub all: u64,
-    /// Those that are not [short](Nullifier::is_short).
-    pub long: u64,
 }
 
 impl Counts {
     pub fn of(nullifiers: &[Nullifier]) -> Self {
-        let long = nullifiers.iter().filter(|nullifier| !nullifier.is_short()).count();
-        Self { all: nullifiers.len() as u64, long: long as u64 }
+        Self { all: nullifiers.len() as u64 }
     }
 
     pub fn plus(self, other: Self) -> Self {
-        Self { all: self.all + other.all, long: self.long + other.long }
+        Self { all: self.all + other.all }
     }
 
     /// The bits that they take if they are spread evenly.
     pub fn expected_bits(self) -> u64 {
         // The differences add up to 2^80, and rounding each quotient down saves 0.42 to 0.46.
         let quotient_bits = self.all.next_power_of_two() - self.all * 2 / 5;
-        let fixed_bits = self.all * u64::from(self.rice_bits() + 2);
-        fixed_bits + quotient_bits + self.long * u64::from(TAIL_BITS + DENOMINATION_BITS)
+        let fixed_bits = self.all * u64::from(self.rice_bits() + 1 + TAIL_BITS + DENOMINATION_BITS);
+        fixed_bits + quotient_bits
     }
 
     /// The Rice parameter `k`: `2^k` is between half the mean difference and all of it.
@@ -80,19 +77,16 @@ impl PageWriter {
         let difference = head - self.last_head;
         let low_bits = if self.count == 0 { HEAD_BITS } else { self.rice_bits };
         let quotient = difference >> low_bits;
-        let is_long = !nullifier.is_short();
-        let rest_bits = low_bits + 2 + u32::from(is_long) * (TAIL_BITS + DENOMINATION_BITS);
+        let rest_bits = low_bits + 1 + TAIL_BITS + DENOMINATION_BITS;
         if quotient + u128::from(rest_bits) > (CAPACITY_BITS - self.bits) as u128 {
             return false;
         }
         self.bits += quotient as usize;
         self.put(1, 1);
         self.put(difference, low_bits);
-        self.put(is_long.into(), 1);
-        if is_long {
-            self.put(whole, TAIL_BITS);
-            self.put(nullifier.denomination.index() as u128, DENOMINATION_BITS);
-        }
+
+        self.put(whole, TAIL_BITS);
+        self.put(nullifier.denomination.index() as u128, DENOMINATION_BITS);
         self.count += 1;
         self.last_head = head;
         true
@@ -168,13 +162,9 @@ impl Iterator for PageReader {
         let low_bits = if self.last_head.is_none() { HEAD_BITS } else { self.rice_bits };
         let difference = self.take_unary() << low_bits | self.take_bits(low_bits);
         let head = *self.last_head.insert(self.last_head.unwrap_or(0) + difference);
-        let mut whole = head << TAIL_BITS;
-        let mut denomination = Denomination::SMALLEST;
-        if self.take_bits(1) == 1 {
-            whole |= self.take_bits(TAIL_BITS);
-            let index = self.take_bits(DENOMINATION_BITS) as usize;
-            denomination = Denomination::all().nth(index).expect("a page holds what was written");
-        }
+        let whole = head << TAIL_BITS | self.take_bits(TAIL_BITS);
+        let index = self.take_bits(DENOMINATION_BITS) as usize;
+        let denomination = Denomination::all().nth(index).expect("a page holds what was written");
         let [_, bytes @ ..] = whole.to_be_bytes();
         Some(Nullifier { fingerprint: Fingerprint(bytes), denomination })
     }

@@ -359,14 +359,11 @@ mod tests {
 
     const SPAN: Span = Span { start: Epoch(0), end: Epoch(1) };
 
-    /// An even spread, or else one in which half were ground to start alike. Two in three are short.
+    /// An even spread, or else one in which half were ground to start alike.
     fn nullifier(number: u32, ground: bool) -> Nullifier {
         let mut fingerprint = Fingerprint(Digest::of("nullifier", &number).prefix());
         if ground && number % 4 < 2 {
             fingerprint.0[..4].fill(0x40);
-        }
-        if !number.is_multiple_of(3) {
-            return Nullifier::short(fingerprint);
         }
         let denomination = Denomination::all().nth(number as usize % 7).unwrap();
         Nullifier { fingerprint, denomination }
@@ -422,8 +419,8 @@ mod tests {
         let disk = MemoryDisk::default();
         let nullifiers = spread(0..1_000_000);
         let segment = write(&disk, SPAN, nullifiers.clone());
-        // 80 - log2(n) + log2(e) bits each, and for a third of them 43 more.
-        let entropy_bytes = (61.5 + 43.0 / 3.0) / 8.0 * 1e6;
+        // 120 - log2(n) + log2(e) bits each, and 3 for the denomination.
+        let entropy_bytes = 104.5 / 8.0 * 1e6;
         assert!((segment.index_range().end as f64) < 1.08 * entropy_bytes, "{segment:?}");
         let mut reads = 0;
         for nullifier in nullifiers.iter().step_by(100) {
