@@ -15,26 +15,31 @@ so hid this. We have no real traffic, so the truth is somewhere between the two 
 | Bytes for a channel; a year at peak | 1 note | 11 notes, and a purchase |
 | --- | --- | --- |
 | Before: 18.6 a record | 37; 2.2 TB | 428; 26 TB |
-| **Now** (19.8 a note is measured at 200 million, the rest is arithmetic) | 19; 1.1 TB | 220; 13 TB |
-| With one record for each withdrawal, not each issued note | 19; 1.1 TB | 100; 6 TB |
+| **Now**: 12.3 a record, by arithmetic that a test bears out at a million | 25; 1.5 TB | 283; 17 TB |
+| With one record for each withdrawal, not each issued note | 25; 1.5 TB | 162; 10 TB |
 | The floor: spent notes alone, if 1 good note in a billion may be refused | 3.9; 0.24 TB | 43; 2.6 TB |
 
 A set that errs for 1 stranger in `2^k` takes at least `k` bits a member, and a static one about 1.4 more. Blindness means that nobody can tell which members will never be asked
 about. So 300 GB needs one note for each channel, **and** no record of issued notes, **and** some good notes refused. Without that record a seed phrase restores nothing older than it, which is
-the user's year. That is why the aim is missed. Founders who want 300 GB at one note a channel can set `redeem_generations` to 9.
+the user's year. That is why the aim is missed. Founders who want 300 GB at one note a channel can set `redeem_generations` to 7.
 
 ## What was considered
 
 | Option | Outcome |
 | --- | --- |
 | Golomb-code each page, and fill it to 96% in place of 87% | **Chosen.** It loses nothing, and a lookup still takes under 1.1 reads (a test). |
-| 80 bits for a spent note | **Chosen.** A collision can only refuse a good note: 1 in 2^44 against a whole year. |
-| 64 bits once a generation is over | Not built. It saves a tenth more. But the rule for a match would depend on the time, on disk and in memory alike, and a validator that applied it a block early would fork. |
+| 80 bits for a spent note | Built, at 19.8 bytes a note, and **removed**: see below. |
+| 64 bits once a generation is over | Not built. The rule for a match would depend on the time, on disk and in memory alike, and a validator that applied it a block early would fork. |
 | Short records of issued notes | No. A validator that lies has the file, and can grind a blinded point that matches, which is a free note. |
 | The same, keyed by each validator's own secret | It takes 2^48 online guesses at 3.6 bytes. But no validator could rebuild its file from another's. |
 | One record for each withdrawal | Not built. It is the next step for real wallets, and needs their slots to be consecutive. |
 | Change as a whole note or nothing, by lot | One note a channel, and fair on average. But a user with 1 GB would now and then lose a sixteenth of it at once. |
 | Erasure-code old generations among validators | It halves them at four validators, and makes every validator's execution depend on its peers for good. |
+
+**We were wrong about short nullifiers.** We argued that a collision can only refuse a good note, and counted the cost of a second preimage. But a spender chooses both keys, and so finds a collision of 80 bits in 2^40.
+A block's lookup results were keyed by fingerprint, and the last answer won. So a query about the twin, in a later generation, replaced "spent" with "not found": a double spend, and a fork with validators that
+still had the note in memory. A review found it before it was in use. "ledger: keep spent notes' fingerprints whole, and let no colliding lookup hide another's answer" restores 120 bits, and keeps the newest answer, since the same
+attack had always been open at 2^60. **Still open at 2^60:** two blinded points with one fingerprint are two notes for the price of one.
 
 **Epochs.** Summaries stay for ever (0.2 GB a year as files). Rows stay while they take under 50 GB. A limit in bytes, not in time, means that a small network never prunes anything.
 A relay keeps its own rows, and any operator can raise the limit and be an archive.
@@ -51,9 +56,9 @@ with a 2 KB proof, and chunks from all peers at once. A wiped validator waits on
 | Away for 5 minutes, so that it needs a snapshot | 79 s | 79 s |
 | Away for 1, so that it replays the log and reads pages from peers | 3 s | 299 s |
 
-One run each, with four validators on 4 cores, 140 ms apart, each sending at 300 Mbit/s, and no other load. It took 0.2 GiB. With another validator then killed, it answered rightly for 1,024 spent notes and 1,024 others.
+Both runs had the short nullifiers. The same notes now take 5 GB, and have not been run. One run each, with four validators on 4 cores, 140 ms apart, each sending at 300 Mbit/s, and no other load. It took 0.2 GiB. With another validator then killed, it answered rightly for 1,024 spent notes and 1,024 others.
 
-Two generations at Driftway's peak are 21 to 43 GB at one note a channel, which at the 50 MB/s of that run is 7 to 14 minutes: about an epoch, and not always within one. With 11 notes it would be hours.
+Two generations at Driftway's peak are 28 to 56 GB at one note a channel, which at the 50 MB/s of that run is 9 to 19 minutes: one epoch or two. With 11 notes it would be hours.
 
 ## Memory
 
