@@ -107,6 +107,8 @@ faster. The relay's scheduler also differs between the rows.
 
 ## What is left
 
+This is how it stood then. [The last failing seeds](last-failing-seeds.md) goes on from here.
+
 The goal was 10,000 clean seeds, and it is not met: at `c896db7`, 26 of seeds 0 to 9,999 fail.
 
 | Property | Seeds |
