@@ -67,6 +67,75 @@ The rate is the median of the last five pulls, and pulls are ordered until the n
 are false 1 time in 36, which lasts an epoch. A false rate stays only after three in a row: 1 in 1,000, until the next routine pull. We considered stopping at two
 pulls that agree, for two thirds of the cost; a cheat would then find a false pair in 100 new keys.
 
+## What it read at first
+
+Unmodified relays on links shaped by hand; the median score over what a plain TCP transfer sustains. The ten-minute run is of the first version (bf6e7ed), which added nothing
+for a busy relay's users.
+
+| Epochs | Plain | Bucket of 3 s | Of 10 s | Four identities, one address | Four adjacent | Four neighbours with their own links | Lumps | Held segments |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before, 90 s | 0.98 | 4.17 | 7.32 | 1.06 | 3.86 | 0.98 | 2.87 | 1.39 |
+| 90 s | 0.97-1.04 | 1.04 | 1.06 | 1.02 | 1.02 | 1.03 | 0.80 | 0.67 |
+| 600 s | 0.99-1.00 | 0.99 | 1.00 | 0.98 | 0.97 | 0.99 | 0.93 | 0.75 |
+
+Fifteen other links without forwarders, of 1 to 150 Mbps, with buckets of 1 to 15 s and up to eight identities in a /24, read 1.00 to 1.04.
+
+| World, live on 3 to 7 hosts | 5th percentile | Median | Pay | Link-seconds an epoch | |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 80 busy relays, near probers | 0.86 | 0.92 | 0.998 | 2.5 | Users' goodput 1.00 of that with no probes |
+| 100 relays, far and slow probers | 0.82 | 0.92 | 0.996 | 5.6 | Before: 0.71, 0.85 and 8.8. The first version: 0.61, 0.86 and 7.9 |
+| 160 relays, a tenth cheating | 0.90 | 0.94 | 0.999 | 2.5 | `drop_and_pad` 1.09, `favor_probes` 3.2, the rest at most 0.97 |
+
+Those epochs are of 60 to 100 s. In ten-minute ones routine pulls take 1.4 link-seconds, about one more than here, and Driftway's newcomers 0.85: about 4.2 in all with near
+probers, and 7 with far and slow ones. That is arithmetic, not a run, and the second is over the budget of 6. `stampede` missed all three of its targets for scores and pay
+([the runs](overload.md#with-the-link-estimator)).
+
+At 40,000 relays and 400 probers the timetable books 33% of a gigabit prober's link over an epoch, and 43% to over 60% of one of 300 Mbps, which leaves out up to 4% of its relays.
+Bookings allow for slow start, so the bytes are a fifth to a half of that. A prober's peak is its whole link, and the timetable never books more.
+
+## What it reads now
+
+Since then a probe that reads low [claims priority and credit](score-attacks.md#staged-bursts-a-displaced-probe-proves-itself), the relay has [a new link estimator](crowded-links.md),
+and two more faults were found in recorded traces:
+
+- **A link that had slowed read high.** A probe of 120 kB is eight TLS records, and two that came together passed for a fast stretch. `score_follows_drop_epochs` was 2.6 in `crooked-links`.
+  Small fetches that do not confirm the rate are now read by their last half, and it is 1.6.
+- **A link that had recovered read low.** A distant prober's probe is sized for the expected rate, and ends when slow start has reached about 1.15 times that. So a relay that a bad spell had left at 2 Mbps
+  stayed there on a link of 10, with its pay held. Receipts for a quarter more than the sustained rate now order pulls. A relay with few users still waits for its routine pull.
+
+| Epochs | Plain | Bucket of 3 s | Of 10 s | Four identities, one address | Four adjacent | Four neighbours with their own links | Lumps | Held segments |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 90 s | 0.98-1.02 | 0.95 | 1.02 | 1.00 | 0.99 | 1.02 | 0.73 | 0.67 |
+| 90 s, again | 0.99-1.03 | 1.02 | 1.03 | 0.93 | 0.98 | 1.02 | 0.70 | 0.69 |
+| 600 s | 0.98-1.02 | 1.02 | 1.02 | 1.01 | 0.99 | 1.02 | 0.90 | 0.70 |
+| 90 s, each relay with a user who downloads all it can | 0.95-0.96 | 0.96 | 0.95 | 0.72 | 0.86 | 1.00 | 0.88 | 0.77 |
+
+Links of 2 to 130 Mbps, buckets of 1 to 15 s, six identities spread over a /24 and three neighbours in one read 0.95 to 1.03. Busy identities on one link read low, under the 0.8 that we
+ask of an untampered link. We have not traced it; each one's scheduler keeps a share for its users and knows nothing of the others. The busy relay behind a 10 s bucket had one epoch of 0.53.
+
+| World, live at full size | 5th percentile | Median | Pay, and its worst hundredth | Link-seconds an epoch | |
+| --- | ---: | ---: | --- | ---: | --- |
+| `busy-honest` | 0.895 | 0.926 | 0.996, 0.984 | 2.5 | Users' goodput 1.004 of that with no probes |
+| `far-and-slow` | 0.881 | 0.920 | 1.000, 0.998 | 4.6 | Again: 0.853, 0.911 and 4.2. A third run, on too few processors, was void |
+| `cheaters` | 0.902 | 0.932 | 0.999, 0.998 | 2.4 | `favor_probes` 3.2, `drop_and_pad` 1.21, the rest at most 0.97 |
+| `stampede` | 0.713 | 0.840 | 0.999, 0.989 | | The worst relay, of 5 Mbps, scored 0.48 |
+
+**The budget in ten-minute epochs** is still arithmetic. With far and slow probers, short probes take 3.6 link-seconds, routine pulls 1.4, the pulls that follow the 1 in 27 that disagree 0.25, and Driftway's newcomers, at 3.7 pulls
+each, 1.05. That is 6.3, which misses the budget of 6. With near probers it is about 4.3. A tenth of the probers lying in every pull add 0.7. A routine pull in 36 epochs would make it 5.8, but
+then a false score lasts half as long again, so we left it.
+
+**Stalls.** In that `busy-honest`, by `scripts/probe-stalls`:
+
+| A wait for | During a probe: over 1 s, a minute | The longest | Otherwise | The longest |
+| --- | ---: | ---: | ---: | ---: |
+| More of a download | 0.04 (9 of 1.4 million waits) | 1.5 s | 0.14 | 3.5 s |
+| A first byte | 1.3 | 2.7 s | 3.0 | 7.6 s |
+
+So stalls are no commoner during probes than outside them, but "never over a second" is missed, after three schedulers. Round trips here reach 0.4 s with 1% loss, where one lost packet can take a second.
+
+**Epochs of 20 s** now have the pause too. `overload` pays 0.96 in both of two runs, where it paid 0.56 to 0.84, and `crush` 0.94 and 0.90. Their scores are still poor (`crush`: a median of 0.83 and 0.48). An epoch with ordered pulls
+leaves 3.4 s for all nine short probes, and on an overloaded link they overlap. No target judges them, and we left it.
+
 ## What went wrong on the way
 
 - **The old scheduler ended a burst after 3 s of the link.** Busy relays' pulls read low, their pay went over the cap, they slowed down, and the median score fell to 0.02 in
@@ -95,10 +164,7 @@ pulls that agree, for two thirds of the cost; a cheat would then find a false pa
 
 ## What is left
 
-- A user can earn a burst as a probe does. One that started a new one every 5 s held a 12 Mbps relay to 3. Letting the oldest burst win is worse, since one channel a minute would do.
-  One burst for each source prefix and epoch would make it dearer, and is not built.
-- A relay with a fast link on call needs it only in the epochs with ordered pulls, which are public. With a new key after each catch it kept 8 times its link all week, for a fast link in
-  a twentieth of the epochs. Capping a prefix at its last two routine pulls would stop that, but delay every honest rise by four hours, and the relay could still switch links when a pull begins.
+- A relay with a fast link on call scores up to 2.2 times its mean link, or 6.4 times if it can keep moving to fresh prefixes ([the figures](score-attacks.md#a-fast-link-on-call-scrutiny)).
 - A score needs a majority of probers that can each take it in. Adding up different probers' simultaneous figures would let a vote exceed what its signer measured.
-- `probe_detection_auc` is still 1.000.
+- `probe_detection_auc` is still 1.000, and a probe that reads low now says what it is.
 
