@@ -39,7 +39,7 @@ will cover. Left alone it fills the window and the channel is stuck. We looked a
 1. **Forgive it when the client says so.** A cheat says so every time. Any rule that keeps a channel
    alive at a loss rate *r* is a discount of *r* for everyone.
 2. **Forgive it with time.** That is free bandwidth for every channel ever opened.
-3. **Never forgive it**, and make it unlikely to matter. Chosen. A stream may hold only seven times the
+3. **Never forgive it**, and make it unlikely to matter. Chosen ([later](last-failing-seeds.md), up to a spent channel's fee was written off). A stream may hold only seven times the
    credit that is still free, so one stalled stream leaves an eighth for the rest. A thirty-second of all
    that is paid is added to the window for good, as room for cancellations. If it still runs dry, the relay
    says `Starved`, and the client attaches another channel, whose fee buys a new window.

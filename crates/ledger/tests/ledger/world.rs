@@ -153,7 +153,8 @@ impl World {
             (fingerprint, newest.map(|(&(_, made), &size)| (made, size)))
         };
         let results = Lookup::all(params, epoch, block.transactions).into_iter().map(set_results);
-        let checkpoint = self.flusher.execute_with(block, results.collect()).checkpoint;
+        let checkpoint =
+            self.flusher.execute_with(block, tollgate_ledger::gather_results(results)).checkpoint;
         if checkpoint.epoch != epoch {
             let batch = self.flusher.snapshot().flush_nullifiers();
             for (epoch, nullifiers) in batch.nullifiers {

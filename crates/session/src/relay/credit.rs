@@ -7,7 +7,8 @@
 //! Bytes that were carried and not signed for are *debt*. Most debt is merely in flight. Some is
 //! never paid, because a stream was reset or a connection broke with data on the way. It is never
 //! forgiven either, since a cheat can fake both: it stays with the channel ([`ChannelCredit`]) and takes
-//! up that much of its window for good. A dead connection looks like a slow one, and would take the
+//! up that much of its window until the channel is spent, when up to its opening fee is written off.
+//! A dead connection looks like a slow one, and would take the
 //! whole window with it. So a session leaves 1/16 of the free credit that it began with to the next,
 //! which may have no ledger to open another channel on.
 //!
