@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::RelayId;
 
 /// Clones share it.
@@ -31,8 +31,14 @@ impl DialLog {
     const MAX_RELAYS: usize = 8192;
 
     pub fn load(folder: &Path) -> Result<Self, FileError> {
-        let saved: Vec<_> =
-            files::load(&folder.join(Self::FILE), Self::FORMAT)?.unwrap_or_default();
+        let saved: Vec<_> = match files::load(&folder.join(Self::FILE), Self::FORMAT) {
+            // As after a lost folder, the client goes on, and may exit through a relay that saw it.
+            Err(error) if matches!(error.problem, Problem::Damaged) => {
+                tracing::warn!("{error}, so it is forgotten which relays have seen this address");
+                Vec::new()
+            }
+            saved => saved?.unwrap_or_default(),
+        };
         Ok(Self {
             relays: Arc::new(Mutex::new(saved.clone())),
             file: Arc::new(LogFile { folder: folder.to_owned(), saved }.into()),
@@ -75,5 +81,19 @@ impl DialLog {
             Ok::<_, FileError>(())
         });
         write.await?.map_err(std::io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_damaged_log_is_started_again_and_stops_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(DialLog::FILE), [0xff; 64]).unwrap();
+        let relay = RelayId([1; 32]);
+        DialLog::load(folder.path()).unwrap().record(relay).await.unwrap();
+        assert!(DialLog::load(folder.path()).unwrap().contains(relay));
     }
 }
