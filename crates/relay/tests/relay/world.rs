@@ -242,7 +242,7 @@ impl Chain {
         (state.height, state.time) = (state.height + 1, state.time.plus_ms(after_ms));
         let height = state.height;
         let time = state.time;
-        let proposer = ValidatorId([0; 32]);
+        let proposer = ValidatorId([height as u8 % 4; 32]);
         let block = Block { height, time, proposer, committee: 4, backlog: false, transactions };
         let mut executed = state.ledger.execute(&block);
         for event in executed.events {
