@@ -111,4 +111,5 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [closing-runs](closing-runs.md) | Every scenario at full size, the misses included |
 | [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, the rehearsals, and what breaks next |
 | [final-check](final-check.md) | The last check of the promises, with what did not hold |
+| [promise-check](promise-check.md) | The promises checked again from outside, and a verdict on each fault test that was changed |
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |

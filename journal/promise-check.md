@@ -1,0 +1,98 @@
+# The promises, checked again from outside
+
+Someone who wrote none of the code ran the outside checks on the finished program, and read every fault test that had been changed.
+The seeds were chosen beforehand, and nothing was ignored. [The check before this one](final-check.md) was of 172a880.
+
+**No money was lost, doubled or made, and no record broke any of the five promises. Two checks failed all the same, and one of the two faults is still there.**
+
+- **A damaged file kept a two-hop client from starting**, in two seeds of three at 34d79e7. It exited with `dialled: the file is damaged` until its data was deleted by hand.
+  It now warns and starts with an empty log, so it may then exit through a relay that has seen its address.
+- **A download stalls for over 2 s when its first hop dies, about one time in six.** That is [a regression](last-failing-seeds.md#what-is-left), and is not fixed. Every byte arrives.
+
+## What clients sent and got back
+
+The check founds a network of real processes, with six wallets and 10 s epochs. For ten minutes under load it kills, freezes and cuts off nodes, and fills, wipes, garbles and
+rolls back their disks, while validators join and leave. Then it drains all escrow, and restores each wallet from its phrase. In every run it also caught all eight faults that it planted in its own record.
+
+| Commit | Seed | Faults | Transfers, and those judged with the ledger hurt | Slowest recovery | Result |
+| --- | --- | ---: | ---: | ---: | --- |
+| 34d79e7 | 5201 | 45 | 3,600, 271 | 19.6 s | **Failed**: the damaged file, and nothing else |
+| 34d79e7 | 5202 | 52 | 3,674, 448 | 25.1 s | **Failed**: the same |
+| 34d79e7 | 5203 | 63 | 3,456, 171 | 9.4 s | Passed |
+| 027d1b5 | 5201 | 45 | 3,581, 242 | 25.0 s | Passed |
+| 027d1b5 | 5202 | 50 | 3,548, 486 | 25.1 s | Passed |
+| 027d1b5 | 5203 | 63 | 3,520, 192 | 10.1 s | Passed |
+
+The seed fixes the kinds of fault and not their timing. After the fix, 5201 flipped the same bit of that file, and 5202 garbled other files.
+Each recovery of over 11 s was the two-hop client's.
+
+| Promise | What the record shows | What it does not |
+| --- | --- | --- |
+| 1. Receipts | No read of a channel shows less than an earlier one, and relays' rows count what the channels saved. | It sees reads, and not acknowledgements. Unsynced writes are never dropped. Rows may exceed the channels by a quarter of the probes. |
+| 2. Pay | No channel is overdrawn, no wallet pays for more than passed, and every row adds up. | Saved is compared with signed only for the one client that is never hurt. |
+| 3. Epochs | Every validator shows the same epochs, in one chain, and `tollgate verify` accepts them. | No validator lies, and only one loses its data at a time. |
+| 4. Scores | No score is above the claim or a majority's reports. About half were withheld. | Whether a score is true: there are no shaped links, and no lying probers. |
+| 5. Partitions | No transfer fails with credit prepaid while only the ledger is hurt. | Transfers within 45 s of a fault in any relay or in their own client, stalls under 20 s, and overload. |
+| Money and stake | Keys and phrases find every unit, and relays' and probers' bonds are whole. | Validators' bonds. |
+
+It says nothing of privacy, floods, NAT or payout waits. `bad-night`, below, adds a lying validator, cheating users and the lab's own checker, which does see acknowledgements.
+
+## The other checks
+
+Each scenario had machines of 8 cores to itself. The smaller checks shared one, and ran on both commits, with their build step replaced by the finished programs.
+
+| Check | Result |
+| --- | --- |
+| Blocked exits and two-hop clients with no quorum, while clients and relays restart (three experiments) | Every client was served within 4 s, against 10. |
+| A wiped wallet, away for three generations of notes | Nothing is missing: it is short by three fees and what it downloaded. |
+| All four founders replaced | Clients, relays, `wallet` and `verify` go on from the first network file. |
+| Cautious exits; a staker who never runs; validators' crashes; the main job; UDP | All passed. |
+| One download while three first hops die in turn | It passed once on each commit, by luck. Of 24 more runs at 34d79e7, **4 failed**, with stalls of 2.1 to 2.7 s. At b4eee98, none of 24 did, and the worst was 0.4 s. |
+| `long-split`, live, on three hosts, since one allows too few open files | Every target met: catch-up 0.35, pay 1.000. |
+| `behind-walls`, live | Every target met: first byte 3.0 s, recovery 3.8 s, relays behind NAT earning 0.973. |
+| `bad-night`, live, with its control on a second host | Every target met: wait 4.6 s, catch-up 0.47, rejoin 0.14, goodput in the partition 0.999, pay 1.000. |
+
+The scenarios ran once each, at 34d79e7, with no violation. In `bad-night` a validator's memory peaked at 2.6 GiB, against at most 0.5 in the other two. We did not look into why.
+
+## Fault tests that were changed
+
+A fault test may be replaced only by one as strict. We read each change since 044e5ec, and ran none of these tests for it.
+
+**Weakened.** Each of these lets something pass that used to fail.
+
+| Test | What changed | What is now unguarded |
+| --- | --- | --- |
+| Validator, `a_tenth_of_the_relays_cannot_keep_the_cutoff_moving_however_they_time_themselves` | The colluders used to be alone, and were held to 1 s, or 7 s for the cleverest. Now 9,000 honest relays claim in the same instant, and the bound is 1.6 s. | The fence is drawn over the relays that claim, not over the roster. By our reading, colluders who are over a quarter of those, as in a quiet epoch, can trickle until the grace's limit. It costs time, and no money. |
+| Validator, `more_nodes_than_sockets_are_all_answered_and_a_held_request_is_not_lost` | It had 400 nodes for 40 sockets, with no pause. It has 56, in waves of 28 that are 5.1 s apart, and no longer counts the sockets. | A crowd that comes at once, which is now refused [by design](forty-thousand.md), and the limit on sockets in this test. |
+| Relay, `a_slow_burst_leaves_most_of_the_link_in_use` | The bound fell from 0.93 to 0.82 and then 0.75, and the first 2 s were left out, each time with a change to the scheduler. | A slow burst may idle a quarter of the link. |
+| `scenarios/crooked-links.toml` | The bucket was cut from 3 s to 1.5 s after 3 s had scored 1.48, against a target of 1.35. | A bucket that stands for 20 s. The scaling is right (1.5/5 is about 10/34), and the README gives the miss, but no scenario shows it. |
+| Client, `an_empty_wallet_is_named_by_both_proxies_and_the_status` | It reads the status where it read `/health`. | That `/health` names an empty wallet. |
+
+**More lenient, and rightly.** The old test asked for something that is not promised.
+
+| Test | Verdict |
+| --- | --- |
+| Simulation: a relay counts as dialled once a SYN is sent | A client cannot know whether it arrived. `Exposure` is new and stricter, and has a planted bug. But a two-hop client that needlessly dials its only prepaid exit excuses itself from `Stall`. |
+| Simulation: what a broken connection or a lost first hop had in flight is taken off the funds | The cap is the relay's own formula for its largest window. It is generous: it takes all that the transfer lacked, up to that cap, and never gives it back. |
+| Simulation: channels keep their roles; reachability is sampled as a fault begins; the receive buffer is autotuned | All three are sound, and the bounds of 30, 60 and 90 s have not moved. [Their list](data-plane-simulation.md#where-the-checker-was-wrong) lacks one excuse: a relay that has moved is owed to a user only once that user has found it again. |
+| The lab's checker, with `identity_cycling` | It excuses only the later keys of a relay that was already marked as a cheat. |
+
+**As strict, or stricter.**
+
+| Test | Remark |
+| --- | --- |
+| Simulation, 200 seeds | It tolerates no failure, where it allowed five. But two changes were held back after they drew a failing seed (61, `CutOff`; 72, `Hang`), and neither cause is fixed. So a pass shows less than it seems to. |
+| Session: a two-hop client whose first hops are all blocked | The same 25 to 60 s, a stricter meaning of exposure, and one more assertion. |
+| Ledger: the sweeps of outages | Every figure is equal or lower. |
+| Validator: the other tests of the backlog | The straggler is still waited for, and the test of two validators' word runs to 20 s, not 9. The test that a big relay's follow-up is waited for went with its rule. |
+| The relay's and the ledger's test worlds | One now changes proposers, and the other gathers lookups as validators do. No assertion changed. |
+| Validator: segments of nullifiers | The same harms on larger files, and a new test of a lying peer. |
+| Validator: random faults, `service` and `floods` | Faults, seeds and limits are the same. A newcomer is now approved first. The floods run with free work unlimited, so the port and the queues face them alone. |
+| Validator: `charges` | It has more floods than `toll` had. An unbonded sender's claims are no longer free, and it asserts that. |
+| Engine: the newcomer who missed the dealing | That cannot happen now. A member misses it instead, within the same time, and a new test keeps out a newcomer that is not ready. |
+| End to end: the change of committee, and the full disk | The first only adds approvals. The second now fails when `unshare` is refused. |
+| Ledger: `validators` and `random` | Ten tests replace one. `random` ignores an acknowledgement's new total, which `channels` pins. |
+| Client: `paths`, `timeouts`, and the rest of `proxies` | They assert that a bad relay gets no more traffic, and no longer why. Those on innocent relays went blind for a while, and were mended. |
+| Relay: the scheduler's other tests | Rewritten for a new scheduler, mostly with tighter bounds. One made a probe's rivals pause for less, and the tests of staged bursts now cover that case. |
+
+We did not review the ledger's tests of scoring, the session's tests of metering, which moved with their code, or the relay's tests of the cover site.
