@@ -198,6 +198,11 @@ fn every_snippet_in_the_guides_runs() {
         &format!("client --network network.toml --socks {socks} --http {http} --api {api}"),
     );
     reader.until("the client", || get(&api, "/v1/status").is_some());
+    reader.until("its health check to name the empty wallet", || {
+        let url = format!("http://{api}/health");
+        let health = Command::new("curl").args(["--silent", "--noproxy", "*", &url]).output();
+        String::from_utf8_lossy(&health.unwrap().stdout).contains("empty wallet")
+    });
 
     assert_eq!(Vec::from_iter(snippets.keys()), Vec::<&String>::new(), "these were not run");
 }
