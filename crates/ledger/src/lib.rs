@@ -32,6 +32,7 @@ mod accounts;
 mod block;
 mod channels;
 mod clock;
+mod disclosure;
 mod earnings;
 mod execute;
 mod ledger;

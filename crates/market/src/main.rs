@@ -7,6 +7,7 @@
 
 mod attack;
 mod client;
+mod comparison;
 mod outcome;
 mod relays;
 mod run;
@@ -17,7 +18,7 @@ use rayon::prelude::*;
 use tollgate_protocol::Params;
 
 use crate::attack::{ATTACKS, Ring, Sybils};
-use crate::outcome::{Comparison, Runs};
+use crate::comparison::{Comparison, Runs};
 use crate::relays::BYTES_PER_MBIT;
 use crate::world::World;
 

@@ -22,6 +22,7 @@ mod policy;
 mod port;
 mod reachability;
 mod registration;
+mod registration_error;
 mod relay;
 mod schedule;
 mod sessions;

@@ -1,22 +1,21 @@
 //! Joining the network: learning the relay's address, bonding its stake, and telling the directory.
 
-use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, IpPrefix, Rate,
-    Refusal, Role, RoutedPrefix, Signed, TxResult,
+    AccountState, Action, AddressTag, Amount, Contact, Descriptor, IpPrefix, Rate, Refusal, Role,
+    Signed, TxResult,
 };
-use tollgate_uplink::{Backoff, CallError, Uplink};
+use tollgate_uplink::{Backoff, CallError};
 
-use crate::reachability::{Host, Ingress};
+use crate::Reachability;
+use crate::reachability::{Host, Ingress, observed_prefix};
+use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
 use crate::status::Status;
-use crate::{Config, Reachability};
 
 /// How far a relay has got with joining.
 #[derive(Clone, Debug, Default)]
@@ -27,53 +26,6 @@ pub(crate) struct Registration {
     pub error: Option<RegistrationError>,
     /// Validators have its address.
     pub is_listed: bool,
-}
-
-/// What keeps a relay from being listed, and so from being found by users.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum RegistrationError {
-    #[error("No validator has answered: {0}.")]
-    NoLedger(String),
-    #[error("The relay's stake is {needed}, and its account has {available}.")]
-    NoStake { needed: Amount, available: Amount },
-    #[error("The ledger would not register the relay: {0}.")]
-    Refused(Refusal),
-    #[error("`public_address` does not lead to {0}, where the validators see this machine.")]
-    WrongAddress(IpAddr),
-    #[error("Nobody can connect to port {0}, and no other relay would be a rendezvous.")]
-    Unreachable(u16),
-}
-
-impl RegistrationError {
-    /// What the operator can do about it.
-    pub fn remedy(&self) -> &'static str {
-        match self {
-            Self::WrongAddress(_) => "Correct it, or remove it and let the relay find its address.",
-            Self::Unreachable(_) => {
-                "Turn on UPnP in your router; or forward that TCP port to this machine, open it in \
-                 the firewall, and set `public_address`."
-            }
-            Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
-            Self::NoStake { .. } => {
-                "Send the difference to the relay's account; it then joins by itself."
-            }
-            Self::Refused(_) => {
-                "It keeps trying. If this lasts, check that the program is up to date."
-            }
-        }
-    }
-}
-
-impl From<CallError> for RegistrationError {
-    fn from(error: CallError) -> Self {
-        match error {
-            CallError::Refused(Refusal::InsufficientFunds { needed, available }) => {
-                Self::NoStake { needed, available }
-            }
-            CallError::Refused(refusal) => Self::Refused(refusal),
-            unanswered => Self::NoLedger(unanswered.to_string()),
-        }
-    }
 }
 
 /// Joins the network, and stays listed.
@@ -120,25 +72,6 @@ pub(crate) async fn run(
             _ => backoff.pause().await,
         }
     }
-}
-
-/// The IP prefix that most validators see this machine on. One alone could name any.
-pub(crate) async fn observed_prefix(
-    uplink: &Uplink,
-    config: &Config,
-) -> Result<(IpPrefix, Certified<RoutedPrefix>), CallError> {
-    let mut counts = HashMap::new();
-    for response in uplink.ask_all(&Request::IpPrefix).await? {
-        let Response::IpPrefix(ip_prefix, certificate) = response else { continue };
-        if certificate.verify(uplink.network()) == Ok(&ip_prefix.routed()) {
-            counts.entry(ip_prefix).or_insert((0, certificate)).0 += 1;
-        }
-    }
-    let stated = config.public_addresses().await;
-    let is_stated = |prefix| stated.iter().any(|address| IpPrefix::of(address.ip()) == prefix);
-    let best =
-        counts.into_iter().max_by_key(|(ip_prefix, (count, _))| (is_stated(*ip_prefix), *count));
-    best.map(|(ip_prefix, (_, certificate))| (ip_prefix, certificate)).ok_or(CallError::Forged)
 }
 
 struct Registrar {

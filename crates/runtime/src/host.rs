@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::net::TcpInfo;
+use crate::tcp_info::TcpInfo;
 
 /// A simulated machine.
 pub trait Host {

@@ -10,6 +10,7 @@
 pub mod host;
 pub mod net;
 mod socket_options;
+mod tcp_info;
 
 use std::convert::Infallible;
 use std::fs::File;

@@ -26,7 +26,7 @@ mod linux {
     use socket2::SockRef;
     use tokio::net::TcpStream;
 
-    use crate::net::TcpInfo;
+    use crate::tcp_info::TcpInfo;
 
     pub fn limit_unsent(stream: &TcpStream, bytes: u32) {
         let _ = SockRef::from(stream).set_tcp_notsent_lowat(bytes);
@@ -109,7 +109,7 @@ mod elsewhere {
 
     use tokio::net::TcpStream;
 
-    use crate::net::TcpInfo;
+    use crate::tcp_info::TcpInfo;
 
     pub fn limit_unsent(_stream: &TcpStream, _bytes: u32) {
         #[cfg(target_os = "android")]

@@ -7,6 +7,7 @@
 mod mapping;
 mod standby;
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,14 +18,17 @@ use mapping::Mapping;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_protocol::rpc::Request;
-use tollgate_protocol::{Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Signed, codec};
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{
+    Certified, Contact, FindRendezvous, IpPrefix, Rendezvous, RoutedPrefix, SecretKey, Signed,
+    codec,
+};
 use tollgate_transport::punch::{self, Callback, stun};
 use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::carry::Server;
-use crate::registration::{self, RegistrationError};
+use crate::registration_error::RegistrationError;
 use crate::{Config, port};
 
 /// How users get to a relay.
@@ -78,7 +82,7 @@ pub async fn check_reachability(
     key: &SecretKey,
     uplink: &Uplink,
 ) -> Result<Reachability, CallError> {
-    let (ip_prefix, _) = registration::observed_prefix(uplink, config).await?;
+    let (ip_prefix, _) = observed_prefix(uplink, config).await?;
     if config.public_address.is_some() || own_address(config, config.listen, ip_prefix).is_some() {
         return Ok(Reachability::Direct);
     }
@@ -86,6 +90,25 @@ pub async fn check_reachability(
     let port = listening.unwrap_or(config.listen).port();
     let mapping = Mapping::request(config, port, ip_prefix).await;
     Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
+}
+
+/// The IP prefix that most validators see this machine on. One alone could name any.
+pub(crate) async fn observed_prefix(
+    uplink: &Uplink,
+    config: &Config,
+) -> Result<(IpPrefix, Certified<RoutedPrefix>), CallError> {
+    let mut counts = HashMap::new();
+    for response in uplink.ask_all(&Request::IpPrefix).await? {
+        let Response::IpPrefix(ip_prefix, certificate) = response else { continue };
+        if certificate.verify(uplink.network()) == Ok(&ip_prefix.routed()) {
+            counts.entry(ip_prefix).or_insert((0, certificate)).0 += 1;
+        }
+    }
+    let stated = config.public_addresses().await;
+    let is_stated = |prefix| stated.iter().any(|address| IpPrefix::of(address.ip()) == prefix);
+    let best =
+        counts.into_iter().max_by_key(|(ip_prefix, (count, _))| (is_stated(*ip_prefix), *count));
+    best.map(|(ip_prefix, (_, certificate))| (ip_prefix, certificate)).ok_or(CallError::Forged)
 }
 
 /// The relay that is to be made reachable.

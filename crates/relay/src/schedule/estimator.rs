@@ -26,6 +26,8 @@ use std::time::Duration;
 
 use tollgate_transport::monitor::{CongestionSignal, Sample, Sampler};
 
+/// No link is taken to be slower than this many bytes a second.
+pub(super) const SLOWEST_RATE: f64 = 128_000.0;
 /// The signal at which the pace equals the capacity. At this loss, a handshake loses 4 tries in a row
 /// 3 times in a million. The delay is over most jitter, and over a delayed acknowledgement's 40 ms.
 const TARGET: Congestion = Congestion { loss: 0.04, delay: 0.05 };
@@ -103,7 +105,7 @@ impl LinkEstimator {
 
     /// The best guess at the link's rate. It is low until the link has once been full.
     pub fn capacity(&self) -> f64 {
-        self.capacity.max(super::round_robin::SLOWEST_RATE)
+        self.capacity.max(SLOWEST_RATE)
     }
 
     /// The rate to send payload at. It is infinite while the link has room.

@@ -25,7 +25,7 @@ use tollgate_protocol::Rate;
 use tollgate_transport::monitor::{Sample, Sampler};
 
 use super::Limits;
-use super::estimator::{DRAIN_GAIN, LinkEstimator};
+use super::estimator::{DRAIN_GAIN, LinkEstimator, SLOWEST_RATE};
 
 /// A flow is new until it has carried this much, which is room for a handshake and a request.
 pub(super) const NEW_BYTES: usize = 32 << 10;
@@ -44,8 +44,8 @@ const LONGEST_ROUND: Duration = Duration::from_millis(500);
 const EFFICIENT_QUANTUM: f64 = 4200.0;
 /// Headers add a fifth to a quantum of this size.
 const MIN_QUANTUM: f64 = 512.0;
-/// No link is taken to be slower than this many bytes a second.
-pub(super) const SLOWEST_RATE: f64 = MIN_QUANTUM / RESERVED_SHARE / ROUND.as_secs_f64();
+// The reserved share of the slowest link still holds one quantum in each round.
+const _: () = assert!(SLOWEST_RATE * RESERVED_SHARE * ROUND.as_secs_f64() >= MIN_QUANTUM);
 /// The link's time that the largest quantum takes, in seconds.
 const MAX_QUANTUM_SECONDS: f64 = ROUND.as_secs_f64() / 8.0;
 /// A token bucket's depth in seconds: a timer may be this late without the link going idle.

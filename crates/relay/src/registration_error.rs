@@ -1,0 +1,53 @@
+//! Why a relay could not join the network, and what its operator can do about it.
+
+use std::net::IpAddr;
+
+use tollgate_protocol::{Amount, Refusal};
+use tollgate_uplink::CallError;
+
+/// What keeps a relay from being listed, and so from being found by users.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum RegistrationError {
+    #[error("No validator has answered: {0}.")]
+    NoLedger(String),
+    #[error("The relay's stake is {needed}, and its account has {available}.")]
+    NoStake { needed: Amount, available: Amount },
+    #[error("The ledger would not register the relay: {0}.")]
+    Refused(Refusal),
+    #[error("`public_address` does not lead to {0}, where the validators see this machine.")]
+    WrongAddress(IpAddr),
+    #[error("Nobody can connect to port {0}, and no other relay would be a rendezvous.")]
+    Unreachable(u16),
+}
+
+impl RegistrationError {
+    /// What the operator can do about it.
+    pub fn remedy(&self) -> &'static str {
+        match self {
+            Self::WrongAddress(_) => "Correct it, or remove it and let the relay find its address.",
+            Self::Unreachable(_) => {
+                "Turn on UPnP in your router; or forward that TCP port to this machine, open it in \
+                 the firewall, and set `public_address`."
+            }
+            Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
+            Self::NoStake { .. } => {
+                "Send the difference to the relay's account; it then joins by itself."
+            }
+            Self::Refused(_) => {
+                "It keeps trying. If this lasts, check that the program is up to date."
+            }
+        }
+    }
+}
+
+impl From<CallError> for RegistrationError {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::Refused(Refusal::InsufficientFunds { needed, available }) => {
+                Self::NoStake { needed, available }
+            }
+            CallError::Refused(refusal) => Self::Refused(refusal),
+            unanswered => Self::NoLedger(unanswered.to_string()),
+        }
+    }
+}

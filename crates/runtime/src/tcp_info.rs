@@ -1,0 +1,20 @@
+//! The statistics that real and simulated TCP connections both report.
+
+use std::time::Duration;
+
+/// What the kernel knows about the sending half of a connection (`TCP_INFO`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TcpInfo {
+    /// Segments that carried data, retransmissions included. It wraps.
+    pub segments_sent: u32,
+    /// Retransmissions. It wraps.
+    pub segments_resent: u32,
+    /// Bytes that the peer has acknowledged. Segments beyond a hole count as full, so it can fall a little.
+    pub bytes_acked: u64,
+    /// Bytes written and not yet sent.
+    pub unsent_bytes: u32,
+    /// The smoothed round-trip time.
+    pub rtt: Duration,
+    /// The shortest recent round-trip time.
+    pub min_rtt: Duration,
+}
