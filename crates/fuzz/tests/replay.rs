@@ -23,15 +23,15 @@ fn nothing_that_was_found_comes_back() {
 fn every_target_takes_its_seeds_garbled_and_cut() {
     for target in TARGETS {
         let seeds = (target.seeds)();
-        let mut dice = Xoshiro256PlusPlus::seed_from_u64(1);
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         seeds.iter().for_each(|seed| (target.run)(seed));
         for _ in 0..200 {
-            let mut input = seeds.choose(&mut dice).unwrap().clone();
-            for _ in 0..dice.random_range(1..4) {
-                let place = dice.random_range(0..input.len());
-                input[place] = *[0, 1, 127, 255, dice.random()].choose(&mut dice).unwrap();
+            let mut input = seeds.choose(&mut rng).unwrap().clone();
+            for _ in 0..rng.random_range(1..4) {
+                let place = rng.random_range(0..input.len());
+                input[place] = *[0, 1, 127, 255, rng.random()].choose(&mut rng).unwrap();
             }
-            input.truncate(dice.random_range(0..8 * input.len()));
+            input.truncate(rng.random_range(0..8 * input.len()));
             (target.run)(&input);
         }
     }

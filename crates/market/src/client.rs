@@ -119,7 +119,7 @@ impl Client {
                 self.report_funded(session, now);
             }
             Action::Attach(session) => {
-                self.pool.handle_shortage(session, Some(Shortage::Upkeep));
+                self.pool.handle_shortage(session, Some(Shortage::Maintenance));
             }
             Action::OpenChannel(session) => {
                 self.channels.push(ChannelSummary {

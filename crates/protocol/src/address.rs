@@ -177,7 +177,7 @@ impl Listing {
             Some(Ok((row, _))) if row.relay == descriptor.contact.relay => {
                 Ok((descriptor, Some(row)))
             }
-            Some(_) => Err(BadListing::Standing),
+            Some(_) => Err(BadListing::Payout),
         }
     }
 }
@@ -193,7 +193,7 @@ pub enum BadListing {
     #[error("the relay's exit policy is too long")]
     Policy,
     #[error("the score is forged, or another relay's")]
-    Standing,
+    Payout,
 }
 
 impl Statement for RoutedPrefix {

@@ -8,8 +8,8 @@ use std::sync::mpsc;
 use clap::ValueEnum;
 use parking_lot::Mutex;
 
+use crate::arguments::{Arguments, Variant};
 use crate::check::{Property, Report, Violation};
-use crate::{Arguments, Variant};
 
 /// Transfers are timed in two groups, split at this many bytes.
 const LARGE_TRANSFER: usize = 200_000;

@@ -4,6 +4,7 @@
 //! network while faults strike. A seed decides everything, so a run that breaks a promise can be
 //! replayed exactly. `docs/simulation.md` says what is modelled and what is checked.
 
+mod arguments;
 mod batch;
 mod bugs;
 mod check;
@@ -12,72 +13,24 @@ mod machine;
 mod net;
 mod nodes;
 mod plan;
+mod tampering;
 mod traffic;
 mod validators;
 mod world;
 
 use std::io::Write;
-use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::anyhow;
 use clap::Parser;
-use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 use tracing_subscriber::prelude::*;
 
-use crate::bugs::Bug;
+use crate::arguments::{Arguments, Seeds, Variant};
 use crate::check::{Property, Report};
 use crate::plan::{Node, Plan};
 use crate::world::World;
-
-/// Runs Tollgate's clients, relays, probers and ledger in a seeded simulation.
-#[derive(Parser)]
-struct Arguments {
-    /// A seed such as 7, to print its trace; or a range such as 0..1000, to list those that fail.
-    #[arg(value_parser = parse_seeds)]
-    seeds: Seeds,
-    /// Adds the nodes' logs to a trace, as in `debug` or `tollgate_client=trace`.
-    #[arg(long)]
-    log: Option<Targets>,
-    /// Prints each seed's report as a line of JSON, and nothing else.
-    #[arg(long)]
-    json: bool,
-    /// How many seeds run at once. The default is one for each core.
-    #[arg(long)]
-    jobs: Option<usize>,
-    #[command(flatten)]
-    variant: Variant,
-}
-
-/// What changes the world that a seed makes.
-#[derive(Clone, Copy, clap::Args)]
-struct Variant {
-    /// Plants a bug, which some seeds should find.
-    #[arg(long)]
-    plant: Option<Bug>,
-    /// In place of faults, a market in which two of eight relays give users this share of their links.
-    #[arg(long, value_name = "SHARE")]
-    throttle: Option<f64>,
-    /// Keeps a seed's nodes, links and faults, and draws everything else anew. A seed that has failed
-    /// once is far likelier than others to fail again.
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    redraw: u32,
-}
-
-#[derive(Clone)]
-enum Seeds {
-    One(u64),
-    Many(Range<u64>),
-}
-
-fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
-    Ok(match text.split_once("..") {
-        Some((start, end)) => Seeds::Many(start.parse()?..end.parse()?),
-        None => Seeds::One(text.parse()?),
-    })
-}
 
 fn main() -> anyhow::Result<ExitCode> {
     let arguments = Arguments::parse();

@@ -18,9 +18,10 @@ use tollgate_transport::ReceiptObserver;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Gift, Introduction, Invitation};
 
-use crate::bugs::{Bug, Tampering, Throttle};
+use crate::bugs::Bug;
 use crate::check::SharedRecord;
 use crate::plan::{RelayPlan, UserPlan};
+use crate::tampering::{Tampering, Throttle};
 use crate::traffic::Applications;
 use crate::validators::Validators;
 

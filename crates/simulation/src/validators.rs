@@ -301,8 +301,8 @@ impl Validators {
         let state = self.state.lock();
         let newest = state.settled.values().next_back();
         let listing = |descriptor: Signed<Descriptor>| {
-            let standing = newest.and_then(|settled| settled.payout(descriptor.signer()));
-            Listing { descriptor, payout: standing }
+            let payout = newest.and_then(|settled| settled.payout(descriptor.signer()));
+            Listing { descriptor, payout }
         };
         Ok(Response::Listings(pick(&state)?.into_iter().map(listing).collect()))
     }

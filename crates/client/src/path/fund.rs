@@ -160,7 +160,7 @@ impl<'a> ChannelFunder<'a> {
         self.has_traffic &= !live().any(|channel| self.is_passing(channel));
         let is_short = lasting.min(status.remaining) < reserve || status.credit_blocked;
         let has_room = live().count() < wire::MAX_CHANNELS - 1;
-        let cause = if self.has_traffic { Shortage::Traffic } else { Shortage::Upkeep };
+        let cause = if self.has_traffic { Shortage::Traffic } else { Shortage::Maintenance };
         (is_short && has_room).then_some(cause)
     }
 

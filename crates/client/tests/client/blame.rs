@@ -51,7 +51,7 @@ fn a_client_that_is_frozen_while_an_answer_comes_does_not_blame_its_relay() {
 }
 
 #[test]
-fn a_client_that_is_frozen_for_longer_than_its_patience_still_takes_the_relays_answer() {
+fn a_client_that_is_frozen_for_longer_than_its_timeout_still_takes_the_relays_answer() {
     on_a_device_of_its_own(async |world, client| {
         let relay = &world.relays[0];
         let options = TunnelOptions::default();
@@ -135,7 +135,8 @@ async fn with_no_quorum_a_client_finds_a_funded_relay_at_its_new_address() {
     let mut config = world.config();
     config.invite.as_mut().unwrap().relays.truncate(2);
     let client = world.client(config, 2).await;
-    until("a pass", || client.invitation().is_some_and(|it| it.relays.len() == 3)).await;
+    until("a pass", || client.invitation().is_some_and(|invitation| invitation.relays.len() == 3))
+        .await;
     let moved = world.exit_of(&client).id();
     client.stop().await.unwrap();
     drop(client);
@@ -144,7 +145,7 @@ async fn with_no_quorum_a_client_finds_a_funded_relay_at_its_new_address() {
     *world.chain.latency.lock() = NEVER;
     // With so many unfunded relays to try, it never runs out of them and looks for more.
     let mut config = world.config();
-    let known = world.relays.iter().find(|it| it.id() != moved).unwrap();
+    let known = world.relays.iter().find(|relay| relay.id() != moved).unwrap();
     let invitation = config.invite.as_mut().unwrap();
     let alias = |number| {
         let mut alias = known.introduction.clone();
@@ -154,7 +155,7 @@ async fn with_no_quorum_a_client_finds_a_funded_relay_at_its_new_address() {
     (invitation.relays, invitation.gift) = ((0..6).map(alias).collect(), None);
     let client = world.client(config, 2).await;
     assert!(client.status().paths.iter().any(|path| path.hops[0].relay == moved));
-    let tries = world.departures.lock().iter().filter(|it| it.0 == moved).count();
+    let tries = world.departures.lock().iter().filter(|departure| departure.0 == moved).count();
     assert!(tries <= 2, "each lane may try the old address once, and it was tried {tries} times");
 }
 
@@ -191,7 +192,7 @@ async fn with_an_empty_wallet_a_download_goes_on_over_what_cancelled_ones_left_o
     let wallet = client.wallet();
     let elsewhere = world.relays[1].id();
     while let Some(size) =
-        ChannelSize::within(wallet.balance().free()).filter(|it| *it >= wallet.least_size())
+        ChannelSize::within(wallet.balance().free()).filter(|size| *size >= wallet.least_size())
     {
         wallet.open_channel(elsewhere, size).await.unwrap();
     }

@@ -56,7 +56,14 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
     client.stop().await.unwrap();
     let [first, exit] = [1, 0].map(|place| signed(&client, Some(world.relays[place].id())));
     assert!(first > exit && exit > 2 * SCRIPT_BYTES as u64, "{first} and {exit}");
-    assert!(world.relays[1].conduct.targets.lock().iter().all(|it| matches!(it, Target::Relay(_))));
+    assert!(
+        world.relays[1]
+            .conduct
+            .targets
+            .lock()
+            .iter()
+            .all(|target| matches!(target, Target::Relay(_)))
+    );
     assert_eq!(*world.departures.lock(), [], "real TLS must not be taken for junk");
 }
 

@@ -53,7 +53,7 @@ async fn a_spent_invitation_is_named() {
     let mut world = World::new(&[true]).await;
     let first = world.client(world.config(), 1).await;
     until("the gift to be taken", || {
-        world.chain.ledger(|it| it.account(world.gift.account())).balance.0 == 0
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0 == 0
     })
     .await;
     let config = world.config();
@@ -67,7 +67,10 @@ async fn a_spent_invitation_is_named() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_foreign_invitation_is_named_and_costs_nothing() {
     let world = World::new(&[true]).await;
-    let invite = world.config().invite.map(|it| Invitation { network: NetworkId([1; 32]), ..it });
+    let invite = world
+        .config()
+        .invite
+        .map(|invitation| Invitation { network: NetworkId([1; 32]), ..invitation });
     let config = Config { invite, ..world.config() };
     assert!(matches!(world.try_client(config.clone()).await, Err(StartError::ForeignRelays)));
     let own = Some((world.chain.network().clone(), Vec::new()));
@@ -87,7 +90,7 @@ async fn a_relay_of_another_network_in_the_link_cannot_pass_its_genesis_or_its_l
     let client = world.client(config, 1).await;
     world.fetch(&client, 100_000).await.unwrap();
     assert_eq!(client.status().network, world.chain.network().id());
-    assert!(client.wallet().channels().iter().all(|it| it.relay == world.relays[0].id()));
+    assert!(client.wallet().channels().iter().all(|channel| channel.relay == world.relays[0].id()));
 }
 
 /// Alters one byte in some of its answers.
@@ -111,7 +114,7 @@ async fn altered_answers_only_delay_a_newcomer() {
     world.fetch(&client, 100_000).await.unwrap();
     until("the wallet and the ledger to agree", || {
         let balance = client.wallet().balance();
-        let supply = world.chain.ledger(|it| it.supply());
+        let supply = world.chain.ledger(|ledger| ledger.supply());
         balance.notes == supply.notes
             && balance.total() + supply.fees + tollgate_protocol::Amount(100_008) == GIFT
     })

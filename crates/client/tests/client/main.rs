@@ -1,4 +1,4 @@
-//! The client against the real ledger and directory, with one hand standing in for the quorum.
+//! The client against the real ledger and directory, with one key standing in for the quorum.
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
@@ -10,8 +10,8 @@ mod chain;
 mod exits;
 mod invitations;
 mod paths;
-mod patience;
 mod proxies;
 mod resumption;
+mod timeouts;
 mod udp;
 mod world;

@@ -24,11 +24,16 @@ async fn a_download_crosses_from_channel_to_channel_and_the_ledger_saves_each_by
     let moved = world.fetch(&client, 40_000_000).await.unwrap();
     client.leave().await.unwrap();
     let channels = client.wallet().channels();
-    assert!(channels.iter().filter(|it| it.signed_bytes.0 > 0).count() > 1, "{channels:?}");
+    assert!(
+        channels.iter().filter(|channel| channel.signed_bytes.0 > 0).count() > 1,
+        "{channels:?}"
+    );
     assert_eq!(signed(&client, None), moved);
     until("every channel to be closed at its total", || {
         let state = |id| world.chain.ledger(|ledger| ledger.channel(id)).unwrap();
-        channels.iter().all(|it| state(it.id).saved == it.signed_bytes && state(it.id).closed)
+        channels.iter().all(|channel| {
+            state(channel.id).saved == channel.signed_bytes && state(channel.id).closed
+        })
     })
     .await;
 }
@@ -40,9 +45,11 @@ async fn a_client_that_leaves_gives_back_a_successor_that_it_had_not_attached_ye
     client.wallet().open_channel(world.relays[0].id(), ChannelSize::FIRST).await.unwrap();
     client.leave().await.unwrap();
     let channels = client.wallet().channels();
-    assert_eq!(channels.iter().map(|it| it.open).collect::<Vec<_>>(), [false, false]);
+    assert_eq!(channels.iter().map(|channel| channel.open).collect::<Vec<_>>(), [false, false]);
     until("both to be closed", || {
-        channels.iter().all(|it| world.chain.ledger(|ledger| ledger.channel(it.id)).unwrap().closed)
+        channels
+            .iter()
+            .all(|channel| world.chain.ledger(|ledger| ledger.channel(channel.id)).unwrap().closed)
     })
     .await;
 }
@@ -61,7 +68,7 @@ async fn a_client_that_leaves_waits_for_a_successor_that_a_slow_ledger_is_still_
     }
     client.leave().await.unwrap();
     let channels = client.wallet().channels();
-    assert_eq!(channels.iter().map(|it| it.open).collect::<Vec<_>>(), [false, false]);
+    assert_eq!(channels.iter().map(|channel| channel.open).collect::<Vec<_>>(), [false, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -117,7 +124,7 @@ async fn when_every_invited_relay_but_one_is_blocked_others_are_found() {
     let client = world.client(config, 2).await;
     world.relays[1].reachable.send_replace(false);
     world.fetch(&client, 100_000).await.unwrap();
-    assert!(world.relays[2..].iter().any(|it| it.id() == world.exit_of(&client).id()));
+    assert!(world.relays[2..].iter().any(|relay| relay.id() == world.exit_of(&client).id()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -264,7 +271,14 @@ async fn two_hops_are_each_paid_on_their_own_channel_and_the_first_sees_no_desti
     let [first, exit] = [0, 1].map(|place| signed(&client, Some(world.relays[place].id())));
     assert_eq!(exit, moved);
     assert!(moved < first && first < moved + moved / 50, "{first} for {moved}");
-    assert!(world.relays[0].conduct.targets.lock().iter().all(|it| matches!(it, Target::Relay(_))));
+    assert!(
+        world.relays[0]
+            .conduct
+            .targets
+            .lock()
+            .iter()
+            .all(|target| matches!(target, Target::Relay(_)))
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -274,7 +288,7 @@ async fn a_killed_client_starts_again_without_the_ledger_from_the_relays_total()
     let before = world.fetch(&client, 2_000_000).await.unwrap();
     until("the receipt to be saved", || {
         let saved = |id| world.chain.ledger(|ledger| ledger.channel(id)).unwrap().saved.0;
-        client.wallet().channels().iter().map(|it| saved(it.id)).sum::<u64>() == before
+        client.wallet().channels().iter().map(|channel| saved(channel.id)).sum::<u64>() == before
     })
     .await;
     drop(client);
@@ -379,8 +393,10 @@ async fn a_connection_outlives_its_channel_and_the_change_comes_home() {
     connection.write_u64(100_000).await.unwrap();
     assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 100_000);
     until("its change", || {
-        let closed =
-            world.chain.ledger(|ledger| ledger.channel(first.id)).is_none_or(|it| it.closed);
+        let closed = world
+            .chain
+            .ledger(|ledger| ledger.channel(first.id))
+            .is_none_or(|channel| channel.closed);
         closed && world.chain.ledger(|ledger| ledger.account(first.id.account())).balance.0 == 0
     })
     .await;

@@ -145,7 +145,7 @@ async fn a_port_in_use_is_named_before_the_gift_is_touched() {
         .unwrap();
     assert!(error.to_string().starts_with("port in use"), "{error}");
     assert_eq!(
-        world.chain.ledger(|it| it.account(world.gift.account())).balance,
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance,
         world.gift.amount()
     );
 }

@@ -37,7 +37,10 @@ async fn with_a_spare_first_hop(world: &World) -> Client {
     let moved = world.fetch(&client, 2_000_000).await.unwrap();
     until("a spare first hop", || {
         let channels = client.wallet().channels();
-        world.relays.iter().all(|member| channels.iter().any(|it| it.relay == member.id()))
+        world
+            .relays
+            .iter()
+            .all(|member| channels.iter().any(|channel| channel.relay == member.id()))
             && signed(&client, Some(world.relays[2].id())) == moved
     })
     .await;

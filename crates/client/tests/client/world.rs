@@ -26,7 +26,7 @@ use crate::chain::{Chain, Fate};
 pub const GIFT: Amount = Amount(10 << 30);
 const MAX_RELAYS: usize = 4;
 /// Only a limit on a failing test: a passing one waits for events, however slow the machine.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct World {
     pub chain: Arc<Chain>,
@@ -232,7 +232,11 @@ impl World {
     }
 
     pub fn why_left(&self, member: &Member) -> Option<FailureReason> {
-        self.departures.lock().iter().rfind(|it| it.0 == member.id()).map(|it| it.1.clone())
+        self.departures
+            .lock()
+            .iter()
+            .rfind(|departure| departure.0 == member.id())
+            .map(|departure| departure.1.clone())
     }
 
     /// Downloads, checking each byte before it is paid for. It returns the bytes moved both ways.
@@ -268,8 +272,8 @@ fn relay_key(world: Gift, number: usize) -> SecretKey {
 pub fn signed(client: &Client, relay: Option<RelayId>) -> u64 {
     let channels = client.wallet().channels().into_iter();
     channels
-        .filter(|it| relay.is_none_or(|relay| it.relay == relay))
-        .map(|it| it.signed_bytes.0)
+        .filter(|channel| relay.is_none_or(|relay| channel.relay == relay))
+        .map(|channel| channel.signed_bytes.0)
         .sum()
 }
 
@@ -279,7 +283,7 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"));
+    timeout(TIMEOUT, wait).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"));
 }
 
 pub fn content(size: u64) -> Vec<u8> {

@@ -43,7 +43,7 @@ pub struct Simulation(Arc<World>);
 
 struct World {
     host: Arc<SimulatedHost>,
-    dice: Mutex<StdRng>,
+    rng: Mutex<StdRng>,
     network: Mutex<Network>,
     machines: Mutex<Vec<Machine>>,
 }
@@ -62,7 +62,7 @@ impl Simulation {
         deterministic::Runner::new(config).start(|context| async move {
             let simulation = Self(Arc::new(World {
                 host: SimulatedHost::new(context.child("world"), Arc::default()),
-                dice: Mutex::new(StdRng::seed_from_u64(seed)),
+                rng: Mutex::new(StdRng::seed_from_u64(seed)),
                 network: Mutex::default(),
                 machines: Mutex::default(),
             }));
@@ -103,7 +103,7 @@ impl Simulation {
 
     /// A number that follows from the seed.
     pub fn roll<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
-        self.0.dice.lock().random_range(range)
+        self.0.rng.lock().random_range(range)
     }
 
     /// Lets this much time pass.

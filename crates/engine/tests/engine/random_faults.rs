@@ -11,7 +11,7 @@ use crate::harness::{Harness, seconds};
 
 /// What one storm came to.
 #[derive(Debug, PartialEq)]
-struct Tale {
+struct RunResult {
     blocks: u64,
     jumps: usize,
     lies: usize,
@@ -19,7 +19,7 @@ struct Tale {
 }
 
 /// The application and the simulation check safety as they go. This checks that all is well after.
-fn network_faults(seed: u64) -> (Tale, String) {
+fn network_faults(seed: u64) -> (RunResult, String) {
     Simulation::run(seed, async |simulation| {
         let founders = if seed % 4 == 3 { 7 } else { 4 };
         let has_liar = seed.is_multiple_of(3);
@@ -61,7 +61,7 @@ fn network_faults(seed: u64) -> (Tale, String) {
         let record = harness.world.record.lock();
         let (&blocks, last) = record.links.last_key_value().expect("there are blocks");
         assert!(last.time <= simulation.host().now().plus_ms(1_500), "the log's clock ran ahead");
-        Tale { blocks, jumps: record.jumps, lies: simulation.contradictions(), recovery }
+        RunResult { blocks, jumps: record.jumps, lies: simulation.contradictions(), recovery }
     })
 }
 
@@ -71,15 +71,15 @@ fn no_fault_schedule_forks_the_log_makes_a_validator_vote_twice_or_stops_it_for_
     survey(
         0..12,
         |seed| network_faults(seed).0,
-        |mut tales| {
-            tales.sort_by_key(|tale| tale.recovery);
+        |mut results| {
+            results.sort_by_key(|result| result.recovery);
             println!(
                 "{} blocks, {} jumps, {} lies; well again after {:.1?} (median), {:.1?} (worst)",
-                tales.iter().map(|tale| tale.blocks).sum::<u64>(),
-                tales.iter().map(|tale| tale.jumps).sum::<usize>(),
-                tales.iter().map(|tale| tale.lies).sum::<usize>(),
-                tales[tales.len() / 2].recovery,
-                tales[tales.len() - 1].recovery,
+                results.iter().map(|result| result.blocks).sum::<u64>(),
+                results.iter().map(|result| result.jumps).sum::<usize>(),
+                results.iter().map(|result| result.lies).sum::<usize>(),
+                results[results.len() / 2].recovery,
+                results[results.len() - 1].recovery,
             );
         },
     );

@@ -275,16 +275,16 @@ async fn a_restarted_validator_rejoins_while_outsiders_crowd_every_port() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_whose_files_are_garbled_fetches_the_log_again() {
     let mut cluster = Cluster::start().await;
-    let mut dice = StdRng::seed_from_u64(1);
+    let mut rng = StdRng::seed_from_u64(1);
     for (index, garbled) in [1, 8, 64, 8].into_iter().enumerate() {
         cluster.advance(20).await;
         cluster.stop(index).await;
         let files = files(&cluster.disk(index));
         for _ in 0..garbled {
-            let path = &files[dice.random_range(..files.len())];
+            let path = &files[rng.random_range(..files.len())];
             let mut content = std::fs::read(path).unwrap();
-            let start = dice.random_range(..=content.len().saturating_sub(1) / 4096) * 4096;
-            content.iter_mut().skip(start).take(4096).for_each(|byte| *byte = dice.random());
+            let start = rng.random_range(..=content.len().saturating_sub(1) / 4096) * 4096;
+            content.iter_mut().skip(start).take(4096).for_each(|byte| *byte = rng.random());
             std::fs::write(path, content).unwrap();
         }
         cluster.restart(index);

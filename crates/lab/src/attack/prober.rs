@@ -52,7 +52,7 @@ impl CheatingProber {
     }
 
     /// A relay's claim, and how many of its committee are friends, out of how many.
-    fn standing(&self, relay: RelayId) -> Option<(Rate, (usize, usize))> {
+    fn claim_and_friends(&self, relay: RelayId) -> Option<(Rate, (usize, usize))> {
         let draw = self.draw.lock();
         let draw = draw.as_ref()?;
         let group = draw.group_of(relay)?;
@@ -69,7 +69,7 @@ impl Conduct for CheatingProber {
 
     fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
         let (Some(&relay), Some((claim, probers))) =
-            (self.relays.get(&report.relay), self.standing(report.relay))
+            (self.relays.get(&report.relay), self.claim_and_friends(report.relay))
         else {
             return Some(report);
         };

@@ -19,19 +19,19 @@ impl Ring {
     /// The ring whose members all use this folder.
     pub(super) fn under(shared: &Path) -> io::Result<Self> {
         let folder = shared.join("ring");
-        ["visits", "glimpses", "links"]
+        ["probes", "glimpses", "links"]
             .iter()
             .try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
         Ok(Self(folder))
     }
 
     pub(super) fn announce_probe(&self, channel: ChannelId, tip_off: bool) -> io::Result<()> {
-        fs::write(self.0.join(format!("visits/{channel}")), [u8::from(tip_off)])
+        fs::write(self.0.join(format!("probes/{channel}")), [u8::from(tip_off)])
     }
 
     /// If a channel is a prober's, whether that prober has tipped the ring off.
     pub(super) fn probe_tip_off(&self, channel: ChannelId) -> Option<bool> {
-        fs::read(self.0.join(format!("visits/{channel}"))).ok().map(|word| word == [1])
+        fs::read(self.0.join(format!("probes/{channel}"))).ok().map(|word| word == [1])
     }
 
     pub(super) fn share(&self, relay: usize, flow_samples: &[FlowSample]) -> io::Result<()> {

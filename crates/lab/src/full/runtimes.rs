@@ -18,9 +18,9 @@ impl Runtimes {
 
     pub fn new() -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let crew =
+        let runtime =
             |_| Builder::new_multi_thread().worker_threads(Self::THREADS_EACH).enable_all().build();
-        (0..cores.div_ceil(Self::THREADS_EACH)).map(crew).collect::<Result<_, _>>().map(Self)
+        (0..cores.div_ceil(Self::THREADS_EACH)).map(runtime).collect::<Result<_, _>>().map(Self)
     }
 
     pub fn spawner(&self) -> Spawner {

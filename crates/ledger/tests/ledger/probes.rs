@@ -82,7 +82,7 @@ fn a_relay_that_empties_its_account_pays_when_its_stake_comes_back() {
     world.act(&relay(0), Action::Unbond(Role::Relay));
     world.skip(params().unbond_epochs + 2);
     assert_eq!(world.balance(&relay(0)), params().relay_stake - Amount(98_000));
-    let rows = world.settled.iter().flat_map(|it| &it.payouts);
+    let rows = world.settled.iter().flat_map(|epoch| &epoch.payouts);
     assert_eq!(rows.map(|row| row.returned_bytes).sum::<ByteCount>(), ByteCount(100_000));
 }
 

@@ -94,7 +94,7 @@ impl Chamber {
     }
 
     /// The engine hands over to the nominees.
-    fn seat(&mut self) {
+    fn admit(&mut self) {
         self.committee = self.ledger.nominees();
         self.block(Vec::new());
     }
@@ -131,7 +131,7 @@ fn a_vote_can_be_taken_back_and_leaves_with_its_voter() {
     chamber.vote([0, 1, 4], Action::Approve(id(5)));
     chamber.vote([0], Action::Evict(id(5)));
     chamber.leave(4).unwrap();
-    chamber.seat();
+    chamber.admit();
     chamber.vote([2], Action::Approve(id(5)));
     assert_eq!(chamber.ledger.nominees(), ids(0..4));
     chamber.vote([0], Action::Approve(id(5)));
@@ -159,12 +159,12 @@ fn an_evicted_validator_gets_its_stake_back_and_cannot_buy_its_way_back() {
     chamber.vote([2], Action::Evict(id(3)));
     chamber.stake(3);
     assert_eq!(chamber.ledger.nominees(), ids(0..3));
-    chamber.seat();
+    chamber.admit();
     assert_eq!(chamber.idle(10 * EPOCH_MS), [ids(0..3)]);
 
     let mut chamber = Chamber::new(4);
     chamber.vote(0..3, Action::Evict(id(3)));
-    chamber.seat();
+    chamber.admit();
     chamber.idle((params().unbond_epochs + 2) * EPOCH_MS);
     assert_eq!(chamber.ledger.account(id(3).account()).balance, RICH + params().validator_stake);
 }
@@ -193,12 +193,12 @@ fn two_of_seven_do_not_become_a_third_by_an_honest_validators_leaving() {
     chamber.stake(7);
     chamber.vote(0..5, Action::Approve(id(7)));
     assert_eq!(chamber.leave(6), Err(Refusal::TooFewValidators));
-    chamber.seat();
+    chamber.admit();
     assert_eq!((chamber.leave(6), chamber.leave(5)), (Ok(()), Err(Refusal::TooFewValidators)));
-    chamber.seat();
+    chamber.admit();
     // A quorum may consent to a smaller committee.
     chamber.vote(0..5, Action::Evict(id(5)));
-    chamber.seat();
+    chamber.admit();
     assert_eq!(chamber.committee, ids([0, 1, 2, 3, 4, 7]));
 }
 
@@ -216,7 +216,7 @@ fn stake_stays_bonded_until_the_delay_has_run_from_the_last_vote() {
 
     chamber.committee = std::mem::take(&mut chamber.incoming);
     chamber.idle(500);
-    chamber.seat();
+    chamber.admit();
     assert_eq!(chamber.committee, ids(0..4));
     chamber.idle((params().unbond_epochs - 1) * EPOCH_MS);
     assert!(chamber.is_staked(4) && chamber.is_staked(5));
@@ -234,6 +234,6 @@ fn a_full_committee_takes_a_newcomer_only_when_somebody_has_gone() {
     chamber.vote(0..full, Action::Approve(id(full)));
     assert_eq!(chamber.ledger.nominees(), ids(0..full));
     chamber.leave(0).unwrap();
-    chamber.seat();
+    chamber.admit();
     assert_eq!(chamber.ledger.nominees(), ids(1..=full));
 }

@@ -222,8 +222,8 @@ impl World {
     pub fn measure_at(&mut self, speed: Rate) {
         self.draw();
         let found = |on| if on == 0 { speed } else { Rate::ZERO };
-        let visits = (0..PROBERS).flat_map(|by| (0..RELAYS).map(move |on| (by, on)));
-        self.block(visits.map(|(by, on)| self.report(by, on, found(on), &[])).collect());
+        let probes = (0..PROBERS).flat_map(|by| (0..RELAYS).map(move |on| (by, on)));
+        self.block(probes.map(|(by, on)| self.report(by, on, found(on), &[])).collect());
     }
 
     /// A prober's report on a relay, naming these channels and their totals as its probes. The relay has

@@ -23,7 +23,7 @@ pub(crate) struct Tickets(Arc<Mutex<HashMap<Digest, (Legs, StreamOpenings)>>>);
 
 /// One session's entry, until it is dropped.
 #[derive(Debug)]
-pub(super) struct Ticket {
+pub(super) struct ResumeEntry {
     tickets: Tickets,
     name: Digest,
     legs: Legs,
@@ -37,7 +37,7 @@ impl Tickets {
         &self,
         mut stream: Padded<T>,
         binding: Binding,
-    ) -> Option<(Resumable, Ticket)> {
+    ) -> Option<(Resumable, ResumeEntry)> {
         let resume = Resumable::read_preamble(&mut stream).await?;
         if resume.leg == 0 {
             let openings = StreamOpenings::default();
@@ -45,7 +45,7 @@ impl Tickets {
             let (stream, legs) = Resumable::relay(WriteThrough(stream));
             let name = Resume::ticket(binding);
             self.0.lock().insert(name, (legs.clone(), openings.clone()));
-            return Some((stream, Ticket { tickets: self.clone(), name, legs, openings }));
+            return Some((stream, ResumeEntry { tickets: self.clone(), name, legs, openings }));
         }
         let session = self.0.lock().get(&resume.ticket).cloned();
         match session {
@@ -64,7 +64,7 @@ impl Tickets {
     }
 }
 
-impl Ticket {
+impl ResumeEntry {
     /// The session has this credit window.
     pub fn handle_credit(&self, window: ByteCount) {
         if window > ByteCount::ZERO {
@@ -75,7 +75,7 @@ impl Ticket {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for ResumeEntry {
     fn drop(&mut self) {
         self.tickets.0.lock().remove(&self.name);
     }

@@ -31,7 +31,7 @@ use tollgate_transport::{Denial, Ending, Transport, tcp};
 use super::admission::Slot;
 use super::cover::HANDSHAKE_TIMEOUT;
 use super::meter::Meter;
-use super::resume::Ticket;
+use super::resume::ResumeEntry;
 use super::{Admission, Control, Cover, LedgerProxy, Pipes, RendezvousService, Tickets};
 use crate::identity::RotatingIdentity;
 use crate::schedule::{Scheduler, queue_bytes};
@@ -85,7 +85,7 @@ pub(super) struct Peer {
     pub requests: Mutex<Bucket>,
     pub open_dials: Semaphore,
     pub open_requests: Semaphore,
-    ticket: Ticket,
+    ticket: ResumeEntry,
     connected: Instant,
     has_control: AtomicBool,
 }

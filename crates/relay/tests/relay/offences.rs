@@ -10,14 +10,14 @@ use tollgate_transport::{Ending, Funding, Rejection, RelayConnection};
 
 use crate::world::*;
 
-struct Rogue {
+struct Cheater {
     link: RelayConnection,
     send: SendStream<Bytes>,
     receive: RecvStream,
     messages: Deframer<FromRelay>,
 }
 
-impl Rogue {
+impl Cheater {
     async fn connect(relay: &Relay) -> Self {
         let link = RelayConnection::connect(&relay.contact(), None).await.unwrap();
         let (answer, send) = link.session().await.unwrap();
@@ -84,11 +84,11 @@ async fn each_bad_message_ends_its_own_session_by_name_and_moves_no_money() {
         (wire::frame(&99u8), Ending::MalformedMessage),
         (vec![255; 4].into(), Ending::OversizedMessage),
     ] {
-        let mut rogue = Rogue::connect(&relay).await;
-        let offer = Attach { receipt: Some(honest), ..rogue.offer(&world, &funding) };
-        assert_eq!(rogue.attach(offer).await, Ok(Highest::AsOffered));
-        rogue.say(message);
-        assert_eq!(rogue.hear().await, FromRelay::Ended(ending));
+        let mut cheater = Cheater::connect(&relay).await;
+        let offer = Attach { receipt: Some(honest), ..cheater.offer(&world, &funding) };
+        assert_eq!(cheater.attach(offer).await, Ok(Highest::AsOffered));
+        cheater.say(message);
+        assert_eq!(cheater.hear().await, FromRelay::Ended(ending));
     }
     world.download(&bystander, 1000).await;
     relay.stop().await.unwrap();
@@ -100,10 +100,10 @@ async fn each_false_credential_is_rejected_by_name() {
     let world = World::new().await;
     let relay = world.relay().await;
     let other = world.relay_with(1, |_| {}).await;
-    let mut rogue = Rogue::connect(&relay).await;
-    let victim = Rogue::connect(&relay).await;
+    let mut cheater = Cheater::connect(&relay).await;
+    let victim = Cheater::connect(&relay).await;
     let funding = world.channel(relay.id(), 3 * MB);
-    let honest = rogue.offer(&world, &funding);
+    let honest = cheater.offer(&world, &funding);
     let foreign = Authority::new(Params::for_epoch_ms(7_000), Vec::new());
     let (outcome, checkpoint) = funding.proof.verify(world.network()).unwrap();
     let excessive = *Receipt::sign(world.network().id(), &funding.key, ByteCount(4 * MB));
@@ -112,14 +112,14 @@ async fn each_false_credential_is_rejected_by_name() {
             Attach { proof: foreign.prove(outcome.clone(), *checkpoint), ..honest.clone() },
             Rejection::BadProof,
         ),
-        (rogue.offer(&world, &world.channel(other.id(), 3 * MB)), Rejection::OtherRelay),
+        (cheater.offer(&world, &world.channel(other.id(), 3 * MB)), Rejection::OtherRelay),
         (victim.offer(&world, &funding), Rejection::NotOwner),
         (Attach { receipt: Some(excessive), ..honest.clone() }, Rejection::BadReceipt),
     ] {
-        assert_eq!(rogue.attach(offer).await, Err(rejection));
+        assert_eq!(cheater.attach(offer).await, Err(rejection));
     }
-    assert_eq!(rogue.attach(honest.clone()).await, Ok(Highest::AsOffered));
-    assert_eq!(rogue.attach(honest).await, Err(Rejection::TooMany));
+    assert_eq!(cheater.attach(honest.clone()).await, Ok(Highest::AsOffered));
+    assert_eq!(cheater.attach(honest).await, Err(Rejection::TooMany));
 }
 
 #[tokio::test]
@@ -128,9 +128,9 @@ async fn a_user_who_never_signs_takes_no_more_than_its_fee_however_often_it_conn
     let relay = world.relay().await;
     let funding = world.channel(relay.id(), 63 * MB);
     for _ in 0..2 {
-        let mut rogue = Rogue::connect(&relay).await;
-        rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
-        rogue.grab(&world).await;
+        let mut cheater = Cheater::connect(&relay).await;
+        cheater.attach(cheater.offer(&world, &funding)).await.unwrap();
+        cheater.grab(&world).await;
     }
     let carried = relay.overview().statement.carried_bytes;
     assert!(carried.0 > MB / 2 && carried <= world.network().params().open_fee.buys());
@@ -143,16 +143,16 @@ async fn connections_that_share_a_channel_have_one_credit_window_between_them() 
     let funding = world.channel(relay.id(), 63 * MB);
     let mut rogues = Vec::new();
     for _ in 0..3 {
-        let rogue = rogues.push_mut(Rogue::connect(&relay).await);
-        rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
-        rogue.grab(&world).await;
+        let cheater = rogues.push_mut(Cheater::connect(&relay).await);
+        cheater.attach(cheater.offer(&world, &funding)).await.unwrap();
+        cheater.grab(&world).await;
     }
     // No holder yields, so each is given the channel by force.
-    for rogue in &mut rogues[..2] {
-        rogue.say(wire::frame(&FromClient::Yield(funding.key.id())));
-        while !matches!(rogue.hear().await, FromRelay::Returned(_, Ok(_))) {}
-        assert_eq!(rogue.hear().await, FromRelay::CreditBlocked(false));
-        rogue.grab(&world).await;
+    for cheater in &mut rogues[..2] {
+        cheater.say(wire::frame(&FromClient::Yield(funding.key.id())));
+        while !matches!(cheater.hear().await, FromRelay::Returned(_, Ok(_))) {}
+        assert_eq!(cheater.hear().await, FromRelay::CreditBlocked(false));
+        cheater.grab(&world).await;
     }
     let carried = relay.overview().statement.carried_bytes;
     assert!(carried.0 > MB / 2 && carried <= world.network().params().open_fee.buys());
@@ -168,12 +168,12 @@ async fn a_user_who_runs_with_a_grown_window_gets_no_early_refund() {
     honest.release(returned.key.id()).await.unwrap();
     tunnel.close().await;
 
-    let mut rogue = Rogue::connect(&relay).await;
-    rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
-    rogue.grab(&world).await;
-    rogue.say(wire::frame(&FromClient::Release(funding.key.id())));
-    rogue.say(wire::frame(&FromClient::Ping));
-    while rogue.hear().await != FromRelay::Pong {}
+    let mut cheater = Cheater::connect(&relay).await;
+    cheater.attach(cheater.offer(&world, &funding)).await.unwrap();
+    cheater.grab(&world).await;
+    cheater.say(wire::frame(&FromClient::Release(funding.key.id())));
+    cheater.say(wire::frame(&FromClient::Ping));
+    while cheater.hear().await != FromRelay::Pong {}
     relay.stop().await.unwrap();
     assert!(world.on_ledger(&returned).closed && !world.on_ledger(&funding).closed);
 }

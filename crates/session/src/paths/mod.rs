@@ -179,7 +179,7 @@ pub enum Shortage {
     /// Its traffic is using up those that it has, and pays for the next.
     Traffic,
     /// It has none, or they are about to expire. The pool decides whether it is worth a fee.
-    Upkeep,
+    Maintenance,
 }
 
 /// What came of opening a channel.
@@ -455,7 +455,7 @@ impl Pool {
         self.is_ledger_unreachable = outcome == OpeningOutcome::Unreachable;
         self.update(id, |session| {
             session.opening =
-                if is_open { Opening::None } else { Opening::Asked(Shortage::Upkeep) };
+                if is_open { Opening::None } else { Opening::Asked(Shortage::Maintenance) };
             session.since = if is_open { now } else { session.since };
         });
         if is_open {

@@ -152,7 +152,7 @@ impl Pool {
     /// Whether a path needs a channel opened, and has not been granted one.
     fn awaits_renewal(&self, id: SessionId) -> bool {
         let has = |opening| self.hops(id).any(|hop| self.sessions[&hop].opening == opening);
-        has(Opening::Asked(Shortage::Upkeep)) && !has(Opening::Granted)
+        has(Opening::Asked(Shortage::Maintenance)) && !has(Opening::Granted)
     }
 
     fn leads_to_exit(&self, first: SessionId) -> bool {

@@ -24,7 +24,7 @@ const HANG_BOUND: Duration = Duration::from_secs(90);
 /// With less than this left at a relay, its channels count as spent.
 const LEAST_FUNDS: u64 = 256 << 10;
 /// A fault may break a connection that was made just after it ended, since resets take time to arrive.
-const AFTERMATH: Duration = Duration::from_secs(2);
+const SETTLING_TIME: Duration = Duration::from_secs(2);
 
 pub struct User {
     pub hops: Hops,
@@ -177,7 +177,7 @@ impl Record {
         self.trace(format_args!("{summary}"));
 
         // Giving up on a connection that has been silent for the whole bound cuts nothing off.
-        let since = started.saturating_sub(AFTERMATH);
+        let since = started.saturating_sub(SETTLING_TIME);
         let Some(&exit) = relays.last().filter(|_| silence < STALL_BOUND) else { return };
         let User { last_unfunded, last_out_of_reach, .. } = &self.users[user];
         if self.is_open_since(user, &relays, since)

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::tcp::MSS;
+pub const MSS: usize = 1448;
 
 const INITIAL_WINDOW: f64 = 10.0;
 

@@ -14,9 +14,8 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::ReadBuf;
 use tollgate_runtime::net::TcpInfo;
 
-use super::congestion::{Ack, Controller, RateSample};
+use super::congestion::{Ack, Controller, MSS, RateSample};
 
-pub const MSS: usize = 1448;
 const HEADER_BYTES: usize = 52;
 /// Where the receive buffer starts, and how far autotuning takes it (`tcp_rmem`).
 const RECEIVE_BUFFER: RangeInclusive<u64> = 128 << 10..=6 << 20;
@@ -33,7 +32,7 @@ pub struct Packet {
     /// The first segment that its sender lacks.
     next_expected: u64,
     /// The transmission that caused it.
-    echo: Option<Stamp>,
+    echo: Option<Timestamp>,
     /// How many bytes its sender has room for, counted from the stream's start.
     window_end: u64,
     pub is_reset: bool,
@@ -42,13 +41,13 @@ pub struct Packet {
 
 #[derive(Clone)]
 pub struct Segment {
-    stamp: Stamp,
+    stamp: Timestamp,
     content: Content,
 }
 
 /// Names one transmission of a segment.
 #[derive(Clone, Copy)]
-struct Stamp {
+struct Timestamp {
     index: u64,
     serial: u64,
     sent_at: Duration,
@@ -95,7 +94,7 @@ struct Outstanding {
 }
 
 struct Transmission {
-    stamp: Stamp,
+    stamp: Timestamp,
     /// How many bytes had been delivered when it left, and when the last of them were.
     delivered: (u64, Duration),
     is_app_limited: bool,
@@ -159,7 +158,7 @@ pub struct Connection {
     /// When autotuning last looked, and how much had been read by then.
     tuned: (Duration, u64),
     advertised_window_end: u64,
-    owed_echo: Option<Stamp>,
+    owed_echo: Option<Timestamp>,
 }
 
 impl Connection {
@@ -307,7 +306,7 @@ impl Connection {
     }
 
     /// Returns whether that transmission was still in flight.
-    fn mark_lost(&mut self, stamp: Stamp) -> bool {
+    fn mark_lost(&mut self, stamp: Timestamp) -> bool {
         let in_flight = self.outstanding(stamp.index).map(|segment| &mut segment.in_flight);
         if in_flight.and_then(|slot| slot.take_if(|serial| *serial == stamp.serial)).is_none() {
             return false;
@@ -474,7 +473,7 @@ impl Connection {
                 self.first_outstanding + self.outstanding.len() as u64 - 1
             }
         };
-        let stamp = Stamp { index, serial: self.next_serial, sent_at: now };
+        let stamp = Timestamp { index, serial: self.next_serial, sent_at: now };
         let segment = self.outstanding(index)?;
         segment.in_flight = Some(stamp.serial);
         let content = segment.content.clone();

@@ -12,7 +12,7 @@ use tollgate_protocol::rpc::RpcError;
 use crate::validator::Validator;
 
 /// Several blocks across the widest network, and less than a script's usual timeout.
-const PATIENCE: Duration = Duration::from_millis(2500);
+const TIMEOUT: Duration = Duration::from_millis(2500);
 
 impl Validator {
     /// Waits until the ledger here has all that was saved anywhere before now.
@@ -21,7 +21,7 @@ impl Validator {
         if !status.caught_up || status.stalled {
             return Err(RpcError::CatchingUp);
         }
-        let passed = self.context.host.within(PATIENCE, self.barrier.pass()).await;
+        let passed = self.context.host.within(TIMEOUT, self.barrier.pass()).await;
         passed.and_then(Result::ok).ok_or(RpcError::CatchingUp)
     }
 
@@ -40,6 +40,6 @@ impl Validator {
                 return Err(RpcError::NotFound);
             }
         }
-        self.context.host.within(PATIENCE, read).await.unwrap_or(Err(RpcError::CatchingUp))
+        self.context.host.within(TIMEOUT, read).await.unwrap_or(Err(RpcError::CatchingUp))
     }
 }

@@ -141,9 +141,9 @@ impl DirectoryService {
         let settled = self.standings.lock().clone();
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
-            let standing =
+            let payout =
                 settled.as_ref().and_then(|settled| settled.payouts.prove(relay, &settled.summary));
-            Listing { descriptor, payout: standing }
+            Listing { descriptor, payout }
         };
         Ok(picked.into_iter().map(listing).collect())
     }

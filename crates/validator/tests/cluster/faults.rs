@@ -97,8 +97,8 @@ async fn garbled_epochs_snapshots_and_batches_are_fetched_again() {
     rig.save(&channel, 200).await;
     rig.settle(1, epoch).await;
     rig.stop(1).await;
-    for shelf in ["epochs", "snapshots", "batches"] {
-        for file in fs::read_dir(rig.data(1).join(shelf)).unwrap() {
+    for folder in ["epochs", "snapshots", "batches"] {
+        for file in fs::read_dir(rig.data(1).join(folder)).unwrap() {
             let path = file.unwrap().path();
             let mut bytes = fs::read(&path).unwrap();
             bytes.iter_mut().skip(70).step_by(300).for_each(|byte| *byte ^= 1);

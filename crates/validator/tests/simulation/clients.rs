@@ -11,10 +11,10 @@ use tollgate_protocol::{
     Signed, Spend, Transaction, TxResult,
 };
 
-use crate::town::{RELAY, Site, Town, USER, key};
+use crate::cluster::{Cluster, RELAY, Site, USER, key};
 
-pub struct Customers<'a> {
-    town: &'a Town,
+pub struct Clients<'a> {
+    cluster: &'a Cluster,
     channels: RefCell<Vec<Channel>>,
     /// The highest epoch in which a receipt was said to count.
     pub last_epoch: Cell<Epoch>,
@@ -29,12 +29,12 @@ struct Channel {
     acknowledged: u64,
 }
 
-impl<'a> Customers<'a> {
-    pub fn new(town: &'a Town) -> Self {
+impl<'a> Clients<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
         let last_epoch = Default::default();
         let acknowledgements = Default::default();
         Self {
-            town,
+            cluster,
             channels: RefCell::default(),
             last_epoch,
             acknowledgements,
@@ -53,13 +53,13 @@ impl<'a> Customers<'a> {
             let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS);
             let action = action.clone();
             let order = Signed::new(
-                self.town.network.id(),
+                self.cluster.network.id(),
                 signer,
                 AccountTx { nonce, valid_through, action },
             );
             // A validator may refuse an order that has expired without logging it.
             let sent = self.submit(Transaction::Account(order));
-            self.town.simulation.host().within(Duration::from_secs(8), sent).await;
+            self.cluster.simulation.host().within(Duration::from_secs(8), sent).await;
             match account().await {
                 (next, now) if next == nonce => epoch = now,
                 (next, _) => return assert_eq!(next, nonce + 1, "an order was carried out twice"),
@@ -69,14 +69,14 @@ impl<'a> Customers<'a> {
 
     /// Buys a blind note, and opens a channel to the relay with it.
     pub async fn open_channel(&self) {
-        let network = &self.town.network;
+        let network = &self.cluster.network;
         let number = self.channels.borrow().len();
         let channel = key(100 + number);
         let denomination = Denomination::LARGEST;
         let blinded_note = BlindedNote::new(&channel, Generation(0));
         let blinded = blinded_note.blind(network.id());
         self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
-        let minted = self.town.insist(
+        let minted = self.cluster.insist(
             Request::Mint(vec![(blinded_note.generation(), blinded)]),
             |response| match response {
                 Response::Minted(signed) => Some(signed[0].expect("a paid note was called unpaid")),
@@ -95,8 +95,8 @@ impl<'a> Customers<'a> {
 
     /// Signs for more bytes on every channel, and waits until that is saved.
     pub async fn pay(&self) {
-        let id = self.town.network.id();
-        let simulation = &self.town.simulation;
+        let id = self.cluster.network.id();
+        let simulation = &self.cluster.simulation;
         let receipt = |channel: &mut Channel| {
             channel.signed += simulation.roll(1..500_000);
             *Receipt::sign(id, &channel.key, ByteCount(channel.signed))
@@ -140,9 +140,9 @@ impl<'a> Customers<'a> {
         let Response::Payouts(summary, rows) = site.ask(Request::Payouts(epoch)).await? else {
             return None;
         };
-        let shown = (summary.verify(&self.town.network).unwrap().clone(), rows);
+        let shown = (summary.verify(&self.cluster.network).unwrap().clone(), rows);
         // A fast clock may be 0.9 s ahead, and is given half a second more.
-        let now = self.town.simulation.host().now();
+        let now = self.cluster.simulation.host().now();
         assert!(shown.0.end_ms <= now.plus_ms(1_400), "{epoch:?} was closed early");
         let mut epochs = self.epochs.borrow_mut();
         assert_eq!(
@@ -161,7 +161,7 @@ impl<'a> Customers<'a> {
     }
 
     async fn query(&self, query: Query) -> (TxResult, Checkpoint) {
-        self.submit(Transaction::Query { nonce: self.town.simulation.roll(..=u128::MAX), query })
+        self.submit(Transaction::Query { nonce: self.cluster.simulation.roll(..=u128::MAX), query })
             .await
     }
 
@@ -169,10 +169,10 @@ impl<'a> Customers<'a> {
         let digest = transaction.digest();
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };
-            let (outcome, checkpoint) = proof.verify(&self.town.network).unwrap();
+            let (outcome, checkpoint) = proof.verify(&self.cluster.network).unwrap();
             assert_eq!(outcome.transaction, digest);
             Some((outcome.result.clone(), *checkpoint))
         };
-        self.town.insist(Request::Submit(transaction), proven).await
+        self.cluster.insist(Request::Submit(transaction), proven).await
     }
 }

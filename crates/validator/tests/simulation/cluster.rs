@@ -22,7 +22,7 @@ const TERM_BLOCKS: u64 = 24;
 pub const USER: usize = 8;
 pub const RELAY: usize = 9;
 
-pub struct Town {
+pub struct Cluster {
     pub simulation: Simulation,
     pub network: Network,
     pub hosts: Vec<Site>,
@@ -46,7 +46,7 @@ pub fn endpoint(id: ValidatorId) -> Endpoint {
     Endpoint { id, peers: "simulated:1".into(), api: "simulated:2".into() }
 }
 
-impl Town {
+impl Cluster {
     /// A network of so many founders, none of them running yet.
     pub fn new(simulation: &Simulation, founders: usize) -> Self {
         static FOUNDINGS: [OnceLock<Founding>; USER] = [const { OnceLock::new() }; _];
@@ -168,8 +168,8 @@ impl Disk for Files {
         Some(rest[..limit.min(rest.len())].to_vec())
     }
 
-    fn list(&self, shelf: &str) -> Vec<String> {
-        let on_shelf = |name: &String| Some(name.strip_prefix(shelf)?.strip_prefix('/')?.into());
+    fn list(&self, folder: &str) -> Vec<String> {
+        let on_shelf = |name: &String| Some(name.strip_prefix(folder)?.strip_prefix('/')?.into());
         self.0.list().iter().filter_map(on_shelf).collect()
     }
 

@@ -6,8 +6,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
-mod customers;
-mod town;
+mod clients;
+mod cluster;
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -15,8 +15,8 @@ use std::time::Duration;
 use tollgate_engine::simulation::{Simulation, survey};
 use tollgate_protocol::{Action, AddressTag, Epoch, Rate, Role};
 
-use crate::customers::Customers;
-use crate::town::{RELAY, Town, endpoint, key};
+use crate::clients::Clients;
+use crate::cluster::{Cluster, RELAY, endpoint, key};
 
 const STORM: Duration = Duration::from_secs(40);
 /// How long anything may take while there are no faults but the liar's.
@@ -40,88 +40,88 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
     let founders = if seed % 4 == 3 { 7 } else { 4 };
     let has_liar = seed.is_multiple_of(3);
     let changes_committee = seed % 5 < 2;
-    let mut town = Town::new(&simulation, founders);
+    let mut cluster = Cluster::new(&simulation, founders);
     let machines = (0..founders + usize::from(changes_committee)).chain(has_liar.then_some(0));
     for number in machines {
-        town.add(number, has_liar && number == 0);
+        cluster.add(number, has_liar && number == 0);
     }
-    let customers = Customers::new(&town);
-    let params = town.network.params();
+    let clients = Clients::new(&cluster);
+    let params = cluster.network.params();
     soon(&simulation, "a first channel", async {
         let stake = params.relay_stake;
         let claim = Rate::mbps(50);
         let tag = AddressTag([0; 16]);
-        customers.order(&key(RELAY), Action::Relay { stake, claim, tag }).await;
-        customers.open_channel().await;
+        clients.order(&key(RELAY), Action::Relay { stake, claim, tag }).await;
+        clients.open_channel().await;
     })
     .await;
 
-    let mut committee = town.network.genesis().validators.clone();
+    let mut committee = cluster.network.genesis().validators.clone();
     let calm = Cell::new(false);
     let pause = async |longest_ms| {
         simulation.wait(Duration::from_millis(simulation.roll(0..longest_ms))).await
     };
     let pay = async {
         while !calm.get() {
-            customers.pay().await;
+            clients.pay().await;
             pause(1_000).await;
         }
     };
     let check = async {
         while !calm.get() {
-            customers.check_channels().await;
-            let site = &town.hosts[simulation.roll(..town.hosts.len())];
+            clients.check_channels().await;
+            let site = &cluster.hosts[simulation.roll(..cluster.hosts.len())];
             let newest = site.status().settled_epoch.unwrap_or_default();
-            customers.read_epoch(site, Epoch(simulation.roll(0..=newest.0))).await;
+            clients.read_epoch(site, Epoch(simulation.roll(0..=newest.0))).await;
             pause(3_000).await;
         }
     };
     let change = async {
         pause(10_000).await;
-        customers.open_channel().await;
+        clients.open_channel().await;
         if changes_committee {
             let joiner = key(founders);
             let leaver = key(simulation.roll(..founders));
             let stake = params.validator_stake;
             let endpoint = endpoint(joiner.id());
-            customers.order(&joiner, Action::Validator { stake, endpoint }).await;
+            clients.order(&joiner, Action::Validator { stake, endpoint }).await;
             for founder in (0..founders - (founders - 1) / 3).map(key) {
-                customers.order(&founder, Action::Approve(joiner.id())).await;
+                clients.order(&founder, Action::Approve(joiner.id())).await;
             }
-            customers.order(&leaver, Action::Unbond(Role::Validator)).await;
+            clients.order(&leaver, Action::Unbond(Role::Validator)).await;
             committee.retain(|&id| id != leaver.id());
             committee.push(joiner.id());
             committee.sort();
         }
     };
-    let mut clients = Box::pin(async { futures::join!(pay, check, change) });
+    let mut workload = Box::pin(async { futures::join!(pay, check, change) });
     tokio::select! {
         biased;
         _ = simulation.fault_schedule(STORM, (founders - 1) / 3, !seed.is_multiple_of(7)) => calm.set(true),
-        _ = &mut clients => unreachable!("they go on until it is calm"),
+        _ = &mut workload => unreachable!("they go on until it is calm"),
     }
     let ended = simulation.host().uptime();
-    soon(&simulation, "the clients' last answers", clients).await;
-    let honest = town.honest(&committee);
+    soon(&simulation, "the clients' last answers", workload).await;
+    let honest = cluster.honest(&committee);
     let well = || honest.iter().all(|site| site.machine.is_well() && site.status().caught_up);
     simulation.expect("everyone to be well", IN_CALM, well).await;
     let recovery = simulation.host().uptime() - ended;
     let seated = || honest.iter().all(|site| site.status().committee == committee);
     simulation.expect("the new committee", 2 * IN_CALM, seated).await;
 
-    soon(&simulation, "a last payment", customers.pay()).await;
-    let saved = soon(&simulation, "a last read", customers.check_channels()).await;
-    let last = customers.last_epoch.get();
+    soon(&simulation, "a last payment", clients.pay()).await;
+    let saved = soon(&simulation, "a last read", clients.check_channels()).await;
+    let last = clients.last_epoch.get();
     let settled = || honest.iter().all(|site| site.status().settled_epoch >= Some(last));
     simulation.expect("the last epoch to settle", IN_CALM, settled).await;
     for site in honest {
         let mut counted = 0;
         for epoch in (0..=last.0).map(Epoch) {
-            counted += customers.read_epoch(site, epoch).await.expect("a settled epoch was lost");
+            counted += clients.read_epoch(site, epoch).await.expect("a settled epoch was lost");
         }
         assert_eq!(counted, saved, "the epochs must count each saved byte exactly once");
     }
-    let acknowledgements = customers.acknowledgements.get();
+    let acknowledgements = clients.acknowledgements.get();
     let lies = simulation.contradictions();
     Tale { acknowledgements, epochs: last.0 + 1, lies, recovery }
 }

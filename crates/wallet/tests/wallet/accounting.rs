@@ -341,15 +341,15 @@ async fn a_folder_serves_one_key_and_one_process() {
 async fn crashes_and_a_lying_route_lose_nothing() {
     for seed in 0..12 {
         let world = World::new(FUNDS).await;
-        let dice = Arc::new(Mutex::new(StdRng::seed_from_u64(seed)));
-        let roll = |sides: u64| dice.lock().random_range(0..sides);
+        let rng = Arc::new(Mutex::new(StdRng::seed_from_u64(seed)));
+        let roll = |sides: u64| rng.lock().random_range(0..sides);
         let mut signed = Amount::ZERO;
         let mut seen = BTreeSet::new();
         for _ in 0..10 {
-            let dice = dice.clone();
+            let rng = rng.clone();
             let fates = [Fate::LoseRequest, Fate::LoseAnswer, Fate::HideNotes];
             let fate = move |_: &Request| {
-                *fates.get(dice.lock().random_range(0..12)).unwrap_or(&Fate::Answer)
+                *fates.get(rng.lock().random_range(0..12)).unwrap_or(&Fate::Answer)
             };
             let wallet = world.wallet_in(world.folder.path(), world.chain.uplink_with(fate)).await;
             wallet.expect(SIZE, 2);

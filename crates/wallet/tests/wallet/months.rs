@@ -111,16 +111,16 @@ async fn an_opening_right_after_a_restart_is_paid_from_parked_notes() {
 #[tokio::test(start_paused = true)]
 async fn four_months_of_restarts_kills_lost_data_and_absences() {
     let mut user = User::new(Amount(50_000_000_000)).await;
-    let mut dice = StdRng::seed_from_u64(12);
+    let mut rng = StdRng::seed_from_u64(12);
     let mut day = 0;
     while day < 120 {
         let wallet = user.start().await;
         user.watch(&wallet, 200).await;
         for _ in 0..2 {
-            let bytes = dice.random_range(1..40) * MIB;
-            user.browse(&wallet, SIZE, bytes, dice.random_bool(0.3)).await;
+            let bytes = rng.random_range(1..40) * MIB;
+            user.browse(&wallet, SIZE, bytes, rng.random_bool(0.3)).await;
         }
-        if dice.random_bool(0.2) {
+        if rng.random_bool(0.2) {
             // A download that ends soon after moving up to a 4 GiB channel.
             wallet.anticipate(ChannelSize::LARGEST);
             sleep(HOUR).await;
@@ -132,19 +132,19 @@ async fn four_months_of_restarts_kills_lost_data_and_absences() {
         let saved = Wallet::saved_balance(user.world.folder.path(), user.in_account());
         assert_eq!(saved.unwrap().total(), user.owns(), "as `wallet balance` reads it");
 
-        if dice.random_bool(0.5) {
+        if rng.random_bool(0.5) {
             wallet.sweep_to_accounts().await.unwrap();
             wallet.stop().await.unwrap();
         }
         drop(wallet);
-        if dice.random_bool(0.3) {
+        if rng.random_bool(0.3) {
             // The next start is killed in the middle of its chores.
-            user.watch(&user.start().await, dice.random_range(1..40)).await;
+            user.watch(&user.start().await, rng.random_range(1..40)).await;
         }
-        if dice.random_bool(0.1) {
+        if rng.random_bool(0.1) {
             user.world.folder = tempfile::tempdir().unwrap();
         }
-        let days_off = if dice.random_bool(0.1) { dice.random_range(3..25) } else { 0 };
+        let days_off = if rng.random_bool(0.1) { rng.random_range(3..25) } else { 0 };
         sleep(days_off * 24 * HOUR + HOUR).await;
         day += days_off + 1;
     }

@@ -398,7 +398,7 @@ impl World {
         link.is_funded = link.is_attached && expires.is_some() && (passes || link.is_funded);
         if link.is_attached && link.opening.is_none() {
             let is_short = expires.is_none_or(|expires| expires <= epoch.plus(2));
-            self.pool.handle_shortage(session, is_short.then_some(Shortage::Upkeep));
+            self.pool.handle_shortage(session, is_short.then_some(Shortage::Maintenance));
         }
         // Nothing is sent on an idle session until its next keepalive, so it cannot be missed sooner.
         let unnoticed = if is_stranded { Liveness::KEEPALIVE } else { SECOND };
