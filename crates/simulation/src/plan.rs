@@ -11,6 +11,8 @@ use tollgate_client::Hops;
 
 use crate::net::{Access, Filter, Shape};
 
+/// The longest that a user may get nothing while it has no channel, and could buy one.
+pub const LOCKOUT_BOUND: Duration = Duration::from_secs(60);
 /// When faults may begin, in seconds, and by when they have all ended.
 const FAULTS_BEGIN: Range<f64> = 20.0..140.0;
 const CALM: Duration = Duration::from_secs(170);
@@ -114,7 +116,7 @@ impl Plan {
             probers,
             faults: Vec::new(),
             // Long enough after the last fault for any bound to run out.
-            users_leave: CALM + crate::check::LOCKOUT_BOUND + Duration::from_secs(5),
+            users_leave: CALM + LOCKOUT_BOUND + Duration::from_secs(5),
         };
         // Promise 5 is about partitions, so most worlds have a long one for other faults to fall in.
         if rng.random_bool(0.8) {

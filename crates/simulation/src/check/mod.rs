@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ChannelId, Contact, Epoch, RelayId};
 
 use self::money::{Channel, Earnings};
-pub use self::service::LOCKOUT_BOUND;
 use self::service::{Transfer, User};
 use crate::libc_overrides::now;
 use crate::machine;

@@ -12,13 +12,11 @@ use tollgate_protocol::RelayId;
 
 use super::{Property, Record};
 use crate::libc_overrides::now;
-use crate::plan::{Node, UserPlan};
+use crate::plan::{LOCKOUT_BOUND, Node, UserPlan};
 
 /// The longest that a user with a funded, reachable path may get nothing. Building two hops anew
 /// takes about 10 round trips, which is 7 s on the longest path that a plan makes.
 const STALL_BOUND: Duration = Duration::from_secs(30);
-/// The same for a user who must first buy a channel, and can.
-pub const LOCKOUT_BOUND: Duration = Duration::from_secs(60);
 /// The longest that a connection may stay open and carry nothing, unless it is waiting for funds.
 const HANG_BOUND: Duration = Duration::from_secs(90);
 /// With less than this left at a relay, its channels count as spent.
