@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
@@ -102,7 +103,9 @@ impl Client {
         tasks.serve(directory.clone().run());
         let is_optimistic = config.optimistic;
         let udp_flows = Arc::new(Semaphore::new(proxy::udp::MAX_FLOWS));
-        let dialer = Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic, udp_flows });
+        let dialled = AtomicU64::new(0);
+        let dialer =
+            Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic, udp_flows, dialled });
         if let Some(listener) = socks {
             dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::socks::serve));
         }

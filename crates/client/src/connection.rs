@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_session::paths::{ConnectionEvent, Stall, Stopwatch, Transfer};
 use tollgate_transport::{Stream, Target, TunnelError};
+use tracing::{Span, debug};
 
 use crate::path::{Route, Slot};
 
@@ -25,6 +26,8 @@ pub struct Connection {
     is_udp: bool,
     opened: Instant,
     stopwatch: Stopwatch,
+    received: u64,
+    span: Span,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,10 +57,20 @@ impl Connection {
     /// Asks for a stream, without waiting for the answer.
     pub(crate) async fn open(slot: Slot, target: &Target) -> Result<Self, TunnelError> {
         let stream = slot.tunnel.open_early(target).await?;
+        debug!(session = ?slot.path(), exit = %format_args!("{:.8}", slot.tunnel.relay()), stream = stream.id(), "opened");
         let stopwatch = Stopwatch::default();
         let is_udp = matches!(target, Target::Datagrams { .. });
         let phase = if is_udp { Phase::Answered } else { Phase::Unused };
-        Ok(Self { stream, slot, phase, is_udp, opened: Instant::now(), stopwatch })
+        Ok(Self {
+            stream,
+            slot,
+            phase,
+            is_udp,
+            opened: Instant::now(),
+            stopwatch,
+            received: 0,
+            span: Span::current(),
+        })
     }
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
@@ -103,6 +116,7 @@ impl AsyncBufRead for Connection {
             self.slot.report(ConnectionEvent::Answered);
         }
         let bytes = bytes as u64;
+        self.received += bytes;
         let received = ByteCount(self.slot.received.fetch_add(bytes, Relaxed) + bytes);
         let transfer = self.stopwatch.handle_data(ByteCount(bytes), Instant::now(), received);
         self.record(transfer);
@@ -138,6 +152,7 @@ impl AsyncWrite for Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        debug!(parent: &self.span, received = self.received, lasted = ?self.opened.elapsed(), "closed");
         let transfer = self.stopwatch.finish();
         self.record(transfer);
     }

@@ -1,6 +1,7 @@
 //! Putting a new connection on a path, and on another if the first lets it down.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
@@ -10,6 +11,7 @@ use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId, Stall};
 use tollgate_transport::{Denial, Target, TunnelError, waking_timeout};
 use tollgate_wallet::Wallet;
+use tracing::{Instrument, debug, debug_span};
 
 use crate::connection::Connection;
 use crate::error::ConnectError;
@@ -81,6 +83,8 @@ pub(crate) struct Dialer {
     pub is_optimistic: bool,
     /// A permit for each UDP flow.
     pub udp_flows: Arc<Semaphore>,
+    /// Counts connections, which gives each a number in the log.
+    pub dialled: AtomicU64,
 }
 
 /// An attempt that went wrong. It counts against its path if another then reaches the destination.
@@ -104,8 +108,11 @@ impl Dialer {
         target: &Target,
         early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
-        let outcome = waking_timeout(CONNECT_TIMEOUT, self.try_paths(target, early_data)).await;
+        let span = debug_span!("connection", id = self.dialled.fetch_add(1, Relaxed));
+        let tries = self.try_paths(target, early_data).instrument(span.clone());
+        let outcome = waking_timeout(CONNECT_TIMEOUT, tries).await;
         outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {
+            debug!(parent: &span, %error, "failed");
             if !matches!(error, ConnectError::Application(_)) {
                 self.paths.count_failure();
             }
@@ -127,12 +134,14 @@ impl Dialer {
             tried.push(path);
             let error = match self.attempt(slot, &to, &tried, target, early_data).await {
                 Ok(connection) => {
+                    debug!(took = ?began.elapsed(), "connected");
                     self.record_success(&connection, began, failures);
                     return Ok(connection);
                 }
                 Err(ConnectError::Relay(error)) => error,
                 Err(error) => return Err(error),
             };
+            debug!(%error, "the path failed");
             let is_denied = matches!(error, TunnelError::Denied(_));
             if tried.len() == ATTEMPTS
                 || error == Denial::BadTarget.into()

@@ -44,6 +44,11 @@ impl Stream {
         Self { tunnel, send, receive: Receive::Asked(answer), unread: Bytes::new(), shut: false }
     }
 
+    /// The HTTP/2 stream's number, which the relay's log shows too.
+    pub fn id(&self) -> u32 {
+        self.send.stream_id().as_u32()
+    }
+
     /// Waits until the relay has reached the destination.
     pub async fn connected(&mut self) -> Result<(), TunnelError> {
         poll_fn(|cx| self.poll_open(cx).map_ok(drop)).await

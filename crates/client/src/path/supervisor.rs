@@ -15,6 +15,7 @@ use tollgate_session::paths::{
 };
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
 use tollgate_wallet::ChangeTo;
+use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
 use super::{Command, FirstHop, Hop, Paths, State, Way};
@@ -226,13 +227,16 @@ impl Supervisor {
             commands,
             dependents: dependents.clone(),
         };
-        self.tasks.spawn(async move {
+        let run = async move {
             match (contact.filter(|_| is_current), resumed) {
                 (Some(contact), None) => task.run(&contact).await,
                 (Some(contact), Some(session)) => task.find_leg(session.tunnel(), &contact).await,
                 (None, _) => task.fail(TunnelError::Closed.into()),
             }
-        });
+        };
+        self.tasks.spawn(
+            run.instrument(debug_span!("session", ?id, relay = %format_args!("{relay:.8}"), ?via)),
+        );
         let received = Arc::default();
         Hop { relay, way, session: None, leg: None, received, command, may_open: false, dependents }
     }

@@ -1,4 +1,4 @@
-//! The local proxies. They pass names on unresolved, and log nothing about any connection.
+//! The local proxies. They pass names on unresolved, and never log a destination.
 
 mod address;
 pub(crate) mod framing;

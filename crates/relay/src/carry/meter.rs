@@ -46,6 +46,10 @@ struct Scheduled {
 }
 
 impl Meter {
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
     pub fn open(table: &SessionTable) -> Self {
         let (id, wakers) = table.open();
         let streams_waker = wakers.streams.clone().into();

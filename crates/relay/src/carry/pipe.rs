@@ -71,6 +71,7 @@ impl Pipes {
         let (onward, _permit) = match dialled {
             Ok(dialled) => dialled,
             Err(denial) => {
+                tracing::debug!(%denial, "denied");
                 peer.dials.lock().charge(1.0);
                 return deny(&mut respond, denial);
             }
@@ -91,7 +92,10 @@ impl Pipes {
             order: [Direction::Up, Direction::Down(stream)],
         };
         peer.meter.handle_streams_changed();
-        if poll_fn(|cx| pipe.poll(cx)).await.is_err() {
+        tracing::debug!("connected");
+        let outcome = poll_fn(|cx| pipe.poll(cx)).await;
+        tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
+        if outcome.is_err() {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
         }
         // UDP has no handshake to fail, so a scan shows only as flows that nobody answered.

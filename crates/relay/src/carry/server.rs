@@ -27,6 +27,7 @@ use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::wire::{self, Binding};
 use tollgate_transport::{Denial, Ending, Transport, tcp};
+use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
 use super::cover::HANDSHAKE_TIMEOUT;
@@ -196,7 +197,8 @@ impl Server {
             open_requests: Semaphore::new(32),
             has_control: AtomicBool::new(false),
         };
-        self.run(&peer, connection).await;
+        let span = debug_span!("session", id = ?peer.meter.id());
+        self.run(&peer, connection).instrument(span).await;
         Some(())
     }
 
@@ -249,7 +251,8 @@ impl Server {
         match (request.method(), request.uri().path()) {
             (&Method::CONNECT, _) => {
                 peer.ticket.openings.record();
-                Some(pipes.serve(peer, request, respond).map(|()| false).boxed())
+                let span = debug_span!("stream", id = respond.stream_id().as_u32());
+                Some(pipes.serve(peer, request, respond).instrument(span).map(|()| false).boxed())
             }
             (&Method::POST, wire::LEDGER_PATH) => {
                 Some(reply(respond, ledger.forward(peer, request.into_body())).boxed())

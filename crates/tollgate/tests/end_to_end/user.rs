@@ -57,7 +57,14 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     drop(user);
     let user = User::start(&net, &phone, &["--hops", "two"]);
     origin.download(&user.node, Proxy::HttpConnect, 1_000_000);
-    let log = fs::read_to_string(&user.node.log).unwrap();
+    let log = wait("the connection to be logged from start to end", || {
+        let log = fs::read_to_string(&user.node.log).unwrap();
+        let in_span = |event| {
+            log.lines()
+                .any(|line| line.contains(event) && line.contains(r#""id":0,"name":"connection""#))
+        };
+        ["opened", "connected", "closed"].into_iter().all(in_span).then_some(log)
+    });
     assert!(!log.contains("localhost") && !log.contains(&format!(":{}", origin.port)), "{log}");
     let phrase = text(&wallet(&phone, &["backup"])["phrase"]);
     drop(user);
