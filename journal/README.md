@@ -113,3 +113,18 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [final-check](final-check.md) | The last check of the promises, with what did not hold |
 | [promise-check](promise-check.md) | The promises checked again from outside, and a verdict on each fault test that was changed |
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
+
+## Old words
+
+Earlier entries use words that the code and the documents have since dropped. [The glossary](../docs/glossary.md) has today's.
+
+| Subject | An old word, and today's |
+| --- | --- |
+| Money | *blank*: blinded note. *mark*: nullifier. *register*, *volume*: nullifier store, segment. *order*: account transaction. *fact*: a transaction's result. *named* channel: disclosed channel. *parking*: depositing notes in one-time accounts. |
+| A relay's meter | *tab*: credit meter. *desk*: channel table. *book*: pending claims. *standing*: a channel's paid total. *recall*: revoke. *starved*: credit-blocked. |
+| Measurement | *seat*: prober. *visit*: probe. *vote*, *figure*, *ballot*: a prober's report. *finding*: probe status. *track*: score history. *crew*, *fleet*: measurers. |
+| Floods | *toll*, *stamp*, *fare*: proof of work. *line*: an address or IP prefix. *stranger*: unauthenticated peer. *guest*: unpaid connection. *turnstile*: CPU limit. *ration*: rate limit. *knock*: bridge secret. *suspect*: penalised sender. |
+| Validators | *era*: term. *greeting*: recovery nonce. *greeted*, *vouched*, *reminded*: recovered, confirmed by peers, restored from peers. *leash*: voting limits. *bookmark*: engine state. *intake*: admission. *seal*, *spread*: batch, disseminate. *lane*: queue. *overtime*: an epoch's postponement. |
+| The scheduler | *lane*: connection. *turn*: quantum. *head*: the burst being served. *ceiling*: estimated link rate. *strained*: overloaded. |
+| The client | *patience*: timeout. *departure*: the reason for leaving a relay. *meeting* relay: rendezvous relay. *scout*, *carrier*: routes to the ledger. |
+| The lab | *rogue*: attacker. *quarry*: target. *weather*: network faults. *storm*: a random schedule of faults. *settlement node*: validator. |

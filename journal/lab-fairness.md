@@ -14,7 +14,7 @@ an adversary with a target, in both forms.
 | `{dist = "pareto", median, sigma}` passed for log-normal; a stray key in a distribution, and a round trip between unknown regions, were dropped | both | Listed |
 | A relay slower downwards than upwards was judged by its faster way | both | By the slower |
 | `throttle_links` on users and validators, `clone` of relays and seats, `block_from_users` of anyone else | live | Acted out; they were listed |
-| Clock errors, `queue_ms`, `burst_s`, `down_over_up`, `prepaid_over_need`, `nat`, `exit_share`, `users_reach_only_relays`, `user_loss`, `upload`, `object_kb` | full | Modelled: see [the full form](../docs/full-form.md) |
+| Clock errors, `queue_ms`, `burst_s`, `down_over_up`, `prepaid_over_need`, `nat`, `exit_share`, `users_reach_only_relays`, `user_loss`, `upload`, `object_kb` | full | Modelled: see [the full form](../docs/lab.md#the-full-form) |
 | `audit_from_scratch` was skipped; a partition ignored `share`, and took `relays:busiest` for all relays; a `disconnect` with only `return_within_s` never ended | full | As in the live form |
 | Disks, clocks and clones of users, relays and seats | full | Modelled; they were listed |
 
