@@ -2,23 +2,24 @@
 
 One entry for each decision: the problem and how we knew, the options with their numbers, the choice, and what we
 guessed wrong. An entry tells how things stood when it was written, so its commits, paths and figures may be old.
-[The documents](../docs/README.md) say how they stand now.
+[The documents](../docs/README.md) say how they stand now. No entry is ever removed: this index marks what has been superseded, and
+[its last section](#old-words) translates the old words.
 
-With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and caps](epochs-and-caps.md),
-[certified outcomes](certified-outcomes.md) and [the last check](final-check.md).
+With an hour to spare, read [sustained scores](sustained-scores.md), [paths](paths.md),
+[certified outcomes](certified-outcomes.md), [covert audits](covert-audits.md) and [the check of the promises](promise-check.md).
 
 ## Measuring relays
 
 | Entry | The question |
 | --- | --- |
-| [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? It replaces most of the next two. ([The model](sustained_scores.py)) |
+| [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? ([The model](sustained_scores.py)) |
 | [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what was done about it? |
-| [probing](probing.md) | How is a link probed, and how little of it is enough? |
-| [scoring](scoring.md) | How do nine votes become a score? ([The model](scoring_model.py)) |
-| [probe-money](probe-money.md) | How does a seat get back what its probes paid? |
+| [probing](probing.md) | How is a link probed, and how little of it is enough? **Largely superseded** by [sustained-scores](sustained-scores.md): short probes no longer raise a score. |
+| [scoring](scoring.md) | How do nine reports become a score? ([The model](scoring_model.py)) **Largely superseded** by [sustained-scores](sustained-scores.md). The majority and the count of failures remain. |
+| [probe-money](probe-money.md) | How does a prober get back what its probes paid? **Partly superseded** by [prober-pay](prober-pay.md), which narrowed the allowances. |
 | [prober-pay](prober-pay.md) | What is a prober paid for, and why can it not buy the draw with its pay? |
-| [witnesses](witnesses.md) | Could users measure a relay that favours probes? Built, and removed. |
-| [covert-audits](covert-audits.md) | Could audits pass for users' sessions? Built, and removed. |
+| [witnesses](witnesses.md) | Could users measure a relay that favours probes? **Built, and removed.** |
+| [covert-audits](covert-audits.md) | Could audits pass for users' sessions? **Built, and removed.** |
 
 ## Money and the ledger
 
@@ -27,19 +28,19 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [ed25519](ed25519.md) | Can validators on different processors disagree about a signature? |
 | [channel-ids](channel-ids.md) | How can a channel's id be a key, and still never be reused? |
 | [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
-| [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? |
-| [catch-up](catch-up.md) | How soon after outages, one or many, is the backlog paid? |
-| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? It replaces the rules of the last two. |
-| [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? |
+| [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? **Partly superseded:** its rules for outages and the grace by [catch-up](catch-up.md), and then [end-of-an-epoch](end-of-an-epoch.md). |
+| [catch-up](catch-up.md) | How soon after outages, one or many, is the backlog paid? **Partly superseded:** its rules by [end-of-an-epoch](end-of-an-epoch.md). |
+| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? |
+| [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
-| [bounded-state](bounded-state.md) | How does a validator's memory stay flat? |
+| [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 
 ## Validators
 
 | Entry | The question |
 | --- | --- |
-| [engine](engine.md) | What did we take from Commonware, and what did we leave? |
+| [engine](engine.md) | What did we take from Commonware, and what did we leave? **Partly superseded:** its handling of panics by [scrub](scrub.md). |
 | [model-check](model-check.md) | Do the pledge and the amnesia guard hold in every interleaving? |
 | [scrub](scrub.md) | When may a validator set its log aside? |
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
@@ -47,9 +48,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [restart](restart.md) | How does a network go on when its quorum is lost for good? |
 | [committee](committee.md) | Who becomes a validator, and what does a third of the votes cost? |
 | [spreading](spreading.md) | Should receipts travel in the leader's blocks, or in everyone's batches? |
-| [admission](admission.md) | Who gets into the log when everybody wants to? |
-| [toll](toll.md) | How is a flood of reads made to cost its sender? |
-| [floods](floods.md) | What can a stranger who never pays still make us do, on each port? |
+| [admission](admission.md) | Who gets into the log when everybody wants to? **Partly superseded:** when an epoch may close by [end-of-an-epoch](end-of-an-epoch.md), and who pays by [fees](fees.md). |
+| [toll](toll.md) | How is a flood of reads made to cost its sender? **Superseded** by [fees](fees.md). |
+| [floods](floods.md) | What can a stranger who never pays still make us do, on each port? **Partly superseded:** its proof of work by [fees](fees.md). |
 | [fees](fees.md) | How does whatever takes validators' memory or CPU cost its sender, with no new fee on traffic? |
 | [encrypted-requests](encrypted-requests.md) | How are requests to validators hidden from wiretaps, and from the relays that forward them? |
 | [snapshots](snapshots.md) | How is the log pruned without losing an epoch? |
@@ -63,17 +64,17 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 
 | Entry | The question |
 | --- | --- |
-| [scheduler](scheduler.md) | How does a busy relay share its link, and still get its score? |
-| [overload](overload.md) | Why did funded channels go silent on an overloaded relay? |
-| [crowded-links](crowded-links.md) | Why did a small, popular relay drop half of its packets? It replaces the estimator in `scheduler` |
-| [stalls](stalls.md) | Why did users give up on relays that were not overloaded? |
+| [scheduler](scheduler.md) | How does a busy relay share its link, and still get its score? **Partly superseded:** its estimator by [crowded-links](crowded-links.md). |
+| [overload](overload.md) | Why did funded channels go silent on an overloaded relay? **Superseded:** the relay's part by [scheduler](scheduler.md) and [crowded-links](crowded-links.md), and the client's by [paths](paths.md). |
+| [crowded-links](crowded-links.md) | Why did a small, popular relay drop half of its packets? |
+| [stalls](stalls.md) | Why did users give up on relays that were not overloaded? **Partly superseded:** its rules for leaving a relay by [paths](paths.md). |
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
-| [directory](directory.md) | Who learns a relay's address? |
-| [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? |
-| [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
+| [directory](directory.md) | Who learns a relay's address? **Partly superseded:** picking by score by [dealing](dealing.md). |
+| [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? **Partly superseded:** its model and live figures by [market-attacks](market-attacks.md). |
+| [invitations](invitations.md) | How does a newcomer get in, and look like a browser? **Partly superseded:** the hello by [cover](cover.md), and two hops by [paths](paths.md). |
 | [cover](cover.md) | How does a relay pass for a web site, with no TLS stack of our own? |
-| [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? |
+| [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? **Superseded** by [paths](paths.md). |
 | [market-attacks](market-attacks.md) | What does a relay gain by reading the client's rule, or by splitting its link? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
@@ -81,11 +82,11 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
 | [newcomers](newcomers.md) | How large a crowd can the mint serve? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
-| [clones](clones.md) | What if one wallet runs on two devices? |
+| [clones](clones.md) | What if one wallet runs on two devices? **Partly superseded:** how a channel changes hands by [relay-sessions](relay-sessions.md). |
 | [exit-policies](exit-policies.md) | Routing by exits' policies, scoring narrow exits, and guarding the operator's own network |
 | [client-page](client-page.md) | Who may act on a page that can spend money, and how does a link survive a messenger? |
 | [udp](udp.md) | How are datagrams carried and paid for, without making an exit a weapon? |
-| [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum |
+| [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum. **Superseded** by [paths](paths.md). |
 
 ## How we test it
 
@@ -94,10 +95,10 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [checker](checker.md) | How is a run held to the promises, by a judge that knows only the wire? |
 | [live-lab](live-lab.md) | How are thousands of real links made on one machine? |
 | [full-form](full-form.md) | How are two million users played against real validators? |
-| [attackers](attackers.md) | Are our cheats strong enough to prove anything? |
+| [attackers](attackers.md) | Are our cheats strong enough to prove anything? Its scores are from before [sustained-scores](sustained-scores.md). |
 | [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
-| [simulation](simulation.md) | What did seeded storms find? |
-| [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? |
+| [simulation](simulation.md) | What did the validators' seeded simulation find? |
+| [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? **Partly superseded:** what it left failing by [last-failing-seeds](last-failing-seeds.md). |
 | [last-failing-seeds](last-failing-seeds.md) | Why did 26 seeds in 10,000 fail, and how did two hops leak? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
@@ -108,9 +109,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | Entry | What is in it |
 | --- | --- |
 | [baseline](baseline.md) | The first commit that did the main job, and its figures |
-| [closing-runs](closing-runs.md) | Every scenario at full size, the misses included |
+| [closing-runs](closing-runs.md) | Every scenario at full size, the misses included. From before [sustained-scores](sustained-scores.md) and [paths](paths.md). |
 | [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, the rehearsals, and what breaks next |
-| [final-check](final-check.md) | The last check of the promises, with what did not hold |
+| [final-check](final-check.md) | A check of the promises under faults, with what did not hold. **Superseded** by [promise-check](promise-check.md). |
 | [promise-check](promise-check.md) | The promises checked again from outside, and a verdict on each fault test that was changed |
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
 
