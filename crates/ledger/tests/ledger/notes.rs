@@ -26,6 +26,27 @@ fn each_kind_of_spend_can_be_repeated_and_its_note_buys_nothing_else() {
 }
 
 #[test]
+fn a_pass_can_be_repeated_for_a_whole_life_and_never_after_two() {
+    let life = 3;
+    for offset in 0..life {
+        let mut world = World::with(Params { channel_epochs: life, ..params() });
+        world.skip(offset);
+        let note = [world.note(size(3))];
+        let purchase = world.spend(&note, Purpose::Pass);
+        let pass = world.submit(purchase.clone());
+        assert!(matches!(pass, TxResult::Pass(_)), "{pass:?}");
+        for age in 1..=2 * life {
+            world.skip(1);
+            let supply = world.ledger.supply();
+            let repeat = world.submit(purchase.clone());
+            assert!(age > life || repeat == pass, "{repeat:?} at {age}");
+            assert!(age < 2 * life || matches!(repeat, TxResult::Refused(_)), "{repeat:?}");
+            assert_eq!(world.ledger.supply(), supply);
+        }
+    }
+}
+
+#[test]
 fn a_note_listed_twice_counts_for_nothing_and_is_still_good() {
     let mut world = World::new();
     let note = world.note(size(2));
