@@ -36,7 +36,7 @@ pub fn start(world: &Arc<World>, ring_probers: &BTreeSet<ProberId>) {
             ring_probers: ring_probers.clone(),
             source: None,
             network: world.network.clone(),
-            routes: world.routes(member),
+            routes: world.attacker_routes(member),
             victims: Arc::new(victims),
             clock: Arc::new(move || member_faults.now()),
             demand_bps: 0.0,
@@ -50,8 +50,9 @@ pub fn start(world: &Arc<World>, ring_probers: &BTreeSet<ProberId>) {
             Member::Relay(index) => world.relays[index].withheld.clone(),
             _ => Arc::<WithheldReceipts>::default(),
         };
+        let spawner = &world.spawner;
         let world = world.clone();
-        tokio::spawn(async move {
+        spawner.spawn_attacker(async move {
             // Thousands of attackers are not one program, and do not all strike in the same instant.
             let from = attacker.adversary.from.max(world.setup.all.traits(member).arrives);
             world.until(from + rand::random_range(0.0..0.5)).await;

@@ -124,6 +124,7 @@ async fn create(
         ended: watch::Sender::new(0),
         counters: RunCounters::default(),
         network: rig.network.clone(),
+        attacker_connections: Connections::to(rig, &recorder),
         setup,
         recorder,
         goodput,

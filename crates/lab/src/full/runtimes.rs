@@ -2,16 +2,25 @@
 //!
 //! A Tokio runtime has one lock for all its timers, and a member sets several for each request. With
 //! Driftway's crowd on a single runtime, that lock held the generator to five cores of thirty-two.
+//!
+//! A runtime serves its tasks in turn, and a flood is a hundred thousand tasks. So attackers have a runtime
+//! to themselves, as they would have machines: nobody else's task or connection waits in its queue.
 
 use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// The runtimes, which stop when this is dropped.
-pub struct Runtimes(Vec<Runtime>);
+pub struct Runtimes {
+    members: Vec<Runtime>,
+    attackers: Option<Runtime>,
+}
 
 /// Starts tasks on them.
-pub struct Spawner(Vec<Handle>);
+pub struct Spawner {
+    members: Vec<Handle>,
+    attackers: Handle,
+}
 
 impl Runtimes {
     const THREADS_EACH: usize = 3;
@@ -20,23 +29,32 @@ impl Runtimes {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime =
             |_| Builder::new_multi_thread().worker_threads(Self::THREADS_EACH).enable_all().build();
-        (0..cores.div_ceil(Self::THREADS_EACH)).map(runtime).collect::<Result<_, _>>().map(Self)
+        let members =
+            (0..cores.div_ceil(Self::THREADS_EACH)).map(runtime).collect::<Result<_, _>>()?;
+        Ok(Self { members, attackers: Some(Runtime::new()?) })
     }
 
     pub fn spawner(&self) -> Spawner {
-        Spawner(self.0.iter().map(|runtime| runtime.handle().clone()).collect())
+        let members = self.members.iter().map(|runtime| runtime.handle().clone()).collect();
+        let attackers = self.attackers.as_ref().expect("it is taken only on drop").handle().clone();
+        Spawner { members, attackers }
     }
 }
 
 impl Drop for Runtimes {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(Runtime::shutdown_background);
+        self.members.drain(..).chain(self.attackers.take()).for_each(Runtime::shutdown_background);
     }
 }
 
 impl Spawner {
     /// Runs a task of the member with this number. What that spawns stays on the same runtime.
     pub fn spawn(&self, member: usize, task: impl Future<Output = ()> + Send + 'static) {
-        self.0[member % self.0.len()].spawn(task);
+        self.members[member % self.members.len()].spawn(task);
+    }
+
+    /// Runs an attacker's task.
+    pub fn spawn_attacker(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.attackers.spawn(task);
     }
 }

@@ -35,6 +35,8 @@ pub struct World {
     pub network: Network,
     pub recorder: Recorder,
     pub connections: Connections,
+    /// From the same addresses. A flood on a shared connection would delay others before any validator saw it.
+    pub attacker_connections: Connections,
     pub member_faults: Arc<MemberFaults>,
     pub bank: Bank,
     pub spawner: Spawner,
@@ -171,19 +173,31 @@ impl World {
         if !self.setup.scenario.network.users_reach_only_relays {
             return self.uplink(member);
         }
-        Uplink::new(self.network.clone(), self.routes_from(member, Member::Relay(relay)))
+        Uplink::new(
+            self.network.clone(),
+            self.routes_from(&self.connections, member, Member::Relay(relay)),
+        )
     }
 
     pub fn routes(&self, member: Member) -> Vec<Arc<dyn Route>> {
-        self.routes_from(member, member)
+        self.routes_from(&self.connections, member, member)
     }
 
-    fn routes_from(&self, member: Member, sender: Member) -> Vec<Arc<dyn Route>> {
+    pub fn attacker_routes(&self, member: Member) -> Vec<Arc<dyn Route>> {
+        self.routes_from(&self.attacker_connections, member, member)
+    }
+
+    fn routes_from(
+        &self,
+        connections: &Connections,
+        member: Member,
+        sender: Member,
+    ) -> Vec<Arc<dyn Route>> {
         let member_faults = self.member_faults.clone();
         let reach: RoundTrip = Arc::new(move |place| {
             Some(member_faults.round_trip(sender, place)? + member_faults.sync(member)?)
         });
-        let routes = self.connections.routes(member.index(), &reach);
+        let routes = connections.routes(member.index(), &reach);
         DuplicatedRoute::fit(routes, member, &self.member_faults)
     }
 
