@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
@@ -62,9 +62,6 @@ const SHORT_ANSWER_BYTES: usize = 2048;
 const SLOW: Duration = Duration::from_secs(10);
 /// A connection that asks nothing for this long is closed. Relays announce themselves more often.
 const IDLE: Duration = Duration::from_secs(120);
-/// No connection is evicted sooner after a request. Otherwise a crowd that outnumbers the sockets would
-/// keep pushing itself out, and do nothing but shake hands. It covers the wait from claims to payout.
-const LEAST_IDLE: Duration = Duration::from_secs(5);
 /// For a connection that is being closed to finish its requests. It is longer than any is held.
 const LINGER: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// What the directory's threads take for a signature.
@@ -247,16 +244,15 @@ async fn converse(
         .initial_stream_window_size(1 << 20)
         .initial_connection_window_size(2 << 20)
         .max_frame_size(32 << 10);
+    // It enters the cache only with its first request. Evicted sooner, a crowd would only shake hands.
     let is_evicted = async {
         if timeout(SLOW, asked.notified()).await.is_err() {
             return false;
         }
         loop {
             // Each request gets a new permit, so the oldest permit is the least recently used connection.
-            let used = Instant::now();
             match timeout(IDLE, kept.enter(address).during(asked.notified())).await {
                 Ok(Some(())) => {}
-                Ok(None) if timeout_at(used + LEAST_IDLE, asked.notified()).await.is_ok() => {}
                 Ok(None) => return true,
                 Err(_) => return false,
             }

@@ -150,8 +150,8 @@ async fn a_connection_that_asks_nothing_is_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn more_nodes_than_sockets_are_all_answered_and_a_held_request_is_not_lost() {
-    let mut rig = Rig::new(600_000, 0);
+async fn ten_times_as_many_nodes_as_sockets_are_all_answered_and_a_held_request_is_not_lost() {
+    let mut rig = Rig::new(4_000, 0);
     rig.allow(RateLimits { connections: 40.try_into().unwrap(), ..RateLimits::default() });
     for validator in 0..4 {
         rig.start(validator);
@@ -168,17 +168,14 @@ async fn more_nodes_than_sockets_are_all_answered_and_a_held_request_is_not_lost
     let waiting = node(0);
     let held = ask(&waiting, Request::Epoch(tip.epoch.next()));
     let crowd = async {
-        let nodes: Vec<_> = (1..=56).map(node).collect();
-        for wave in nodes.chunks(28).cycle().take(3) {
-            for node in wave {
-                ask(node, Request::Tip).await.unwrap();
-            }
-            // Only a connection that has been idle for 5 s gives way.
-            tokio::time::sleep(std::time::Duration::from_millis(5_100)).await;
+        let nodes: Vec<_> = (1..=400).map(node).collect();
+        for node in nodes.iter().cycle().take(800) {
+            ask(node, Request::Tip).await.unwrap();
         }
     };
     let (held, ()) = tokio::join!(held, crowd);
-    assert_eq!(held, Err(RpcError::NotYet));
+    assert!(matches!(held, Ok(Response::Epoch(_)) | Err(RpcError::NotYet)), "{held:?}");
+    assert!(rig.metric(0, "connections").await <= 40);
     rig.finish().await;
 }
 
