@@ -6,11 +6,15 @@
 //! Claims are in time until half a grace after the last that came, but those that come after the
 //! bulk of the relays do not move that cutoff. The bulk ends at Tukey's fence for outliers,
 //! Q3 + 1.5 x (Q3 - Q1), over the times at which each relay's first claims reached the mempool. So a
-//! crowd is waited for even when it queues where no validator sees it, in sockets or on links, and
-//! fewer than a quarter of the relays cannot imitate one. A stalled leader does not widen the fence.
+//! crowd is waited for even when it queues where no validator sees it, in sockets or on links. A
+//! stalled leader does not widen the fence.
+//!
+//! A tenth of the roster may collude, and in a quiet epoch it could be the bulk. So the last tenth to
+//! claim moves the cutoff by at most half a grace for each fiftieth of the roster: 5 s in all.
 //!
 //! A sender is waited for only while all that it has here fits its quota, which is what an honest
-//! one can have to say. So a flood holds nothing open.
+//! one can have to say. So a flood holds nothing open. Anyone can name a sender, so submissions whose
+//! signature has been checked have a quota of their own.
 //!
 //! Validators tell each other when they are behind. A word that only liars could be giving is
 //! honoured for one more grace: by then relays have turned to other validators.
@@ -22,13 +26,17 @@ use tollgate_protocol::{Epoch, PublicKey, RelayId, ValidatorId};
 
 /// How long a peer's word stands unless it is repeated, which it is every 100 ms.
 const WORD_LASTS: Duration = Duration::from_secs(1);
+/// One relay in this many may collude.
+const COLLUDERS_ONE_IN: usize = 10;
+/// How far they can move the cutoff. A crowd of under 2% of the roster a second is not waited for.
+const COLLUDERS_GRACES: f64 = 2.5;
 
 #[derive(Default)]
 pub struct Backlog {
     /// The transactions that are waited for, oldest first.
     awaited: BTreeSet<Ticket>,
     /// How many items each sender has here, waited for or not.
-    loads: BTreeMap<PublicKey, usize>,
+    loads: BTreeMap<Name, usize>,
     tickets: u64,
     /// When a transaction last came that is waited for, and that no peer's batch had yet.
     last_news: Duration,
@@ -38,11 +46,19 @@ pub struct Backlog {
 /// A bonded sender's claims or reports.
 #[derive(Clone, Copy, Debug)]
 pub struct Submission {
-    pub sender: PublicKey,
+    pub sender: Name,
     /// How many receipts or reports.
     pub items: usize,
     /// How many the sender may have here, and still be waited for.
     pub quota: usize,
+}
+
+/// The key that a submission names as its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    pub key: PublicKey,
+    /// Whether its signature was checked on arrival.
+    pub is_proven: bool,
 }
 
 /// Stands for one [`Submission`], from its arrival to its execution.
@@ -50,13 +66,15 @@ pub struct Submission {
 pub struct Ticket {
     arrived: Duration,
     serial: u64,
-    sender: PublicKey,
+    sender: Name,
     items: usize,
 }
 
 struct Closing {
     epoch: Epoch,
     grace: Duration,
+    /// How many relays may collude.
+    colluders: usize,
     /// When this validator saw the epoch end.
     began: Duration,
     /// The relays that have had claims executed since.
@@ -67,6 +85,13 @@ struct Closing {
     agreed: Duration,
     /// When each peer last said that it was.
     peers: BTreeMap<ValidatorId, Duration>,
+}
+
+impl Submission {
+    /// The same, once its signature has been checked.
+    pub fn proven(self) -> Self {
+        Self { sender: Name { is_proven: true, ..self.sender }, ..self }
+    }
 }
 
 impl Backlog {
@@ -101,7 +126,7 @@ impl Backlog {
         }
     }
 
-    /// A block held claims of these bonded relays, in batches that came here at these times.
+    /// A block held new claims of these bonded relays, in batches that came here at these times.
     pub fn served(&mut self, claimants: &[(RelayId, Duration)]) {
         let Some(closing) = &mut self.closing else { return };
         for &(relay, arrived) in claimants {
@@ -112,12 +137,13 @@ impl Backlog {
         closing.served_at.sort();
     }
 
-    /// Follows the ledger: which epoch has ended and is not settled, if any.
-    pub fn follow(&mut self, epoch: Option<Epoch>, grace: Duration, now: Duration) {
+    /// Follows the ledger: which epoch has ended and is not settled, if any, and its roster's size.
+    pub fn follow(&mut self, epoch: Option<Epoch>, relays: usize, grace: Duration, now: Duration) {
         if epoch != self.closing.as_ref().map(|closing| closing.epoch) {
             self.closing = epoch.map(|epoch| Closing {
                 epoch,
                 grace,
+                colluders: relays.div_ceil(COLLUDERS_ONE_IN).max(1),
                 began: now,
                 served: BTreeSet::new(),
                 served_at: Vec::new(),
@@ -169,7 +195,16 @@ impl Closing {
     fn cutoff(&self, last_news: Duration) -> Duration {
         let quartile = |k: usize| self.served_at.get(self.served_at.len() * k / 4).copied();
         let fence = quartile(1).zip(quartile(3)).map(|(q1, q3)| q3 + (q3 - q1) * 3 / 2);
-        last_news.min(fence.unwrap_or_default()).max(self.began) + self.grace / 2
+        let last_of_bulk = last_news.min(fence.unwrap_or_default());
+        (last_of_bulk + self.grace / 2).min(self.latest_cutoff()).max(self.began + self.grace / 2)
+    }
+
+    /// The bound that holds even if all the last relays to claim were colluders.
+    fn latest_cutoff(&self) -> Duration {
+        let suspects = self.served_at.len().min(self.colluders);
+        let earlier = &self.served_at[..self.served_at.len() - suspects];
+        let from = earlier.last().map_or(self.began, |arrived| self.began.max(*arrived));
+        from + self.grace.mul_f64(COLLUDERS_GRACES * suspects as f64 / self.colluders as f64)
     }
 }
 
@@ -188,26 +223,38 @@ mod tests {
     }
 
     fn closing() -> Backlog {
+        closing_among(10_000)
+    }
+
+    fn closing_among(relays: usize) -> Backlog {
         let mut backlog = Backlog::default();
-        backlog.follow(Some(EPOCH), ms(2000), ms(0));
+        backlog.follow(Some(EPOCH), relays, ms(2000), ms(0));
         backlog
     }
 
     fn claims(relay: u64, items: usize) -> Submission {
-        Submission { sender: PublicKey(Digest::of("relay", &relay).0), items, quota: 100 }
+        let sender = Name { key: PublicKey(Digest::of("relay", &relay).0), is_proven: false };
+        Submission { sender, items, quota: 100 }
+    }
+
+    fn drained_ms(senders: impl Fn(u64) -> Range<u64>, executed: impl Fn(u64) -> u64) -> u64 {
+        drain(closing(), senders, executed)
     }
 
     /// When an epoch drains, in ms, if these relays send claims in each 100 ms, and they are executed
     /// at the time that `executed` gives for their arrival.
-    fn drained_ms(senders: impl Fn(u64) -> Range<u64>, executed: impl Fn(u64) -> u64) -> u64 {
-        let mut backlog = closing();
+    fn drain(
+        mut backlog: Backlog,
+        senders: impl Fn(u64) -> Range<u64>,
+        executed: impl Fn(u64) -> u64,
+    ) -> u64 {
         let mut pending = Vec::new();
         for now in (0..25_000).step_by(100) {
             for relay in senders(now / 100) {
                 pending.push((executed(now), backlog.arrive(claims(relay, 1), true, ms(now))));
             }
             for (_, ticket) in pending.extract_if(.., |(due, _)| *due <= now) {
-                backlog.served(&[(RelayId(ticket.sender.0), ticket.arrived)]);
+                backlog.served(&[(RelayId(ticket.sender.key.0), ticket.arrived)]);
                 backlog.leave(ticket);
             }
             if backlog.drained(1, ms(now)).is_some() {
@@ -234,7 +281,7 @@ mod tests {
             9 | 14 => tick..tick + 1,
             _ => 0..0,
         };
-        assert_eq!(drained_ms(one_early_one_late, |arrived| 2 * arrived), 2_800);
+        assert_eq!(drain(closing_among(20), one_early_one_late, |arrived| 2 * arrived), 2_800);
     }
 
     #[test]
@@ -251,6 +298,40 @@ mod tests {
     fn a_crowd_that_came_long_ago_and_was_slow_to_be_executed_is_not_waited_for_again() {
         let crowd = |tick| if tick == 1 { 0..1_000 } else { 0..0 };
         assert_eq!(drained_ms(crowd, |_| 3_000), 3_000);
+    }
+
+    #[test]
+    fn a_tenth_of_the_relays_cannot_keep_a_crowd_up_by_repeating_or_by_trickling() {
+        let at_once = |arrived| arrived;
+        assert!(drained_ms(|_| 0..1_000, at_once) <= 1_000);
+        assert!(drained_ms(|tick| 10 * tick..10 * (tick + 1), at_once) <= 1_000);
+        // Just enough at a time, and then stragglers for as long as those are waited for.
+        let thrifty = |tick| match tick {
+            0..=28 if tick % 7 == 0 => 199 * tick / 7..199 * (tick / 7 + 1) + 1,
+            _ => 1_000 + tick..1_001 + tick,
+        };
+        assert!(drained_ms(thrifty, at_once) <= 7_000);
+    }
+
+    #[test]
+    fn a_tenth_of_the_relays_add_5_s_at_most_at_any_pace_and_beside_any_number_of_honest_ones() {
+        for honest in [0, 100, 1_000, 2_000, 9_000] {
+            for pace in [5, 20, 21, 25, 40, 100] {
+                let senders = |tick: u64| match tick {
+                    0 => 1_000..1_000 + honest,
+                    // After their first claims, they go on repeating them.
+                    _ => (pace * (tick - 1)).min(1_000 - pace)..(pace * tick).min(1_000),
+                };
+                let drained = drained_ms(senders, |arrived| arrived);
+                assert!(drained <= 5_000, "{drained} ms, with {honest} honest and {pace} a tick");
+            }
+        }
+    }
+
+    #[test]
+    fn a_crowd_of_a_fortieth_of_the_roster_a_second_is_waited_for() {
+        let slow_crowd = |tick| if tick < 150 { 25 * tick..25 * (tick + 1) } else { 0..0 };
+        assert!(drained_ms(slow_crowd, |arrived| arrived + 100) >= 15_000);
     }
 
     #[test]

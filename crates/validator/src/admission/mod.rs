@@ -2,6 +2,7 @@
 
 pub mod backlog;
 pub mod batcher;
+pub mod bonded;
 pub mod charges;
 pub mod fair_queue;
 pub mod precheck;

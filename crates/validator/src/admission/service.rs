@@ -10,17 +10,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Shared;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
-use tollgate_ledger::Ledger;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{
-    Amount, Claims, Digest, Proof, PublicKey, Refusal, Reports, Role, Transaction, codec,
-};
+use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Transaction, codec};
 
 use crate::admission::backlog::{Backlog, Submission, Ticket};
 use crate::admission::batcher::{self, Offence, SealedBatch, Verdict};
+use crate::admission::bonded::Bonded;
 use crate::admission::charges::{Category, Charges, Payment, Requester};
 use crate::admission::precheck::precheck;
 use crate::admission::queue::{Class, Kind, Queue, Sender, Waiting};
@@ -60,6 +58,7 @@ struct State {
     /// Checking who sent claims, singly and on arrival, costs as much as ten receipts in a batch,
     /// and is wasted on every copy that went to another validator first. So a bonded sender's name
     /// is taken on trust until the batch is checked, for as long as nobody abuses that.
+    /// It is never taken on trust at the cost of the sender's quota.
     strict_until: Duration,
     backlog: Backlog,
 }
@@ -135,7 +134,7 @@ impl Admission {
         }
         let answer = {
             let ledger = self.context.ledger.read().await;
-            let staked = bonded_submission(&ledger, &transaction);
+            let staked = Bonded::of(&ledger, &transaction);
             // A relay needs even its refusals certified, to know that it can drop those receipts.
             if staked.is_none() {
                 precheck(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
@@ -152,34 +151,36 @@ impl Admission {
         transaction: Transaction,
         encoded: Vec<u8>,
         digest: Digest,
-        staked: Option<Submission>,
+        staked: Option<Bonded>,
         from: Requester,
     ) -> Result<Awaited, RpcError> {
         let time = self.context.tip().time;
-        let on_credit = staked.is_some_and(|staked| self.charges.has_credit(staked.sender, time));
+        let on_credit = staked.is_some_and(|staked| self.charges.has_credit(staked.key, time));
         let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
         let unauthenticated = Sender::Unauthenticated(from.address, Kind::of(&transaction));
-        let sender = staked.map_or(unauthenticated, |staked| Sender::Staked(staked.sender));
+        let sender = staked.map_or(unauthenticated, |staked| Sender::Staked(staked.key));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
-        if staked.is_some() {
-            waiting.unproven = !self.is_strict();
-            if !waiting.unproven && !batcher::is_authentic(&self.context.network, &transaction) {
+        let mut submission = staked.and_then(|staked| staked.submission);
+        let mut state = self.state.lock();
+        waiting.unproven = staked.is_some();
+        if waiting.unproven && state.needs_proof(sender, submission, self.context.now()) {
+            let is_authentic = || batcher::is_authentic(&self.context.network, &transaction);
+            if !MutexGuard::unlocked(&mut state, is_authentic) {
                 return Err(RpcError::NotAdmitted(Refusal::BadSignature));
             }
+            waiting.unproven = false;
+            submission = submission.map(Submission::proven);
         }
-        self.enqueue(waiting, staked, payment)
+        self.enqueue(&mut state, waiting, submission, payment)
     }
 
     /// Logs a transaction of this validator's own.
     pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
         let encoded = codec::encode(&transaction);
         let digest = transaction.digest();
-        self.wait(self.enqueue(
-            Waiting::new(&transaction, encoded, digest, Sender::Validator),
-            None,
-            None,
-        )?)
-        .await
+        let waiting = Waiting::new(&transaction, encoded, digest, Sender::Validator);
+        let answer = self.enqueue(&mut self.state.lock(), waiting, None, None)?;
+        self.wait(answer).await
     }
 
     /// Queues again whatever a peer's batch turned out not to bring into the log.
@@ -246,29 +247,23 @@ impl Admission {
 
     fn enqueue(
         &self,
+        state: &mut State,
         waiting: Waiting,
-        staked: Option<Submission>,
+        submission: Option<Submission>,
         payment: Option<Payment>,
     ) -> Result<Awaited, RpcError> {
         let now = self.context.now();
         let digest = waiting.digest;
-        let state = &mut *self.state.lock();
         if let Some(open) = state.open.get(&digest) {
             return Ok(open.answer.clone());
         }
-        let class = match waiting.sender {
-            sender if state.is_penalised(sender, now) => Class::Penalised,
-            _ if staked.is_some_and(|staked| !state.backlog.has_room(staked)) => Class::Penalised,
-            Sender::Validator | Sender::Staked(_) => Class::Staked,
-            Sender::Unauthenticated(_, Kind::Query) => Class::Reads,
-            Sender::Unauthenticated(..) => Class::Open,
-        };
+        let class = state.class(waiting.sender, submission, now);
         if !state.queues[class as usize].push(waiting) {
             return Err(RpcError::Busy);
         }
-        let ticket = staked
+        let ticket = submission
             .filter(|_| class == Class::Staked)
-            .map(|staked| state.backlog.arrive(staked, !self.mempool.carries(digest), now));
+            .map(|submission| state.backlog.arrive(submission, !self.mempool.carries(digest), now));
         let (reply, answer) = oneshot::channel();
         let answer = answer.shared();
         state.open.insert(digest, Open { reply, answer: answer.clone(), ticket, payment });
@@ -349,6 +344,26 @@ impl Admission {
 }
 
 impl State {
+    /// Where a transaction queues. A bonded sender's has no `submission` if it changes nothing.
+    fn class(&self, sender: Sender, submission: Option<Submission>, now: Duration) -> Class {
+        let has_room = submission.is_some_and(|submission| self.backlog.has_room(submission));
+        match sender {
+            _ if self.is_penalised(sender, now) => Class::Penalised,
+            Sender::Staked(_) if !has_room => Class::Penalised,
+            Sender::Validator | Sender::Staked(_) => Class::Staked,
+            Sender::Unauthenticated(_, Kind::Query) => Class::Reads,
+            Sender::Unauthenticated(..) => Class::Open,
+        }
+    }
+
+    /// Whether to check a bonded sender's signature on arrival. It is checked whenever that would
+    /// keep it out of the slow queue, since what fills its quota may have been forged.
+    fn needs_proof(&self, sender: Sender, submission: Option<Submission>, now: Duration) -> bool {
+        now < self.strict_until
+            || (self.class(sender, submission, now) == Class::Penalised
+                && self.class(sender, submission.map(Submission::proven), now) == Class::Staked)
+    }
+
     fn take(
         &mut self,
         class: Class,
@@ -406,27 +421,4 @@ impl State {
     fn queued(&self) -> i64 {
         self.queues.iter().map(Queue::len).sum::<usize>() as i64
     }
-}
-
-/// What claims or reports ask of the [`Backlog`], if they name a sender with a bond in that role.
-///
-/// A relay needs one receipt for each of its channels, and a prober's 900 reports of an epoch fit
-/// in one transaction.
-/// Each quota is twice that, since a submission can be made afresh before the last is answered.
-fn bonded_submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submission> {
-    let (sender, role, items, needed) = match transaction {
-        Transaction::Claims(claims) => {
-            let Claims { receipts, close } = claims.unverified();
-            let items = receipts.len().max(close.len());
-            (claims.signer(), Role::Relay, items, ledger.channel_count(claims.signer()))
-        }
-        Transaction::Reports(reports) => {
-            let Reports { reports: sent, channels, .. } = reports.unverified();
-            let items = sent.len().max(channels.len());
-            (reports.signer(), Role::Prober, items, Transaction::MAX_ITEMS)
-        }
-        _ => return None,
-    };
-    ledger.stake(sender, role)?;
-    Some(Submission { sender, items, quota: 2 * needed })
 }

@@ -3,6 +3,7 @@
 //! Nothing here waits for a signature or a file of its own making. The log is durable, so whatever
 //! a crash interrupts is done again when the blocks since the last snapshot are replayed.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tollgate_protocol::{
     Verified,
 };
 
+use crate::admission::bonded;
 use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
@@ -280,8 +282,9 @@ impl Cursor<'_> {
         let closing = tip.closing();
         // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
         let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
+        let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
         admission.backlog(|backlog| {
-            backlog.follow(closing, Duration::from_millis(params.grace_ms), now)
+            backlog.follow(closing, relays, Duration::from_millis(params.grace_ms), now)
         });
         let list = Arc::new(list_of(ledger, &committee));
         context.progress.set(Progress { tip, committee, admitted, list, executed_at: now });
@@ -308,7 +311,8 @@ async fn look_up(executor: &Executor, batches: &[Transactions]) -> LookupResults
     tollgate_ledger::gather_results(lookups.iter().map(|lookup| lookup.fingerprint).zip(found))
 }
 
-/// Each bonded relay with claims in these batches, and when that batch arrived.
+/// Each bonded relay with new claims in these batches, and when that batch arrived. A lying validator
+/// could time replays so as to make any crowd that it liked.
 fn bonded_claimants<'a>(
     ledger: &Ledger,
     batches: impl Iterator<Item = (&'a Transactions, Duration)>,
@@ -316,8 +320,14 @@ fn bonded_claimants<'a>(
     let mut claimants = Vec::new();
     for (batch, arrived) in batches {
         for checked in batch.iter() {
-            if let Ok(Body::Claims { sender, .. }) = &checked.body
+            if let Ok(Body::Claims { sender, receipts, close }) = &checked.body
                 && ledger.stake(sender.key(), Role::Relay).is_some()
+                && bonded::are_new(
+                    ledger,
+                    *sender,
+                    receipts.iter().flatten().map(Deref::deref),
+                    close,
+                )
             {
                 claimants.push((*sender, arrived));
             }

@@ -93,6 +93,11 @@ impl<'a> Clients<'a> {
         self.channels.borrow_mut().push(Channel { key: channel, signed: 0, acknowledged: 0 });
     }
 
+    /// A receipt for the first channel, which the checks of promises know nothing of.
+    pub fn receipt(&self, total: u64) -> Receipt {
+        *Receipt::sign(self.cluster.network.id(), &self.channels.borrow()[0].key, ByteCount(total))
+    }
+
     /// Signs for more bytes on every channel, and waits until that is saved.
     pub async fn pay(&self) {
         let id = self.cluster.network.id();
@@ -165,7 +170,8 @@ impl<'a> Clients<'a> {
             .await
     }
 
-    async fn submit(&self, transaction: Transaction) -> (TxResult, Checkpoint) {
+    /// Has a transaction logged, through any validator.
+    pub async fn submit(&self, transaction: Transaction) -> (TxResult, Checkpoint) {
         let digest = transaction.digest();
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };

@@ -3,13 +3,14 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollgate_engine::simulation::{self, Boot, Liar, Machine, Simulation};
 use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Config, Founding, Host, StartError};
 use tollgate_ledger::Ledger;
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{Reply, Request, Response};
 use tollgate_protocol::{
     Allocation, Amount, Endpoint, Genesis, IpPrefix, Network, Params, SecretKey, ValidatorId,
 };
@@ -139,13 +140,18 @@ impl Cluster {
 impl Site {
     /// The request is handled on the machine, and so dies with it.
     pub async fn ask(&self, request: Request) -> Option<Response> {
+        self.ask_together(vec![request]).await?.pop()?.ok()
+    }
+
+    /// The requests arrive in this order, and the validator does nothing else between them.
+    pub async fn ask_together(&self, requests: Vec<Request>) -> Option<Vec<Reply>> {
         let (host, validator) = self.running.lock().clone()?;
         let (reply, replied) = oneshot::channel();
         host.spawn(Box::pin(async move {
-            let _ =
-                reply.send(validator.answer(request, IpPrefix::of([192, 0, 2, 1].into())).await);
+            let answer = |request| validator.answer(request, IpPrefix::of([192, 0, 2, 1].into()));
+            let _ = reply.send(join_all(requests.into_iter().map(answer)).await);
         }));
-        replied.await.ok()?.ok()
+        replied.await.ok()
     }
 
     pub fn status(&self) -> Status {

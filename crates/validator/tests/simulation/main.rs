@@ -8,6 +8,7 @@
 
 mod clients;
 mod cluster;
+mod impersonation;
 
 use std::cell::Cell;
 use std::time::Duration;
