@@ -20,6 +20,10 @@ ci:
 lint:
     scripts/lint
 
+# Check the specification against its test vectors, and with a second client.
+spec:
+    scripts/check-spec
+
 # Run a scenario of scenarios/ on shaped links. It needs root.
 lab scenario:
     cargo run --release --bin tollgate-lab -- run scenarios/{{ scenario }}.toml --form live --out target/lab/{{ scenario }}

@@ -60,7 +60,7 @@ identities! {
     RelayId,
     /// A prober's staked place in the draw.
     ProberId,
-    /// Account transactions and executes the log.
+    /// Orders and executes the log.
     ValidatorId,
     /// A channel's one-time key. Being the name too, it lets a receipt be checked with no state.
     ChannelId

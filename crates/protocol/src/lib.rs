@@ -5,7 +5,7 @@
 //! [`Receipt`]). The validators together sign with one threshold key ([`Certified`]). Both name a
 //! domain and the network, so no signature can be moved to another purpose or place.
 //!
-//! `docs/protocol.md` tells how the pieces are used.
+//! `docs/protocol.md` is the specification, and `docs/spec` has its test vectors.
 
 #[macro_use]
 mod macros;

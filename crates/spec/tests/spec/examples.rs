@@ -1,0 +1,286 @@
+//! One of everything that the specification describes, made from fixed secrets.
+//!
+//! Numbers that lie side by side differ, so that a decoder which swaps two fields is caught.
+
+use std::net::IpAddr;
+
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+use tollgate_session::wire::{Attach, Binding};
+use tollgate_transport::tls::TlsIdentity;
+use tollgate_wallet::{Gift, Introduction, Invitation};
+
+pub const EPOCH: Epoch = Epoch(2020);
+pub const GENERATION: Generation = Generation(2);
+pub const BINDING: Binding = Binding([9; 32]);
+pub const CHALLENGE: Challenge = Challenge { seed: 0x0102_0304_0506_0708_090a, hashes: 1000 };
+
+/// A network with one wallet, one relay and one prober.
+pub struct Examples {
+    pub authority: Authority,
+    pub wallet: SecretKey,
+    pub relay: SecretKey,
+    pub prober: SecretKey,
+}
+
+impl Examples {
+    pub fn new() -> Self {
+        let wallet = SecretKey::from_seed([1; 32]);
+        let accounts = vec![Allocation { account: wallet.id(), amount: Amount(1 << 40) }];
+        Self {
+            authority: Authority::new(Params::for_epoch_ms(600_000), accounts),
+            wallet,
+            relay: SecretKey::from_seed([2; 32]),
+            prober: SecretKey::from_seed([3; 32]),
+        }
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.authority.network().id()
+    }
+
+    pub fn sign<T: Statement>(&self, key: &SecretKey, statement: T) -> Signed<T> {
+        Signed::new(self.network(), key, statement)
+    }
+
+    pub fn endpoint(&self) -> Endpoint {
+        let id = self.authority.network().genesis().validators[1];
+        Endpoint { id, peers: "v.example.org:7000".into(), api: "v.example.org:7001".into() }
+    }
+
+    pub fn predecessor(&self) -> Predecessor {
+        Predecessor {
+            genesis: self.network(),
+            key: self.authority.network().genesis().key,
+            unsettled: EPOCH,
+            undrawn: EPOCH.next(),
+            handover: Digest([4; 32]),
+        }
+    }
+
+    /// The key of a note in the wallet's account chain. The wallet's own tests hold it to this formula.
+    pub fn note_key(&self, index: u32) -> SecretKey {
+        let slot = (GENERATION, 0u8, index);
+        SecretKey::from_seed(self.wallet.derive("tollgate/wallet/2", &(self.network(), slot)))
+    }
+
+    pub fn note_request(&self, index: u32) -> NoteRequest {
+        let blinded = BlindedNote::new(&self.note_key(index), GENERATION).blind(self.network());
+        NoteRequest { denomination: Denomination::LARGEST, blinded }
+    }
+
+    pub fn withdrawal(&self) -> Transaction {
+        let action = Action::Withdraw(vec![self.note_request(0), self.note_request(1)]);
+        let tx = AccountTx { nonce: 5, valid_through: EPOCH.plus(6), action };
+        Transaction::Account(self.sign(&self.wallet, tx))
+    }
+
+    pub fn spend(&self, indexes: &[u32], purpose: Purpose) -> Transaction {
+        let with_note = |key| (self.authority.note(&key, GENERATION, Denomination::LARGEST), key);
+        let notes: Vec<_> = indexes.iter().map(|&index| with_note(self.note_key(index))).collect();
+        Transaction::Spend(Spend::new(self.network(), &notes, purpose))
+    }
+
+    pub fn opening(&self) -> Transaction {
+        self.spend(&[0, 1], Purpose::Channel(self.relay.id()))
+    }
+
+    pub fn channel(&self) -> SecretKey {
+        self.note_key(0).bind(GENERATION)
+    }
+
+    pub fn channel_proof(&self) -> Proof {
+        let terms = ChannelTerms {
+            id: self.channel().id(),
+            relay: self.relay.id(),
+            deposit: ByteCount(511 << 20),
+            expires: EPOCH.plus(144),
+        };
+        let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
+        self.prove(&self.opening(), TxResult::Channels(vec![Some(state)]))
+    }
+
+    /// Puts an outcome sixth of six, so that its path has a left sibling and a level with none.
+    pub fn prove(&self, transaction: &Transaction, result: TxResult) -> Proof {
+        let other = Outcome { transaction: Digest::ZERO, result: TxResult::Drawn(EPOCH) };
+        let outcome = Outcome { transaction: transaction.digest(), result };
+        let mut outcomes = vec![other; 5];
+        outcomes.push(outcome.clone());
+        let tree = Tree::new(&outcomes);
+        let checkpoint = Checkpoint {
+            height: 3_000_000,
+            time: Timestamp(1_800_000_123_456),
+            epoch: EPOCH,
+            epoch_ends: Timestamp(1_800_000_600_000),
+            settled: EPOCH.previous(),
+            outcomes: tree.root(),
+        };
+        Proof::new(outcome, tree.path(5).unwrap(), self.authority.certify(checkpoint))
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        *Receipt::sign(self.network(), &self.channel(), ByteCount(1_234_567))
+    }
+
+    pub fn attach(&self) -> Attach {
+        Attach {
+            channel: self.channel().id(),
+            proof: self.channel_proof(),
+            signature: self.channel().sign(self.network(), &BINDING),
+            receipt: Some(self.receipt()),
+        }
+    }
+
+    pub fn delivery(&self) -> Signed<Delivery> {
+        self.sign(&self.relay, Delivery { channel: self.channel().id(), bytes: ByteCount(1 << 20) })
+    }
+
+    pub fn discover(&self) -> Signed<Discover> {
+        let key = self.note_key(2).bind(GENERATION);
+        let pass = self.prove(&self.spend(&[2], Purpose::Pass), TxResult::Pass(key.public()));
+        self.sign(&key, Discover { pass })
+    }
+
+    pub fn tls_identity(&self) -> TlsIdentity {
+        let site = Some("www.example.com".parse().unwrap());
+        TlsIdentity::derive(&self.relay, &(), Disguise { site, browser: BrowserId::FIREFOX })
+    }
+
+    pub fn contact(&self) -> Contact {
+        self.tls_identity().info.contact(self.relay.id(), "198.51.100.7:443".parse().unwrap())
+    }
+
+    pub fn prefix(&self) -> Certified<RoutedPrefix> {
+        self.authority.certify(RoutedPrefix::of(self.address()))
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.contact().address.ip()
+    }
+
+    pub fn descriptor(&self) -> Signed<Descriptor> {
+        let allow_hosts = ["example.org", "203.0.113.0/24"].map(|host| host.parse().unwrap());
+        let exit = ExitPolicy {
+            allow_ports: vec![80, 443],
+            deny_ports: vec![25],
+            allow_hosts: allow_hosts.into(),
+        };
+        let descriptor = Descriptor {
+            contact: self.contact(),
+            exit: Some(exit),
+            prefix: self.prefix(),
+            serial: 7,
+        };
+        self.sign(&self.relay, descriptor)
+    }
+
+    pub fn gift(&self) -> Gift {
+        borsh::from_slice(&codec::encode(&([5u8; 16], Amount(1 << 30)))).unwrap()
+    }
+
+    pub fn invitation(&self) -> Invitation {
+        let via = Rendezvous {
+            address: "[2001:db8::1]:8443".parse().unwrap(),
+            pin: Digest([6; 32]),
+            bridge_secret: BridgeSecret([7; 16]),
+            disguise: Disguise::default(),
+        };
+        let behind_nat = Contact { via: Some(via), ..self.contact() };
+        let relays = vec![
+            Introduction { contact: self.contact(), exit: true },
+            Introduction { contact: behind_nat, exit: false },
+        ];
+        Invitation { network: self.network(), relays, gift: Some(self.gift()) }
+    }
+
+    pub fn draw(&self) -> DrawProof {
+        let relay = RosterRelay::new(self.relay.id(), Rate::mbps(50), self.prefix().tag());
+        let prober = RosterProber::new(self.prober.id(), Amount(1 << 37), Rate::mbps(900));
+        let relay = RosterRelay { expected: Rate::mbps(40), pulls: 3, priority: 20, ..relay };
+        let roster = Roster { epoch: EPOCH, relays: vec![relay], probers: vec![prober] };
+        DrawProof { beacon: self.authority.certify(roster.beacon()), roster }
+    }
+
+    pub fn reports(&self) -> Signed<Reports> {
+        let disclosure = ProbeDisclosure { prober: self.prober.id(), epoch: EPOCH };
+        let channel = ProbeChannel {
+            receipt: self.receipt(),
+            signature: self.channel().sign(self.network(), &disclosure),
+            delivery: Some(self.delivery()),
+        };
+        let ProberReport { bps, status, pull_bps, .. } = self.measurement().reports[0];
+        let reports = vec![Report { relay: self.relay.id(), bps, status, pull_bps }];
+        let ticket = Some(self.ticket());
+        self.sign(&self.prober, Reports { epoch: EPOCH, ticket, reports, channels: vec![channel] })
+    }
+
+    pub fn measurement(&self) -> Measurement {
+        let prober = self.prober.id();
+        let status = ProbeStatus::Measured;
+        let pull =
+            Pull { bps: Rate::mbps(40), prefix_bps: Rate::mbps(41), probe_bps: Rate::mbps(42) };
+        Measurement {
+            relay: self.relay.id(),
+            committee: vec![prober],
+            reports: vec![ProberReport {
+                prober,
+                bps: Rate::mbps(43),
+                status,
+                pull_bps: Some(pull.bps),
+            }],
+            tickets: vec![(prober, self.ticket())],
+            sustained_bps: pull.bps,
+            capacity_bps: Some(pull.bps),
+            reason: Reason::Sustained,
+            claim_bps: Rate::mbps(50),
+            before: ScoreHistory {
+                pulls: vec![pull],
+                majority_bps: Rate::mbps(44),
+                failures: [1, 0],
+                epochs_unpulled: 9,
+            },
+            open_probe_channels: vec![self.channel().id()],
+        }
+    }
+
+    pub fn payout(&self) -> Payout {
+        Payout {
+            relay: self.relay.id(),
+            signed_bytes: ByteCount(3_300_000_000),
+            probe_bytes: ByteCount(200_000_000),
+            returned_bytes: ByteCount(1_000),
+            paid_bytes: ByteCount(3_000_000_000),
+            burned_bytes: ByteCount::ZERO,
+            held_bytes: ByteCount(100_000_000),
+            spare_cap_bytes: ByteCount::ZERO,
+            amount: Amount(2_940_000_000),
+            fee: Amount(60_000_000),
+            capacity_bps: Some(Rate::mbps(40)),
+            measured_epoch: Some(EPOCH),
+        }
+    }
+
+    pub fn summary(&self) -> Certified<EpochSummary> {
+        let [accounts, notes, escrow, held, staked, fees, burned] =
+            [7, 6, 5, 4, 3, 2, 1].map(Amount);
+        self.authority.certify(EpochSummary {
+            epoch: EPOCH,
+            start_ms: Timestamp(1_800_000_000_000),
+            end_ms: Timestamp(1_800_000_600_000),
+            previous: Digest([8; 32]),
+            payouts: Tree::new(&[self.payout()]).root(),
+            probes: Tree::new(&[self.measurement()]).root(),
+            supply: Supply { accounts, notes, escrow, held, staked, fees, burned },
+        })
+    }
+
+    pub fn row_proof<R: Row>(&self, row: R) -> RowProof<R> {
+        let path = Tree::new(&[&row]).path(0).unwrap();
+        RowProof::new(row, path, self.summary())
+    }
+
+    fn ticket(&self) -> LotteryTicket {
+        Lottery::enter(&self.prober, self.draw().beacon.signature().randomness()).ticket()
+    }
+}

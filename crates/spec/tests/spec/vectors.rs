@@ -1,0 +1,258 @@
+//! Makes `docs/spec/vectors.json`, and fails if the file is any different.
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::io::IoSlice;
+use std::{env, fs};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_json::{Value, json};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::*;
+use tollgate_session::wire::{self, FromClient, FromRelay, Highest, Payment, Revoke};
+use tollgate_session::{Ending, Rejection, Resume, Sequence};
+use tollgate_transport::padding::Padding;
+use tollgate_transport::punch::PunchRequest;
+use tollgate_transport::tls::Recognition;
+use tollgate_wallet::Invitation;
+
+use crate::examples::{BINDING, CHALLENGE, EPOCH, Examples, GENERATION};
+use crate::repository;
+
+#[test]
+fn the_test_vectors_are_what_the_code_makes() {
+    let examples = Examples::new();
+    let vectors = json!({ "derived": derived(&examples), "encodings": encodings(&examples) });
+    let made = format!("{vectors:#}\n");
+    let path = repository().join("docs/spec/vectors.json");
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(&path, &made).unwrap();
+    }
+    let stored = fs::read_to_string(&path).unwrap();
+    assert!(
+        made == stored,
+        "A message has changed. If that is meant, run this test with UPDATE_VECTORS=1, and bring \
+         docs/protocol.md and docs/wire.md into line. The first difference: {:#?}",
+        made.lines().zip(stored.lines()).find(|(made, stored)| made != stored),
+    );
+}
+
+/// The inputs and results of the specification's formulas.
+fn derived(examples: &Examples) -> Value {
+    let request = rpc::encode(&Request::Tip);
+    let work = CHALLENGE.search(0..).unwrap();
+    let mut sequence = Sequence::new(Sequence::LEAST_CAPACITY);
+    sequence.finish();
+    sequence.write(&[IoSlice::new(b"hello")]);
+    json!({
+        "genesis": encoded(examples.authority.network().genesis()),
+        "genesis_hash": examples.network(),
+        "wallet_seed": encoded(&examples.wallet.seed()),
+        "wallet_phrase": tollgate_wallet::phrase_of(&examples.wallet),
+        "wallet_account": examples.wallet.id::<AccountId>().to_bech32m(),
+        "note_generation": GENERATION,
+        "note_seed": encoded(&examples.note_key(0).seed()),
+        "note_request": encoded(&examples.note_request(0)),
+        "note_blind_signature": encoded(&examples.authority.mint(examples.note_request(0))),
+        "opening": encoded(&examples.opening()),
+        "opening_digest": examples.opening().digest(),
+        "channel_id": examples.channel().public(),
+        "channel_receipt": encoded(&examples.receipt()),
+        "binding": encoded(&BINDING),
+        "binding_resume_ticket": Resume::ticket(BINDING),
+        "prefix": encoded(&examples.prefix()),
+        "prefix_tag": examples.prefix().tag(),
+        "gift_link": examples.gift().to_string(),
+        "gift_account": examples.gift().account(),
+        "invitation_link": examples.invitation().to_string(),
+        "hello_bridge_secret": examples.contact().bridge_secret,
+        "hello": hex::encode(proved_hello(examples)),
+        "rpc_tip_request_with_least_nonce": hex::encode(rpc::with_proof(&request, work)),
+        "rpc_busy_reply": hex::encode(rpc::encode(&Reply::Err(RpcError::Busy))),
+        "frame_ping": hex::encode(wire::frame(&FromClient::Ping)),
+        "frame_last_hello": hex::encode(sequence.unsent()),
+        "frame_datagram_hello": hex::encode(wire::datagram(b"hello")),
+    })
+}
+
+/// The shortest hello in which a relay finds its proof.
+fn proved_hello(examples: &Examples) -> Vec<u8> {
+    let identity = examples.tls_identity();
+    let record = |session_id: [u8; 32]| {
+        let headers = [0x16, 3, 1, 0, 79, 1, 0, 0, 75, 3, 3];
+        let one_suite_and_no_extensions = [0, 2, 0x13, 1, 1, 0, 0, 0];
+        [&headers[..], &[10; 32], &[32], &session_id, &one_suite_and_no_extensions].concat()
+    };
+    let proof = Digest::of("tollgate/hello/1", &(identity.info.bridge_secret, record([0; 32])));
+    assert!(matches!(identity.recognize(&record(proof.0)), Recognition::Proved(_)));
+    record(proof.0)
+}
+
+/// Every type and every variant. Each signature and proof in them is valid.
+fn encodings(examples: &Examples) -> Vec<Value> {
+    let bond =
+        Bond { role: Role::Prober, stake: Amount(3), earned: Amount(4), returns: Some(EPOCH) };
+    let account = AccountState { balance: Amount(1), next_nonce: 2, bonds: vec![bond] };
+    let resume = Resume { ticket: Resume::ticket(BINDING), leg: 1, received: 2, resends_from: 3 };
+    let call =
+        PunchRequest { relay: examples.relay.id(), port: 4, nonce: 5, proof: Digest([6; 32]) };
+    let proof = Box::new(examples.channel_proof());
+    let highest = [Highest::AsOffered, Highest::Signed(examples.receipt()), Highest::Saved(proof)];
+    [
+        all_variants("Transaction", &transactions(examples)),
+        all_variants("Request", &requests(examples)),
+        all_variants("Response", &responses(examples)),
+        all_variants("FromClient", &from_client(examples)),
+        all_variants("FromRelay", &from_relay(examples)),
+        all_variants("Highest", &highest),
+        all_variants("Action", &zeroed_variants::<Action>()),
+        all_variants("Role", &zeroed_variants::<Role>()),
+        all_variants("Query", &zeroed_variants::<Query>()),
+        all_variants("Purpose", &zeroed_variants::<Purpose>()),
+        all_variants("TxResult", &zeroed_variants::<TxResult>()),
+        all_variants("Refusal", &zeroed_variants::<Refusal>()),
+        all_variants("ProbeStatus", &zeroed_variants::<ProbeStatus>()),
+        all_variants("Reason", &zeroed_variants::<Reason>()),
+        all_variants("RpcError", &zeroed_variants::<RpcError>()),
+        all_variants("Rejection", &zeroed_variants::<Rejection>()),
+        all_variants("Ending", &zeroed_variants::<Ending>()),
+        vec![
+            vector("AccountState", &account),
+            vector("Predecessor", &examples.predecessor()),
+            vector("ProofOfWork", &CHALLENGE.search(0..).unwrap()),
+            vector("Invitation", &Invitation { gift: None, ..examples.invitation() }),
+            vector("Padding", &Padding::default()),
+            vector("Resume", &resume),
+            vector("PunchRequest", &call),
+        ],
+    ]
+    .concat()
+}
+
+fn transactions(examples: &Examples) -> Vec<Transaction> {
+    let channel = examples.channel().id();
+    let claims = Claims { receipts: vec![examples.receipt()], close: vec![channel] };
+    vec![
+        Transaction::Claims(examples.sign(&examples.relay, claims)),
+        examples.opening(),
+        examples.withdrawal(),
+        Transaction::Reports(examples.reports()),
+        Transaction::Beacon(examples.draw().beacon),
+        Transaction::Query { nonce: 11, query: Query::Channels(vec![channel]) },
+    ]
+}
+
+fn requests(examples: &Examples) -> Vec<Request> {
+    let relay = examples.relay.id();
+    // A real ciphertext is random.
+    let sealed = borsh::from_slice(&codec::encode(&(EPOCH, 1u8, vec![12u8; 4]))).unwrap();
+    vec![
+        Request::Network,
+        Request::Tip,
+        Request::Submit(examples.withdrawal()),
+        Request::Mint(vec![(GENERATION, examples.note_request(0).blinded)]),
+        Request::Epoch(EPOCH),
+        Request::Payout(EPOCH, relay),
+        Request::Measurement(EPOCH, relay),
+        Request::Payouts(EPOCH),
+        Request::Measurements(EPOCH),
+        Request::Draw(EPOCH),
+        Request::IpPrefix,
+        Request::Announce(examples.descriptor()),
+        Request::Discover(examples.discover()),
+        Request::Locate(
+            examples.sign(&examples.prober, Locate { epoch: EPOCH, relays: vec![relay] }),
+        ),
+        Request::FindRendezvous(examples.sign(&examples.relay, FindRendezvous)),
+        Request::GatewayKey,
+        Request::Sealed(sealed),
+        Request::Validators,
+    ]
+}
+
+fn responses(examples: &Examples) -> Vec<Response> {
+    let authority = &examples.authority;
+    let genesis = authority.network().genesis().clone();
+    let endpoints = vec![examples.endpoint()];
+    let members = genesis.validators.clone();
+    let validators = ValidatorList { epoch: EPOCH, members, endpoints: endpoints.clone() };
+    let gateway =
+        Gateway::new(&authority.certify(GatewaySecret { from: GatewayKey::period(EPOCH) }));
+    let payout = examples.row_proof(examples.payout());
+    let listing = Listing { descriptor: examples.descriptor(), payout: Some(payout.clone()) };
+    vec![
+        Response::Network(Box::new(NetworkFile { genesis, endpoints })),
+        Response::Tip(examples.channel_proof().checkpoint().clone()),
+        Response::Proof(examples.channel_proof()),
+        Response::Minted(vec![Some(authority.mint(examples.note_request(0))), None]),
+        Response::Epoch(examples.summary()),
+        Response::Payout(Box::new(payout)),
+        Response::Measurement(Box::new(examples.row_proof(examples.measurement()))),
+        Response::Payouts(examples.summary(), vec![examples.payout()]),
+        Response::Measurements(examples.summary(), vec![examples.measurement()]),
+        Response::Draw(examples.draw()),
+        Response::IpPrefix(IpPrefix::of(examples.address()), examples.prefix()),
+        Response::Announced,
+        Response::Listings(vec![listing]),
+        Response::GatewayKey(authority.certify(gateway.key())),
+        Response::Sealed(vec![13; 4]),
+        Response::Validators(Box::new(authority.certify(validators)), Vec::new()),
+    ]
+}
+
+fn from_client(examples: &Examples) -> Vec<FromClient> {
+    let channel = examples.channel().id();
+    let taken = vec![(3, ByteCount(1_234_567))];
+    vec![
+        FromClient::Attach(Box::new(examples.attach())),
+        FromClient::Payment(Payment { receipts: vec![examples.receipt()], taken }),
+        FromClient::Release(channel),
+        FromClient::Ping,
+        FromClient::Yield(channel),
+        FromClient::Priority(
+            examples.sign(&examples.prober, PriorityClaim { epoch: EPOCH, channel }),
+        ),
+    ]
+}
+
+fn from_relay(examples: &Examples) -> Vec<FromRelay> {
+    let channel = examples.channel().id();
+    vec![
+        FromRelay::Attached(Ok(Highest::AsOffered)),
+        FromRelay::Forwarded(ByteCount(14)),
+        FromRelay::CreditBlocked(true),
+        FromRelay::Draining,
+        FromRelay::Pong,
+        FromRelay::Ended(Ending::Idle),
+        FromRelay::Revoke(Revoke { channel, superseded: true }),
+        FromRelay::Returned(channel, Err(Rejection::Closed)),
+        FromRelay::Overloaded(false),
+        FromRelay::Delivered(examples.delivery()),
+    ]
+}
+
+/// The vectors of an enum. It fails if the code has a variant that `values` lack.
+fn all_variants<T: BorshSerialize + BorshDeserialize + Debug>(
+    name: &str,
+    values: &[T],
+) -> Vec<Value> {
+    let tags = |values: &[T]| -> BTreeSet<u8> {
+        values.iter().map(|value| codec::encode(value)[0]).collect()
+    };
+    assert_eq!(tags(values), tags(&zeroed_variants()), "every variant of {name} needs a vector");
+    values.iter().map(|value| vector(name, value)).collect()
+}
+
+/// Each variant of an enum, with zeros in its fields.
+fn zeroed_variants<T: BorshDeserialize>() -> Vec<T> {
+    let decode = |tag| T::deserialize(&mut &[&[tag][..], &[0; 2048]].concat()[..]).ok();
+    (0..=u8::MAX).filter_map(decode).collect()
+}
+
+fn vector(name: &str, value: &(impl BorshSerialize + Debug)) -> Value {
+    json!({ "type": name, "hex": encoded(value), "value": format!("{value:?}") })
+}
+
+fn encoded(value: &impl BorshSerialize) -> String {
+    hex::encode(codec::encode(value))
+}

@@ -1,0 +1,219 @@
+"""The formulas of docs/protocol.md. This is for checking the specification: nothing here runs in constant time."""
+
+import functools
+import hashlib
+import re
+
+import base58
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from py_ecc import optimized_bls12_381 as bls
+from py_ecc.bls import g2_primitives as points
+from py_ecc.bls.hash import expand_message_xmd
+from py_ecc.bls.hash_to_curve import hash_to_G1
+
+from codec import PAGES, Struct, decode, encode
+
+RPC_VERSION = int(re.search(r"^request = (\d+)", PAGES, re.M)[1])
+LINK_VERSION = int(re.search(r"^body = (\d+)", PAGES, re.M)[1])
+GENESIS_DOMAIN = re.search(r'^genesis_hash = H\("(.*?)"', PAGES, re.M)[1]
+DOMAINS = dict(re.findall(r"^\| `(\w+)`[^|]*\| `(tollgate/[^`]+)` \|", PAGES, re.M))
+
+
+def H(domain, text, value):
+    return blake3(encode("String", domain) + encode(text, value)).digest()
+
+
+def check(condition, what):
+    if not condition:
+        raise ValueError(f"does not verify: {what}")
+
+
+# Ed25519 (RFC 8032). Libraries sign only from a seed, and a purchase key has none.
+P = 2**255 - 19
+L = 2**252 + 27742317777372353535851937790883648493
+D = -121665 * pow(121666, -1, P) % P
+
+
+def add(a, b):
+    cross = D * a[0] * b[0] * a[1] * b[1]
+    x = (a[0] * b[1] + a[1] * b[0]) * pow(1 + cross, -1, P)
+    y = (a[1] * b[1] + a[0] * b[0]) * pow(1 - cross, -1, P)
+    return x % P, y % P
+
+
+def decompress(key):
+    y = little(key) % 2**255
+    square = (y * y - 1) * pow(D * y * y + 1, -1, P) % P
+    x = pow(square, (P + 3) // 8, P)
+    if x * x % P != square:
+        x = x * pow(2, (P - 1) // 4, P) % P
+    return (x if x % 2 == key[31] >> 7 else P - x), y
+
+
+def compress(point):
+    return (point[1] | point[0] % 2 << 255).to_bytes(32, "little")
+
+
+def times_base(scalar):
+    base = decompress(bytes([0x58] + [0x66] * 31))
+    total = (0, 1)
+    for bit in bin(scalar)[2:]:
+        total = add(total, total)
+        total = add(total, base) if bit == "1" else total
+    return total
+
+
+def little(data):
+    return int.from_bytes(data, "little")
+
+
+def tweak(key, generation):
+    return little(H("tollgate/bound-key/1", "(Key, Generation)", [key, generation])) % L
+
+
+def purchase_key(note):
+    return compress(add(decompress(note.key), times_base(tweak(note.key, note.generation))))
+
+
+class SecretKey:
+    def __init__(self, seed, generation=None):
+        """The key with this seed; or, given a generation, the purchase key of a note with that key."""
+        expanded = hashlib.sha512(seed).digest()
+        self.seed = seed
+        self.scalar = little(expanded[:32]) & (2**254 - 8) | 2**254
+        self.prefix = expanded[32:]
+        if generation is not None:
+            self.scalar += tweak(compress(times_base(self.scalar)), generation)
+            self.prefix = H("tollgate/bound-nonce/1", "([u8; 32], Generation)", [seed, generation])
+        self.public = compress(times_base(self.scalar))
+
+    def sign(self, message):
+        nonce = little(hashlib.sha512(self.prefix + message).digest()) % L
+        commitment = compress(times_base(nonce))
+        challenge = little(hashlib.sha512(commitment + self.public + message).digest())
+        return commitment + ((nonce + challenge * self.scalar) % L).to_bytes(32, "little")
+
+
+def hash_to_curve(message):
+    return hash_to_G1(message, b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_", hashlib.sha256)
+
+
+@functools.cache
+def is_bls_signature(key, message, signature):
+    point = points.pubkey_to_G1(signature)
+    left = bls.pairing(bls.G2, bls.neg(point), final_exponentiate=False)
+    right = bls.pairing(points.signature_to_G2(key), hash_to_curve(message), final_exponentiate=False)
+    is_sound = points.subgroup_check(point) and not bls.is_inf(point)
+    return is_sound and bls.final_exponentiate(left * right) == bls.FQ12.one()
+
+
+def multiply(point, scalar):
+    return points.G1_to_pubkey(bls.multiply(point, scalar))
+
+
+def merkle_root(text, item, path):
+    digest, index, width, siblings = H("leaf", text, item), path.index, path.leaves, list(path.siblings)
+    while width > 1:
+        if index ^ 1 < width:
+            pair = [digest, siblings.pop(0)]
+            digest = H("node", "(Digest, Digest)", pair if index % 2 == 0 else pair[::-1])
+        index, width = index // 2, (width + 1) // 2
+    check(path.index < path.leaves and not siblings, "a Merkle path's shape")
+    return H("root", "(u64, Digest)", [path.leaves, digest])
+
+
+class Network:
+    def __init__(self, genesis):
+        self.genesis = genesis
+        self.genesis_hash = H(GENESIS_DOMAIN, "Genesis", genesis)
+        self.id = genesis.predecessors[0].genesis if genesis.predecessors else self.genesis_hash
+
+    def signed_bytes(self, text, statement):
+        domain = DOMAINS[text]
+        body = H(domain, text, statement) if text == "Claims" else encode(text, statement)
+        return bytes([len(domain)]) + domain.encode() + self.id + body
+
+    def sign(self, key, text, statement):
+        signature = key.sign(self.signed_bytes(text, statement))
+        return Struct(signer=key.public, statement=statement, signature=signature)
+
+    def verify(self, key, text, statement, signature):
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, self.signed_bytes(text, statement))
+
+    def verify_part(self, text, value):
+        """Checks whatever one part of a message can show by itself. Give it to `decode` to check all parts."""
+        match re.findall(r"\w+", text):
+            case ["Signed", inner]:
+                self.verify(value.signer, inner, value.statement, value.signature)
+                for probe in value.statement.channels if inner == "Reports" else []:
+                    disclosure = Struct(prober=value.signer, epoch=value.statement.epoch)
+                    self.verify(probe.receipt.channel, "ProbeDisclosure", disclosure, probe.signature)
+            case ["Certified", inner]:
+                message = self.signed_bytes(inner, value.statement)
+                check(is_bls_signature(self.genesis.key, message, value.signature), text)
+            case ["Note"]:
+                message = self.signed_bytes("Serial", value)
+                check(is_bls_signature(self.genesis.mint[value.denomination], message, value.signature), text)
+            case ["Receipt"]:
+                self.verify(value.channel, "Total", value, value.signature)
+            case ["Spend"]:
+                for note, signature in zip(value.notes, value.signatures, strict=True):
+                    self.verify(note.key, "Consent", consent(value.notes, value.purpose), signature)
+            case ["Proof"]:
+                check(merkle_root("Outcome", value.outcome, value.path) == value.checkpoint.statement.outcomes, text)
+            case ["RowProof", row]:
+                summary = value.summary.statement
+                check(merkle_root(row, value.row, value.path) == (summary.payouts if row == "Payout" else summary.probes), text)
+            case ["DrawProof"]:
+                check(H("tollgate/roster/3", "Roster", value.roster) == value.beacon.statement.roster, text)
+
+    def receipt(self, key, total):
+        receipt = Struct(channel=key.public, total=total)
+        receipt.signature = self.sign(key, "Total", receipt).signature
+        return receipt
+
+    def spend(self, notes, keys, purpose):
+        signatures = [self.sign(key, "Consent", consent(notes, purpose)).signature for key in keys]
+        return Struct(notes=notes, purpose=purpose, signatures=signatures)
+
+
+def consent(notes, purpose):
+    return Struct(spend=H("tollgate/spend/1", "(Vec<Note>, Purpose)", [notes, purpose]))
+
+
+def transaction_digest(transaction):
+    return H("tollgate/transaction/1", "Transaction", transaction)
+
+
+class BlindedNote:
+    def __init__(self, network, wallet_seed, slot):
+        self.key = SecretKey(H("tollgate/wallet/2", "([u8; 32], Digest, KeySlot)", [wallet_seed, network.id, slot]))
+        self.serial = Struct(key=self.key.public, generation=slot.generation)
+        secret = H("blinding", "([u8; 32], Generation)", [self.key.seed, slot.generation])
+        uniform = expand_message_xmd(secret, b"tollgate/blinding/1", 48, hashlib.sha256)
+        self.factor = int.from_bytes(uniform, "big") % bls.curve_order
+        self.blinded = multiply(hash_to_curve(network.signed_bytes("Serial", self.serial)), self.factor)
+
+    def unblind(self, signed):
+        signature = multiply(points.pubkey_to_G1(signed.signature), pow(self.factor, -1, bls.curve_order))
+        return Struct(**vars(self.serial), denomination=signed.denomination, signature=signature)
+
+
+def solve(challenge, nonce):
+    """The first solution from this nonce on."""
+    key = H("tollgate/work/1", "Challenge", challenge)
+    while int.from_bytes(blake3(nonce.to_bytes(8, "little"), key=key).digest(8), "big") > (2**64 - 1) // challenge.hashes:
+        nonce += 1
+    return Struct(challenge=challenge, nonce=nonce)
+
+
+def read_link(text, link):
+    data = base58.b58decode(link.removeprefix({"Invitation": "tollgate:", "Gift": "tollgate-gift:"}[text]))
+    body, checksum = data[:-4], data[-4:]
+    check(H("tollgate/link/1", "Vec<u8>", body)[:4] == checksum and body[0] == LINK_VERSION, "the link")
+    return decode(text, body[1:])
+
+
+def gift_key(gift):
+    return SecretKey(H("tollgate/gift/1", "[u8; 16]", gift.secret))
