@@ -19,6 +19,13 @@ jobs:
       - run: rustup component add clippy rustfmt
       - run: .ci/run
 
+  specification:
+    runs-on: ubuntu-latest
+    steps:
+      - uses: actions/checkout@v4
+      - run: rustup default 1.95
+      - run: scripts/check-spec
+
   windows:
     runs-on: windows-latest
     env:

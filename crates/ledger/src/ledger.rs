@@ -20,6 +20,36 @@ use crate::validators::Validators;
 use crate::{Candidate, Lookup};
 
 /// A network's state after some block. Every read here takes about one cache miss.
+///
+/// ```
+/// use tollgate_ledger::{Block, Ledger};
+/// use tollgate_protocol::testing::Authority;
+/// use tollgate_protocol::*;
+///
+/// let alice = SecretKey::generate();
+/// let bob: AccountId = SecretKey::generate().id();
+/// let funds = Allocation { account: alice.id(), amount: Amount(1 << 30) };
+/// let validators = Authority::new(Params::for_epoch_ms(600_000), vec![funds]);
+/// let network = validators.network();
+///
+/// let action = Action::Transfer { to: bob, amount: Amount(5_000_000) };
+/// let transfer = AccountTx { nonce: 0, valid_through: Epoch(1), action };
+/// let transfer = Transaction::Account(Signed::new(network.id(), &alice, transfer));
+///
+/// // The same transaction twice: both copies are answered, and the money moves once.
+/// let mut ledger = Ledger::new(network);
+/// let executed = ledger.execute(&Block {
+///     height: 1,
+///     time: Timestamp(0),
+///     proposer: network.genesis().validators[0],
+///     committee: 4,
+///     backlog: false,
+///     transactions: &Transaction::check_all(network, vec![transfer.clone(), transfer]),
+/// });
+/// assert_eq!(executed.outcomes[0], executed.outcomes[1]);
+/// assert_eq!(ledger.account(bob).balance, Amount(5_000_000));
+/// assert_eq!(ledger.supply().total(), ledger.issued());
+/// ```
 #[derive(Debug)]
 pub struct Ledger {
     pub(crate) network: Network,

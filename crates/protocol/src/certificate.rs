@@ -20,6 +20,19 @@ byte_string! {
 
 message! {
     /// A statement that a quorum of validators is said to have signed.
+    ///
+    /// ```
+    /// use tollgate_protocol::testing::Authority;
+    /// use tollgate_protocol::{Beacon, Certified, Digest, Epoch};
+    ///
+    /// let validators = Authority::default();
+    /// let beacon = Beacon { epoch: Epoch(3), roster: Digest::ZERO };
+    /// let certified = validators.certify(beacon);
+    /// assert_eq!(certified.verify(validators.network()), Ok(&beacon));
+    ///
+    /// let forged = Certified::new(Beacon { epoch: Epoch(4), ..beacon }, certified.signature());
+    /// assert!(forged.verify(validators.network()).is_err());
+    /// ```
     pub struct Certified<T> {
         statement: T,
         signature: ThresholdSignature,

@@ -157,6 +157,24 @@ impl Serial {
 }
 
 /// A note that is not signed yet. All of it follows from its key, so a seed phrase restores it.
+///
+/// ```
+/// use tollgate_protocol::testing::Authority;
+/// use tollgate_protocol::{BlindedNote, Denomination, Generation, Note, NoteRequest, SecretKey};
+///
+/// let validators = Authority::default();
+/// let network = validators.network();
+///
+/// let pending = BlindedNote::new(&SecretKey::generate(), Generation(0));
+/// let blinded = pending.blind(network.id());
+/// let signed = validators.mint(NoteRequest { denomination: Denomination::SMALLEST, blinded });
+/// let note = pending.unblind(&signed)?;
+///
+/// // The note is valid, and its signature is not one that the mint has seen.
+/// assert_eq!(Note::verify_all(network, &[note]), [true]);
+/// assert_ne!(note.signature, signed.signature);
+/// # Ok::<(), tollgate_protocol::BadCertificate>(())
+/// ```
 pub struct BlindedNote {
     serial: Serial,
     factor: Scalar,

@@ -10,6 +10,19 @@ use crate::{
 
 document! {
     /// A signed cumulative total: 104 bytes on the wire.
+    ///
+    /// ```
+    /// use tollgate_protocol::{ByteCount, NetworkId, Receipt, SecretKey};
+    ///
+    /// let network = NetworkId([7; 32]);
+    /// let channel_key = SecretKey::generate();
+    /// let receipt = *Receipt::sign(network, &channel_key, ByteCount(1_000));
+    /// assert!(receipt.verify(network).is_ok());
+    ///
+    /// // It holds for no other total, and on no other network.
+    /// assert!(Receipt { total: ByteCount(2_000), ..receipt }.verify(network).is_err());
+    /// assert!(receipt.verify(NetworkId([8; 32])).is_err());
+    /// ```
     #[derive(Copy)]
     pub struct Receipt {
         /// The channel, which is also the key that signed.

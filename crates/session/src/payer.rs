@@ -22,6 +22,28 @@ use crate::jitter::Jitter;
 use crate::wire::{Payment, Revoke};
 
 /// Counts one connection's bytes and signs for them.
+///
+/// Like every state machine in this crate, it is told the time, and says when to call it again:
+///
+/// ```
+/// use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, NetworkId, RelayId, SecretKey};
+/// use tollgate_runtime::Instant;
+/// use tollgate_session::Payer;
+///
+/// let key = SecretKey::generate();
+/// let relay = RelayId([1; 32]);
+/// let terms = ChannelTerms { id: key.id(), relay, deposit: ByteCount(1 << 26), expires: Epoch(9) };
+/// let mut payer = Payer::default();
+/// payer.attach(NetworkId([7; 32]), key, terms, ByteCount::ZERO);
+///
+/// // A few bytes are not worth a receipt until the traffic pauses.
+/// let now = Instant::now();
+/// payer.handle_taken(3, ByteCount(1_500), now);
+/// assert!(payer.poll_payment(now).is_none());
+///
+/// let due = payer.poll_timeout().unwrap();
+/// assert_eq!(payer.poll_payment(due).unwrap().receipts[0].total, ByteCount(1_500));
+/// ```
 #[derive(Debug, Default)]
 pub struct Payer {
     /// Spent channels first, then those with money left in the order of their use.

@@ -331,6 +331,17 @@ pub fn frame<T: BorshSerialize>(message: &T) -> Bytes {
 }
 
 /// Cuts a control stream into messages.
+///
+/// ```
+/// use tollgate_session::wire::{self, Deframer, FromRelay};
+///
+/// let bytes = wire::frame(&FromRelay::Pong);
+/// let mut messages = Deframer::<FromRelay>::default();
+/// messages.push(&bytes[..2]);
+/// assert_eq!(messages.pop(), Ok(None));
+/// messages.push(&bytes[2..]);
+/// assert_eq!(messages.pop(), Ok(Some(FromRelay::Pong)));
+/// ```
 #[derive(Debug)]
 pub struct Deframer<T> {
     buffer: BytesMut,

@@ -9,6 +9,15 @@ use tollgate_protocol::{AccountId, Amount, Digest, SecretKey};
 use crate::link::{self, BadLink};
 
 /// Whoever holds it can take the credit, the giver included, until someone has.
+///
+/// ```
+/// use tollgate_protocol::Amount;
+/// use tollgate_wallet::Gift;
+///
+/// let gift = Gift::new(Amount(500_000_000));
+/// let message = format!("Here you are: {gift}. Enjoy!");
+/// assert_eq!(message.parse(), Ok(gift));
+/// ```
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Gift {
     secret: [u8; 16],

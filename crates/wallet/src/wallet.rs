@@ -27,6 +27,27 @@ use crate::store::Store;
 use crate::{maintenance, spend, withdraw};
 
 /// One key's money. Clones share it, and its background task ends with the last of them.
+///
+/// This pays one relay by hand. `tollgate-client` does it for all the relays that it uses.
+///
+/// ```no_run
+/// use tollgate_protocol::{Contact, SecretKey};
+/// use tollgate_transport::{Target, Tunnel, TunnelOptions};
+/// use tollgate_uplink::Uplink;
+/// use tollgate_wallet::{ChannelSize, Wallet};
+///
+/// # type Error = Box<dyn std::error::Error>;
+/// # async fn pay(key: SecretKey, uplink: Uplink, contact: Contact) -> Result<(), Error> {
+/// let wallet = Wallet::open(key, "data".as_ref(), uplink)?;
+/// let channel = wallet.open_channel(contact.relay, ChannelSize::FIRST).await?;
+///
+/// // The observer tells the wallet of each total that the tunnel signs.
+/// let options = TunnelOptions { observer: Some(wallet.observer(None)), source: None };
+/// let tunnel = Tunnel::connect(&contact, &options).await?;
+/// tunnel.attach(wallet.network(), channel).await?;
+/// let stream = tunnel.open(&Target::Host { host: "example.org".into(), port: 443 }).await?;
+/// # Ok(()) }
+/// ```
 #[derive(Clone)]
 pub struct Wallet {
     core: Arc<Core>,

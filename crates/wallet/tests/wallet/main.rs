@@ -6,4 +6,5 @@ mod accounting;
 mod blindness;
 #[allow(dead_code, reason = "the client's tests use the rest")]
 mod chain;
+mod derivation;
 mod months;
