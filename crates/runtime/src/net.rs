@@ -146,14 +146,6 @@ impl TcpStream {
             Socket::Simulated(stream) => Some(stream.info()),
         }
     }
-
-    /// The operating system's socket, unless this one is simulated.
-    pub fn as_tokio(&self) -> Option<&tokio::net::TcpStream> {
-        match &self.0 {
-            Socket::Real(stream) => Some(stream),
-            Socket::Simulated(_) => None,
-        }
-    }
 }
 
 impl From<tokio::net::TcpStream> for TcpStream {
