@@ -50,6 +50,20 @@ its users, so we made it take turns only with what could be a probe. That was wr
 With the joint fetch and the shortfalls both taken out the same attacker scores 2.0, so it is the defences that punish taking
 turns, and harder than plain sharing. It now stops once its scores show that, which is run 4.
 
+[The threat model](../docs/threat-model.md#attacks-on-the-score) quotes a later run, of `cheaters.toml` at a quarter of its size, or for `identity_cycling` of
+`thieves.toml`. Here it is with the range over up to seven runs of earlier builds in brackets.
+
+| | Gain |
+| --- | ---: |
+| `inflate_claim` | 0.95 (0.92-0.95) |
+| `identity_cycling` | 0.93 (0.84-0.96) |
+| `wait_for_committee` | 0.74 (0.80-0.96) |
+| `steer_draw` | 9% of places |
+| `shared_link` | 0.82 (at most 0.77) |
+| `bait_and_switch` | 1.01 (0.92-1.00) |
+| `drop_and_pad` | 1.19 (0.94-1.19) |
+| `favor_probes` | **3.14** (2.4-3.1) |
+
 ## Without the defences
 
 The product has no switch for this, so [without-defences.patch](without-defences.patch) adds some. It applies to c863370:
