@@ -57,9 +57,9 @@ pub struct Crowd {
     /// Channels that regular users replace in a second. The default is Driftway's.
     #[arg(long, default_value_t = 1400)]
     regulars_per_s: u32,
-    /// Take only the three notes that are needed first from the gift, where a wallet takes its stock of six.
+    /// Take the whole stock of six notes from the gift, where a wallet takes the three that it needs first.
     #[arg(long)]
-    three_first: bool,
+    whole_stock: bool,
     /// The round trip from a user to a validator, by way of its relay.
     #[arg(long, default_value_t = 200)]
     user_rtt_ms: u64,
@@ -240,7 +240,7 @@ impl Wallet {
         let gift = keys.of("gift", user);
         let starter = [channel, pass, channel, channel, channel, pass];
         let starter =
-            &starter[..if crowd.three_first { Note::URGENT_COUNT } else { starter.len() }];
+            &starter[..if crowd.whole_stock { starter.len() } else { Note::URGENT_COUNT }];
         retry(|| self.uplink.tip()).await?;
         let cash = self.withdraw(&gift, 0, starter).await?;
         try_join_all([0, 2].map(|place| self.spend(&cash[place..=place], *relay))).await?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Amount, Denomination, Spend};
+use tollgate_protocol::{Amount, Denomination, Note, Spend};
 
 use crate::record::{KeySlot, MAX_NOTES};
 use crate::size::ChannelSize;
@@ -45,6 +45,20 @@ pub(crate) fn restock(
         }
     }
     order
+}
+
+/// The notes to withdraw from a gift: the part of the stock that a newcomer needs to connect, which a
+/// busy mint signs first. That is one of each size in turn, the largest first. The rest follows later.
+pub(crate) fn starter(
+    held: &[(KeySlot, Denomination)],
+    expected: &BTreeMap<ChannelSize, usize>,
+    budget: Amount,
+) -> Vec<Denomination> {
+    let stock = restock(held, expected, budget);
+    let sizes = stock.chunk_by(PartialEq::eq).rev();
+    let in_turn = (0..Note::URGENT_COUNT)
+        .flat_map(|turn| sizes.clone().filter_map(move |notes| notes.get(turn)));
+    in_turn.take(Note::URGENT_COUNT).copied().collect()
 }
 
 /// The notes to turn a one-time account's balance into: those for a size that is `needed` now, then
@@ -196,6 +210,16 @@ mod tests {
             restock(&held, &[(size, 6)].into(), rich).len()
         };
         assert_eq!([0, 1, 3, 4, 6].map(order), [8, 8, 4, 0, 0]);
+    }
+
+    #[test]
+    fn a_newcomer_starts_with_notes_for_two_channels_and_a_pass() {
+        let [channel, pass] = [ChannelSize::FIRST, ChannelSize::SMALLEST];
+        let notes = starter(&[], &[(channel, 4), (pass, 2)].into(), Amount(1 << 30));
+        assert_eq!(
+            notes,
+            Vec::from_iter([channel, pass, channel].into_iter().flat_map(ChannelSize::notes))
+        );
     }
 
     proptest! {

@@ -220,7 +220,7 @@ impl Wallet {
         ChannelSize::covering(self.network().params().pass_fee.buys())
     }
 
-    /// Takes a gift: what is [expected](Self::expect) as notes, and the rest into the account.
+    /// Takes a gift: the first few [expected](Self::expect) notes, and the rest into the account.
     /// Taking the same one again does nothing.
     pub async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
         self.core.redeem(gift).await

@@ -134,7 +134,7 @@ impl Core {
         };
         let before = self.state.lock().record.balance().notes;
         let untouched = AccountState { balance: gift.amount(), ..AccountState::default() };
-        let plan = |state: &State, budget| stock::restock(&state.held(), &state.wanted(), budget);
+        let plan = |state: &State, budget| stock::starter(&state.held(), &state.wanted(), budget);
         let guess = Some((untouched, checkpoint.epoch));
         let guess = guess.filter(|_| !plan(&self.state.lock(), gift.amount()).is_empty());
         let left = self.withdraw(PayingAccount::Gift(gift), guess, plan).await?;
