@@ -49,7 +49,7 @@ pub fn from_client(bytes: &[u8]) {
                         time,
                     );
                 }
-                sessions.handle_taken(id, &taken);
+                sessions.handle_taken(id, &taken, now);
             }
             FromClient::Release(channel) => sessions.handle_release(id, channel, time),
             FromClient::Yield(channel) => sessions.handle_yield(id, channel, time),

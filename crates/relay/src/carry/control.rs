@@ -283,7 +283,7 @@ impl Driver<'_> {
                 Err(_) => return,
             }
         }
-        meter.with(|sessions, id| sessions.handle_taken(id, &taken));
+        meter.with(|sessions, id| sessions.handle_taken(id, &taken, Instant::now()));
     }
 }
 

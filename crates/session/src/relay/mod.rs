@@ -12,6 +12,7 @@
 mod channels;
 mod claims;
 mod credit;
+mod download_window;
 mod lease;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ pub use self::channels::{Credentials, StoredChannel};
 pub use self::claims::{Acknowledged, LedgerTime, PendingClaims, Unsaved};
 pub use self::credit::{ChannelCredit, CreditRule};
 use self::credit::{Credit, CreditMeter};
+use self::download_window::DownloadWindow;
 use self::upload_window::UploadWindow;
 use crate::delivery::Deliveries;
 use crate::wire::{Ending, FromRelay};
@@ -120,6 +122,7 @@ struct Session {
     acknowledged: ByteCount,
     acknowledge_at: Option<Instant>,
     upload_window: UploadWindow,
+    download_window: DownloadWindow,
     /// When uploads are to pause unless the client is heard, and whether they have.
     pause_uploads_at: Option<Instant>,
     are_uploads_paused: bool,
@@ -205,12 +208,14 @@ impl Sessions {
     }
 
     /// Ends a payment: its receipts have been handled, and this is what the application took.
-    pub fn handle_taken(&mut self, id: SessionId, taken: &[(u32, ByteCount)]) {
+    pub fn handle_taken(&mut self, id: SessionId, taken: &[(u32, ByteCount)], now: Instant) {
         let credit = self.credit(id);
         let Some(session) = self.sessions.get_mut(&id) else { return };
         for &(stream, bytes) in taken {
             session.meter.handle_taken(stream, bytes);
         }
+        let unread = |stream| session.meter.unread(stream);
+        session.download_window.handle_taken(taken, unread, now);
         // What cancelled streams have left of a window may bring a trickle of receipts, and no more.
         if !session.meter.is_worn_out(credit) {
             session.shortage = CreditShortage::None;
@@ -224,7 +229,10 @@ impl Sessions {
         let credit = self.credit(id);
         let Some(session) = self.sessions.get_mut(&id) else { return ByteCount::ZERO };
         let room = match direction {
-            Direction::Down(stream) => session.meter.room_to_send(stream, credit),
+            Direction::Down(stream) => {
+                let unread = session.meter.unread(stream).unwrap_or_default();
+                session.meter.room_to_send(stream, credit).min(session.download_window.room(unread))
+            }
             Direction::Up if session.are_uploads_paused => return ByteCount::ZERO,
             Direction::Up => session.meter.room_to_forward(credit),
         };
@@ -374,6 +382,7 @@ impl Session {
             acknowledged: ByteCount::ZERO,
             acknowledge_at: None,
             upload_window: UploadWindow::new(now),
+            download_window: DownloadWindow::new(now),
             pause_uploads_at: None,
             are_uploads_paused: false,
             shortage: CreditShortage::None,
