@@ -26,8 +26,10 @@ use std::time::Duration;
 
 use tollgate_transport::monitor::{CongestionSignal, Sample, Sampler};
 
-/// No link is taken to be slower than this many bytes a second.
-pub(super) const SLOWEST_RATE: f64 = 128_000.0;
+/// The capacity that is assumed until more has been delivered, or pressure has shown less: 1 Mbit/s.
+pub(super) const MODEST_RATE: f64 = 128_000.0;
+/// No link is taken to be slower than this. Other traffic may leave a relay a fraction of its link.
+const SLOWEST_RATE: f64 = MODEST_RATE / 8.0;
 /// The signal at which the pace equals the capacity. At this loss, a handshake loses 4 tries in a row
 /// 3 times in a million. The delay is over most jitter, and over a delayed acknowledgement's 40 ms.
 const TARGET: Congestion = Congestion { loss: 0.04, delay: 0.05 };
@@ -89,7 +91,7 @@ impl LinkEstimator {
         // Until less has been seen, this much loss is taken to be the users' own.
         let ordinary = Congestion { loss: TARGET.loss / 2.0, delay: 0.0 };
         Self {
-            capacity: 0.0,
+            capacity: MODEST_RATE,
             full_rate: 0.0,
             gain: f64::INFINITY,
             cut: 0.0,

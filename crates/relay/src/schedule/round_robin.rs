@@ -25,7 +25,7 @@ use tollgate_protocol::Rate;
 use tollgate_transport::monitor::{Sample, Sampler};
 
 use super::Limits;
-use super::estimator::{DRAIN_GAIN, LinkEstimator, SLOWEST_RATE};
+use super::estimator::{DRAIN_GAIN, LinkEstimator, MODEST_RATE};
 
 /// A flow is new until it has carried this much, which is room for a handshake and a request.
 pub(super) const NEW_BYTES: usize = 32 << 10;
@@ -45,7 +45,7 @@ const EFFICIENT_QUANTUM: f64 = 4200.0;
 /// Headers add a fifth to a quantum of this size.
 const MIN_QUANTUM: f64 = 512.0;
 // The reserved share of the slowest link still holds one quantum in each round.
-const _: () = assert!(SLOWEST_RATE * RESERVED_SHARE * ROUND.as_secs_f64() >= MIN_QUANTUM);
+const _: () = assert!(MODEST_RATE * RESERVED_SHARE * ROUND.as_secs_f64() >= MIN_QUANTUM);
 /// The link's time that the largest quantum takes, in seconds.
 const MAX_QUANTUM_SECONDS: f64 = ROUND.as_secs_f64() / 8.0;
 /// A token bucket's depth in seconds: a timer may be this late without the link going idle.
@@ -100,7 +100,7 @@ enum Phase {
 
 impl RoundRobin {
     pub fn new(limit: Rate, now: Duration) -> Self {
-        let bucket = Bucket::full(SLOWEST_RATE, 0.0, now);
+        let bucket = Bucket::full(MODEST_RATE, 0.0, now);
         Self {
             limits: Limits { limit, score: None, is_over_cap: false },
             link: LinkEstimator::new(now),
@@ -299,7 +299,8 @@ impl RoundRobin {
 
     fn rates(&mut self, now: Duration) -> Rates {
         let limit = bytes_per_second(self.limits.limit);
-        let link = self.link.capacity().min(limit);
+        // On a slower link the reserved share would be under one quantum a round.
+        let link = self.link.capacity().max(MODEST_RATE).min(limit);
         let reserved = RESERVED_SHARE * link;
         if self.link.is_under_pressure() {
             // A burst that the link holds up asks for less, and that is not room for others either.

@@ -123,6 +123,15 @@ fn a_crowded_link_that_slows_a_little_is_learnt_too() {
 }
 
 #[test]
+fn a_link_that_other_traffic_squeezes_to_a_third_of_a_megabit_is_not_overflowed() {
+    let mut world = busy(3, 3.0, 400, 12);
+    world.link_mbps = 0.3;
+    world.run(60.0);
+    let outcome = world.run(20.0);
+    assert!(outcome.dropped < 0.1 && outcome.link_use > 0.8, "{outcome:?}");
+}
+
+#[test]
 fn a_link_that_slows_is_learnt_and_so_is_its_recovery() {
     let mut world = busy(16, 16.0, 1000, 8);
     world.link_mbps = 4.0;
