@@ -110,7 +110,9 @@ impl RelayConnection {
         contact: &Contact,
         source: Option<IpAddr>,
     ) -> Result<Leg, TunnelError> {
-        self.leg(Self::dial(contact, source).await?, contact, Route::Direct).await
+        let dial = || Self::dial(contact, source);
+        let transport = if contact.via.is_none() { tcp::redial(dial).await } else { dial().await };
+        self.leg(transport?, contact, Route::Direct).await
     }
 
     /// What a channel's key has to sign to be used here.

@@ -3,7 +3,11 @@
 use std::pin::Pin;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
 use tollgate_runtime::net::TcpStream;
+use tollgate_session::Liveness;
 
 use crate::io::Transport;
 use crate::monitor::{Socket, SocketTotals};
@@ -22,6 +26,20 @@ pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
     stream.set_congestion(&["bbr"]);
     stream.limit_unsent(unsent_bytes);
     stream.limit_backoff(LONGEST_RTO, GIVE_UP_AFTER);
+}
+
+/// Starts a dial each second, until one of them succeeds or fails.
+///
+/// A session is given up when a redial times out, so that must not happen by chance. One dial sends
+/// only 4 SYNs in 10 s, and where a full queue drops half of the answers, 1 in 16 gets none.
+pub(crate) async fn redial<F: Future>(dial: impl Fn() -> F) -> F::Output {
+    let mut dials = FuturesUnordered::new();
+    loop {
+        dials.push(dial());
+        if let Ok(Some(outcome)) = timeout(Liveness::MIN_TIMEOUT, dials.next()).await {
+            return outcome;
+        }
+    }
 }
 
 impl Socket for TcpStream {
@@ -66,6 +84,19 @@ mod tests {
 
     use super::*;
     use crate::monitor::{Monitored, Sampler};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_redial_does_not_rest_on_one_connections_luck() {
+        let dials = std::cell::Cell::new(0);
+        let dial = || {
+            let is_answered = dials.replace(dials.get() + 1) == 5;
+            timeout(
+                Duration::from_secs(10),
+                sleep(Duration::from_secs(if is_answered { 2 } else { 60 })),
+            )
+        };
+        assert!(redial(dial).await.is_ok());
+    }
 
     #[tokio::test]
     async fn a_connection_reports_what_it_delivered_and_whether_it_is_backlogged() {
