@@ -278,10 +278,8 @@ impl RelayConnection {
         let handshake = waking_timeout(limit, tls::connect(transport, server));
         let (mut stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         is_counted.store(true, Relaxed);
-        match (route, server.disguise.site) {
-            (Route::Direct, Some(_)) => stream.start_padding_as_browser(),
-            (Route::Direct, None) => stream.start_padding(),
-            (Route::ThroughFirstHop, _) => {}
+        if route == Route::Direct {
+            stream.start_padding();
         }
         Ok((stream, binding))
     }

@@ -119,13 +119,8 @@ impl<T> Padded<T> {
         Self::new(inner, scheme, Mode::UntilPeerPads)
     }
 
-    /// Has a client pad from now on, and so its server too.
+    /// Has a client pad from now on, and so its server too. Its next write is as long as a browser's first.
     pub fn start_padding(&mut self) {
-        self.mode = Mode::On;
-    }
-
-    /// The same, and its next write is as long as a browser's first. It is for a relay with a cover site.
-    pub fn start_padding_as_browser(&mut self) {
         self.mode = Mode::Starting;
     }
 
@@ -305,7 +300,7 @@ mod tests {
         let openings = StreamOpenings::default();
         stream.follow(&openings);
         assert_eq!(overheads(&mut stream, 138, 10).await, [0].into());
-        stream.start_padding_as_browser();
+        stream.start_padding();
         assert_eq!(overheads(&mut stream, 52, 1).await, [70 - 52 - HEADER_BYTES].into());
         assert!(overheads(&mut stream, 138, 300).await.len() > 100);
         assert_eq!(overheads(&mut stream, 1800, 300).await, [0].into());
