@@ -312,6 +312,10 @@ impl EpochTotals {
             if bytes > 0 {
                 testbed.observe(Observation::Probed { relay, epoch, bytes, on_wire: true });
             }
+            let bytes = internet.link_use(relay).take();
+            if bytes.iter().any(|&total| total > 0) {
+                testbed.observe(Observation::Sent { link: relay, epoch, bytes });
+            }
         }
         for (relay, before) in self.delivered.iter_mut().enumerate() {
             let now = testbed.counters.delivered(relay);

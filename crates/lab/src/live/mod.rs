@@ -174,6 +174,7 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
     let code = report.conclude(&setup.scenario.targets, out)?;
     let traffic: Vec<_> = judge.seconds().into_values().collect();
     std::fs::write(out.join("votes.csv"), reports::table(&setup, &seen)?)?;
+    std::fs::write(out.join("links.csv"), reports::links(&setup, &seen, &histories)?)?;
     html::write(&setup.scenario, &setup.all, &histories, &traffic, &report, out)?;
     Ok(code)
 }
@@ -228,8 +229,8 @@ fn clear(out: &Path) {
         for folder in folders.into_iter().chain(controls) {
             drop(std::fs::remove_dir_all(folder));
         }
-        let files = [SEEN, "report.json", "report.html", "relays.csv", "votes.csv", Setup::PLAN];
-        for name in files {
+        let tables = ["relays.csv", "votes.csv", "links.csv"];
+        for name in tables.into_iter().chain([SEEN, "report.json", "report.html", Setup::PLAN]) {
             drop(std::fs::remove_file(out.join(name)));
         }
     }

@@ -50,6 +50,8 @@ pub enum Observation {
     Paid { relay: usize, epoch: Epoch, at: Timestamp },
     /// Probes and audits took so much from a relay, as seen `on_wire` or else as signed for.
     Probed { relay: usize, epoch: usize, bytes: u64, on_wire: bool },
+    /// What a relay's link sent in one epoch, in the order of `LinkUse::KINDS`.
+    Sent { link: usize, epoch: usize, bytes: Vec<u64> },
     /// Bytes that honest users and the origins checked, those of them for which the relay was the
     /// first hop, and what the ledger saved on those users' channels.
     Carried { relay: usize, delivered: u64, direct: u64, saved: u64 },

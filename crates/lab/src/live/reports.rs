@@ -1,4 +1,4 @@
-//! Every prober's report of a run beside the truth, as a table for whoever tunes the probes.
+//! Tables for whoever tunes the system: every prober's report beside the truth, and what links carried.
 
 use std::collections::HashMap;
 use std::fmt::Write;
@@ -6,13 +6,15 @@ use std::fmt::Write;
 use tollgate_protocol::{ProberId, Rate};
 
 use super::Setup;
-use super::observation::Observations;
+use super::net::LinkUse;
+use super::observation::{Observation, Observations};
+use crate::measures::Histories;
 use crate::population::Member;
 
 const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
                         prober_mbps,prober_is_ring,vote_mbps,status,pull_mbps\n";
 
-/// The content of `reports.csv`.
+/// The content of `votes.csv`.
 pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
     let prober = |(index, prober)| (setup.key(Member::Prober(index)).id(), prober);
     let probers: HashMap<ProberId, _> = setup.all.probers.iter().enumerate().map(prober).collect();
@@ -49,6 +51,21 @@ pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
                 )?;
             }
         }
+    }
+    Ok(table)
+}
+
+/// The content of `links.csv`, in bytes: what each link could carry in each epoch, the users' payload
+/// that it carried, and all that it sent.
+pub fn links(setup: &Setup, seen: &Observations, histories: &Histories) -> anyhow::Result<String> {
+    let mut table = format!("epoch,relay,capacity,payload,{}\n", LinkUse::KINDS.join(","));
+    for observation in &seen.observations {
+        let Observation::Sent { link, epoch, bytes } = observation else { continue };
+        let Some(record) = histories[*link].epochs.get(*epoch) else { continue };
+        let capacity = record.link_bps / 8.0 * setup.scenario.size.epoch_s;
+        let sent: Vec<_> = bytes.iter().map(u64::to_string).collect();
+        let payload = record.delivered_bytes;
+        writeln!(table, "{epoch},{link},{capacity:.0},{payload},{}", sent.join(","))?;
     }
     Ok(table)
 }

@@ -25,7 +25,7 @@ use rand::RngExt;
 use super::link::OFFLOAD_HEADER;
 use super::shaper::{Direction, Shaper};
 use super::tunnel::{self, Nanos, Tunnel};
-use super::{Cause, Cut, NetworkFaults};
+use super::{Cause, Cut, LinkUse, NetworkFaults};
 use crate::libc_shim::true_time_ns;
 use crate::live::address::{CLONE_ADDRESS, Layout, Owner};
 use crate::population::{Member, Population};
@@ -55,6 +55,7 @@ pub struct Internet {
     faults: RwLock<Arc<NetworkFaults>>,
     user_addresses: Vec<AtomicU8>,
     probed_bytes: Vec<AtomicU64>,
+    link_use: Vec<LinkUse>,
     lag_us: Vec<AtomicU64>,
 }
 
@@ -88,6 +89,7 @@ impl Internet {
                 .collect(),
             user_addresses: all.users.iter().map(|_| AtomicU8::default()).collect(),
             probed_bytes: all.relays.iter().map(|_| AtomicU64::default()).collect(),
+            link_use: all.relays.iter().map(|_| LinkUse::default()).collect(),
             lag_us: (0..threads).map(|_| AtomicU64::default()).collect(),
             faults: RwLock::default(),
             shaper: Shaper::new(&all),
@@ -138,6 +140,11 @@ impl Internet {
     /// The payload that a relay's link has sent to probers so far.
     pub fn probed_bytes(&self, link: usize) -> u64 {
         self.probed_bytes[link].load(Relaxed)
+    }
+
+    /// What a relay's link has sent.
+    pub fn link_use(&self, link: usize) -> &LinkUse {
+        &self.link_use[link]
     }
 
     /// For how long the busiest thread has been behind.
@@ -348,7 +355,11 @@ impl Forwarder {
         }
         let shape =
             |owner, direction| internet.shaper.pass(owner, direction, packet.len(), now.instant);
-        let Some(path) = internet.fate(from, to, faults, &mut self.luck) else { return };
+        let path = internet.fate(from, to, faults, &mut self.luck);
+        if let Owner::Member(Member::Relay(link), _) = from {
+            internet.link_use[link].record(packet, to, path.is_none());
+        }
+        let Some(path) = path else { return };
         let Some(uplink) = shape(from, Direction::Up) else { return };
         let (host, _) = internet.locate(to);
         if host != internet.layout.here {

@@ -3,6 +3,7 @@
 mod faults;
 mod internet;
 mod link;
+mod link_use;
 mod namespace;
 mod router;
 mod shaper;
@@ -20,6 +21,7 @@ pub use self::faults::{Cause, Cut, NetworkFaults};
 pub use self::internet::{Internet, Wire};
 pub use self::link::Link;
 use self::link::{Shape, Wiring};
+pub use self::link_use::LinkUse;
 pub use self::namespace::Namespace;
 use super::address::{Layout, ORIGINS, Owner, USERS};
 use crate::population::{Member, Population};
