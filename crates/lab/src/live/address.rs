@@ -101,8 +101,7 @@ impl Layout {
     /// The host that acts a member out. Given enough hosts, the first only watches and each validator
     /// has one to itself.
     pub fn host_of(self, all: &Population, member: Member) -> usize {
-        let validators = all.validators.len();
-        let reserved = if self.hosts >= 2 * validators.max(2) { validators + 1 } else { 0 };
+        let reserved = self.hosts_without_users(all);
         let dealt = |index: usize| reserved + index % (self.hosts - reserved);
         match member {
             Member::Validator(index) => (index + 1) % self.hosts,
@@ -110,6 +109,12 @@ impl Layout {
             Member::Prober(index) => dealt(all.relays.len() + index),
             Member::User(index) => dealt(index),
         }
+    }
+
+    /// How many hosts, from the first, are kept for watching and for validators.
+    pub fn hosts_without_users(self, all: &Population) -> usize {
+        let validators = all.validators.len();
+        if self.hosts >= 2 * validators.max(2) { validators + 1 } else { 0 }
     }
 
     /// Whether this host acts a member out.

@@ -21,6 +21,7 @@ mod node;
 mod observation;
 mod observer;
 pub mod origin;
+mod parts;
 mod process;
 mod reports;
 mod sandbox;
@@ -48,7 +49,7 @@ use crate::population::Population;
 use crate::scenario::{Changes, Nat, Scenario};
 use crate::{html, measures, tool};
 
-/// With this many processors, a control runs beside the run that it is for, and not after it.
+/// With this many processors for each process, a control runs beside the run that it is for, and not after it.
 const ROOM_FOR_A_CONTROL: usize = 24;
 const SEEN: &str = "seen.json";
 
@@ -75,6 +76,9 @@ pub struct Options {
     /// Act out only a control run, in a folder within `--out`, for `report` to find there.
     #[arg(long, conflicts_with = "no_control")]
     control: Option<Control>,
+    /// Which of one machine's processes this is, where one would need too many open files.
+    #[arg(long, hide = true, conflicts_with = "hosts")]
+    part: Option<usize>,
 }
 
 /// Acts out the live form of a scenario file, and writes the report.
@@ -91,11 +95,21 @@ pub fn run(
         return Ok(code);
     }
     let out = options.control.map_or(out.to_owned(), |control| control.folder(out));
+    let out = options.part.map_or(out.clone(), |part| parts::folder(&out, part));
     std::fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
     let out = &out.canonicalize()?;
     // Another host first has to learn whether its folder is from this same run.
     if options.host_index.unwrap_or(0) == 0 {
         clear(out);
+    }
+    let mut hosts = options.addresses()?;
+    let is_alone = hosts.is_empty();
+    let parts = parts::count(&Population::of(&scenario), parts::most_files()?);
+    if is_alone && parts > 1 {
+        hosts = parts::addresses(parts);
+    }
+    if let Some(part) = options.part {
+        return host::act(spec, out, hosts, part).map(|_| ExitCode::SUCCESS);
     }
     let wanted = [
         (Control::Calm, "victim_score_share"),
@@ -111,12 +125,17 @@ pub fn run(
         .collect();
     controls.dedup();
     controls.retain(|_| options.control.is_none() && !options.no_control);
-    let room = std::thread::available_parallelism()?.get() >= ROOM_FOR_A_CONTROL
-        && options.hosts.is_empty();
+    let room =
+        std::thread::available_parallelism()?.get() >= parts * ROOM_FOR_A_CONTROL && is_alone;
     let mut beside =
         controls.first().filter(|_| room).map(|&control| start_control(control)).transpose()?;
 
-    let seen = host::act(spec, out, options.addresses()?, options.host_index.unwrap_or(0))?;
+    let other_parts = if is_alone && parts > 1 { parts::start(parts)? } else { Vec::new() };
+    let seen = host::act(spec, out, hosts, options.host_index.unwrap_or(0))?;
+    for mut part in other_parts {
+        // All that it saw has been handed in, or is reported as lost.
+        part.kill().and_then(|()| part.wait())?;
+    }
     for &control in &controls {
         let status = beside.take().map_or_else(|| start_control(control), Ok)?.wait()?;
         ensure!(status.success(), "the {control} control run ended with {status}");
@@ -225,7 +244,7 @@ fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {
 fn clear(out: &Path) {
     if out.join(Setup::PLAN).exists() {
         let controls = Control::ALL.map(|control| control.folder(out));
-        let folders = ["machines", "logs", "record"].map(|name| out.join(name));
+        let folders = ["machines", "logs", "record", parts::FOLDER].map(|name| out.join(name));
         for folder in folders.into_iter().chain(controls) {
             drop(std::fs::remove_dir_all(folder));
         }

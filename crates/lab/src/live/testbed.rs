@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use nix::mount::{MsFlags, mount};
-use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 use tollgate_checker::Recorder;
@@ -19,6 +18,7 @@ use super::counters::TrafficCounters;
 use super::machine::Machine;
 use super::net::{Net, Wire};
 use super::observer::Observer;
+use super::parts::{FILES_PER_NODE, FILES_PER_USER, most_files};
 use super::{Observation, Setup, Timetable, events, origin, workload};
 use crate::disk::Disk;
 use crate::libc_shim::true_time;
@@ -263,16 +263,12 @@ impl Testbed {
 /// A user who has the network file keeps a socket to each validator, and a process may have only so
 /// many open. Those for whom there is no room reach the ledger through relays, as behind a wall.
 fn users_with_files(setup: &Setup, here: &[Member]) -> anyhow::Result<usize> {
-    /// 4 for a runtime and a wallet, and sockets for its paths, its dials and its downloads' origins.
-    const FILES_PER_USER: usize = 11;
-    /// Namespaces, a TUN device and a pipe.
-    const FILES_PER_NODE: usize = 6;
     const MAX_AT_A_VALIDATOR: usize = 2_000;
     let users: Vec<_> = here
         .iter()
         .filter_map(|member| if let Member::User(user) = *member { Some(user) } else { None })
         .collect();
-    let most = getrlimit(Resource::RLIMIT_NOFILE)?.0 as usize;
+    let most = most_files()?;
     let needed = FILES_PER_USER * users.len() + FILES_PER_NODE * (here.len() - users.len());
     let spare = most.checked_sub(needed).with_context(|| {
         format!(

@@ -37,7 +37,7 @@ use crate::population::Member;
 use crate::scenario::Nat;
 
 /// As many as a browser has to one site.
-const TRANSFERS_AT_ONCE: usize = 6;
+pub const TRANSFERS_AT_ONCE: usize = 6;
 /// A transfer that is silent for this long is tried again.
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// What the socket between the proxy and an application holds.
