@@ -24,10 +24,14 @@ pub struct ChannelSummary {
 /// must number at most `4 + max(1.5 d, signed / (32 fees))`. A day is a channel's lifetime. So a light
 /// user opens about 14 a week, and a heavy one spends at most 3% on trying relays. The allowance is
 /// computed from the wallet's own record, so restarting the client does not refill it.
+///
+/// A spare first hop is what lets a download outlive its own, so 4 more channels are kept for that alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Funds {
     pub(super) prepaid: BTreeSet<RelayId>,
     pub(super) allowance: usize,
+    /// The allowance, with the channels that are kept for spare first hops.
+    pub(super) spare_allowance: usize,
     pub(super) epoch: Epoch,
 }
 
@@ -49,7 +53,7 @@ impl Funds {
         let opened = |channel: &ChannelSummary| params.opening(channel.expires);
         let epoch = epoch.or(channels.iter().map(opened).max()).unwrap_or_default();
         let fee = params.open_fee.buys().0.max(1);
-        let left_within = |days: u64| {
+        let left_within = |days: u64, burst: u64| {
             let mut count = 0;
             let mut signed = 0u64;
             for channel in channels {
@@ -60,14 +64,18 @@ impl Funds {
             }
             let earned =
                 (days * Self::EVERY_TWO_DAYS / 2).max(signed / fee / Self::BYTES_PER_FEE_BYTE);
-            (Self::BURST + earned).saturating_sub(count)
+            (burst + earned).saturating_sub(count)
         };
         let is_poor = free.buys().0 / fee < Self::LEAST_FREE_FEES;
-        let allowance = (1..=Self::DAYS).map(left_within).min().filter(|_| !is_poor);
+        let allowance = |burst| {
+            let left = (1..=Self::DAYS).map(|days| left_within(days, burst)).min();
+            left.filter(|_| !is_poor).unwrap_or(0) as usize
+        };
         let usable = channels.iter().filter(|channel| channel.is_usable);
         Self {
             prepaid: usable.map(|channel| channel.relay).collect(),
-            allowance: allowance.unwrap_or(0) as usize,
+            allowance: allowance(Self::BURST),
+            spare_allowance: allowance(2 * Self::BURST),
             epoch,
         }
     }

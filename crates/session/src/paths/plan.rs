@@ -19,6 +19,8 @@ use crate::Liveness;
 
 /// The most openings that one path can need.
 const FEES_PER_PATH: usize = 2;
+/// A client that has lately downloaded this many fees' worth has transfers that are worth insuring.
+const FEES_WORTH_A_SPARE: f64 = 4.0;
 /// The longest backoff, in epochs.
 const MAX_BACKOFF_EPOCHS: u32 = 3;
 
@@ -45,6 +47,8 @@ struct Tally {
     committed: usize,
     /// Whether no path works, and a user is waiting.
     is_urgent: bool,
+    /// Whether a path has two hops, and there is no second first hop to resume it by.
+    has_sole_first_hop: bool,
 }
 
 /// The next step towards a path, and its weight in the draw.
@@ -134,6 +138,7 @@ impl Pool {
             }
         }
         tally.is_urgent = is_wanted && tally.working == 0;
+        tally.has_sole_first_hop = goal.to.is_none() && self.has_sole_first_hop(without);
         for id in building {
             if self.hops(id).any(|hop| self.sessions[&hop].is_silent()) {
                 continue;
@@ -188,12 +193,19 @@ impl Pool {
         if is_replacement && !(self.is_busy(clock) && clock.has_reached(self.next_trial)) {
             return 0;
         }
-        allowance
+        let fee = self.params.open_fee.buys().0 as f64;
+        let may_add_spare = tally.has_sole_first_hop
+            && self.recent_bytes(clock.now) >= FEES_WORTH_A_SPARE * fee
+            && self.funds.spare_allowance > self.granted_openings();
+        allowance.max(usize::from(may_add_spare))
     }
 
     fn allowance(&self) -> usize {
-        let granted = self.sessions.values().filter(|session| session.opening == Opening::Granted);
-        self.funds.allowance.saturating_sub(granted.count())
+        self.funds.allowance.saturating_sub(self.granted_openings())
+    }
+
+    fn granted_openings(&self) -> usize {
+        self.sessions.values().filter(|session| session.opening == Opening::Granted).count()
     }
 
     /// Grants a session the channel that it has asked for, or closes it if it is no use without one.
@@ -365,6 +377,7 @@ impl Pool {
             is_on_its_way
                 && competes
                 && Some(id) != asking
+                && session.via.is_none()
                 && !self.is_exit(id)
                 && !self.leads_to_exit(id)
         };
@@ -373,12 +386,18 @@ impl Pool {
 
     /// Whether a busy client's connections all hang on one first hop, with no other to resume by.
     fn wants_spare_first_hop(&self, besides: Option<SessionId>, search: Search) -> bool {
-        let is_direct = |id: &SessionId| self.sessions[id].via.is_none() && Some(*id) != besides;
-        search.to.is_none()
+        search.tally.has_sole_first_hop
             && self.is_busy(search.clock)
-            && self.paths().any(|path| self.is_open(path) && self.sessions[&path].via.is_some())
-            && self.direct_sessions().filter(|id| is_direct(id) && self.is_open(*id)).count() < 2
             && self.first_hops_coming(besides, search) == 0
+    }
+
+    fn has_sole_first_hop(&self, besides: Option<SessionId>) -> bool {
+        let is_paid_for = |&id: &SessionId| {
+            Some(id) != besides
+                && (self.is_open(id) || self.sessions[&id].opening == Opening::Granted)
+        };
+        self.paths().any(|path| self.is_open(path) && self.sessions[&path].via.is_some())
+            && self.direct_sessions().filter(is_paid_for).count() < 2
     }
 
     /// Relays to connect to directly.
@@ -516,7 +535,10 @@ impl Pool {
             let good = self.tally(standing, None, clock).good;
             let is_standing = self.is_exit(id) && self.relay_of(id).serves(None);
             let idle_until = self.sessions[&id].since + Liveness::KEEPALIVE;
-            if !self.waiters.is_empty() {
+            if self.sessions[&id].via.is_some() && !self.is_exit(id) {
+                // Its relay has stopped being an exit, and can be a first hop only once this is closed.
+                self.close(id, Closing::Unneeded, clock.now);
+            } else if !self.waiters.is_empty() {
                 return;
             } else if self.sessions[&id].is_detour && good > 1 && clock.has_reached(idle_until) {
                 self.close(id, Closing::Unneeded, clock.now);

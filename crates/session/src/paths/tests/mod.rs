@@ -247,6 +247,39 @@ fn a_download_outlives_its_first_hop_and_the_clients_address() {
     }
 }
 
+/// Kills a long download's first hop while the ledger is away, and returns whether the download ends.
+fn outlives_its_first_hop_without_the_ledger(world: &mut World) -> bool {
+    world.download("video.example", 40 * MB);
+    world.run(14 * SECOND);
+    world.is_ledger_up = false;
+    let first_hop = world.route()[0];
+    world.relays[first_hop].state = State::Down;
+    world.finish(4 * SECOND).is_some()
+}
+
+#[test]
+fn a_relay_that_has_stopped_being_an_exit_is_not_taken_for_a_spare_first_hop() {
+    for seed in 0..5 {
+        let mut world = World::new(Hops::Two, &[volunteer(20.0), exit(20.0), exit(20.0)], seed);
+        world.download("first.example", 100 * MB);
+        world.run(5 * SECOND);
+        let [_, former_exit] = world.route()[..] else { panic!("{:?}", world.dials) };
+        world.relays[former_exit].is_exit = false;
+        world.finish(HOUR).unwrap();
+        assert!(outlives_its_first_hop_without_the_ledger(&mut world), "{:?}", world.dials);
+    }
+}
+
+#[test]
+fn a_long_download_has_a_spare_first_hop_though_the_fee_allowance_is_spent() {
+    let mut world = World::new(Hops::Two, &[exit(20.0), volunteer(20.0), volunteer(20.0)], 0);
+    (0..5).for_each(|_| world.prepay(0));
+    world.fetch("news.example", 2 * MB);
+    world.run(60 * SECOND);
+    assert_eq!(world.channels.len(), 6, "a page is not worth it");
+    assert!(outlives_its_first_hop_without_the_ledger(&mut world), "{:?}", world.dials);
+}
+
 #[test]
 fn a_connection_that_keeps_going_silent_is_redialled_less_and_less_often() {
     let mut world = busy(Hops::One, &[exit(20.0)], 0);
