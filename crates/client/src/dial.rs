@@ -201,16 +201,16 @@ impl Dialer {
 
     /// Waits for a path whose exit allows the destination. One is built if the others do not.
     async fn wait_for_slot(&self, to: &Destination) -> Result<Slot, ConnectError> {
-        if let Some(slot) = self.paths.assign(to, &[]) {
-            return Ok(slot);
-        }
-        if !self.paths.knows_exit_for(to) {
+        let has_path = || self.paths.has_path(Some(to), &[]).then_some(());
+        if has_path().is_none() && !self.paths.knows_exit_for(to) {
             self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await?;
             timeout(PATH_TIMEOUT, self.directory.discover(Discovery::Ask)).await.ok();
             if !self.paths.knows_exit_for(to) {
                 return Err(ConnectError::NoExit);
             }
         }
+        self.wait_for(Some(to), has_path).await?;
+        self.tasks.stopping.run_until_cancelled(self.paths.defer(to)).await;
         self.wait_for(Some(to), || self.paths.assign(to, &[])).await
     }
 

@@ -167,6 +167,14 @@ impl Paths {
         })
     }
 
+    /// Waits if the pool would rather put a connection on a path that is about to open.
+    pub async fn defer(&self, to: &Destination) {
+        if self.state.lock().pool.defer(to, Instant::now()) {
+            self.wake();
+            self.until(|| (!self.state.lock().pool.is_deferring()).then_some(())).await;
+        }
+    }
+
     /// Has a path built without delay, for as long as the guard lives.
     pub fn add_waiter(&self, to: Option<Destination>) -> Waiter<'_> {
         let id = self.state.lock().pool.add_waiter(to);

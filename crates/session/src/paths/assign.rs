@@ -129,7 +129,7 @@ impl Pool {
         self.used = now;
         let mut paths: Vec<_> = self.eligible(Some(to), tried).collect();
         let pin = self.pins.get(&to.site).copied();
-        let home = pin.and_then(|pin| self.session_with(pin.exit));
+        let home = self.home(&to.site);
         let is_home_eligible = home.is_some_and(|home| paths.contains(&home));
         self.rank(&mut paths, |_| 0);
         paths.truncate(self.settings.paths);
@@ -254,7 +254,12 @@ impl Pool {
         self.speed(path, ServiceRecord::speed).is_some()
     }
 
-    fn eligible(
+    /// The session with the exit that a site has been using.
+    pub(super) fn home(&self, site: &str) -> Option<SessionId> {
+        self.session_with(self.pins.get(site)?.exit)
+    }
+
+    pub(super) fn eligible(
         &self,
         to: Option<&Destination>,
         besides: &[SessionId],
@@ -268,7 +273,7 @@ impl Pool {
         self.quality(path, ServiceRecord::speed) / (1 + rivals) as f64
     }
 
-    fn rivals(&self, path: SessionId, site: &str, now: Instant) -> usize {
+    pub(super) fn rivals(&self, path: SessionId, site: &str, now: Instant) -> usize {
         let connections = self.sessions[&path].connections.values();
         let active = connections.filter(|other| now < other.active + 2 * Stopwatch::LAP);
         active

@@ -22,6 +22,7 @@
 
 mod assign;
 mod backoff;
+mod defer;
 mod delivery;
 mod demand;
 mod funds;
@@ -45,6 +46,7 @@ use tollgate_runtime::Instant;
 pub use self::assign::{Assignment, ConnectionEvent, Destination, Stall, WaiterId};
 use self::assign::{Connection, Pin};
 use self::backoff::{Backoff, Clock};
+use self::defer::Batch;
 pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
 use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
@@ -75,6 +77,8 @@ pub struct Pool {
     used: Instant,
     /// Bytes downloaded over the last epoch or so, and when that was computed.
     recent_bytes: (f64, Instant),
+    /// The last batch of connections that found every path in use.
+    batch: Option<Batch>,
     /// The shortest timeout among the sessions, which stands in for that of a relay not yet reached.
     usual_timeout: Duration,
     /// [`delivery::MODEST_SPEED`], or less once several paths have shown the user's own link to be slower.
@@ -343,6 +347,7 @@ impl Pool {
             discovery: Discovery::None,
             used: now,
             recent_bytes: (0.0, now),
+            batch: None,
             usual_timeout: Liveness::MIN_TIMEOUT,
             modest_speed: delivery::MODEST_SPEED,
             demand: Demand::default(),

@@ -83,6 +83,10 @@ impl Pool {
                 self.connect(step.relay, step.via, clock.now);
             }
         }
+        if self.is_deferring() {
+            let tally = self.tally(&goals[0], None, clock);
+            self.review_deferral(tally.good < self.settings.paths && tally.prompt > 0, clock);
+        }
         self.close_surplus(&goals, clock);
         self.consider_discovery(&goals[0], clock);
     }
@@ -110,9 +114,11 @@ impl Pool {
         goals
     }
 
-    /// Whether it has lately downloaded as much as another channel would cost.
+    /// Whether it has lately downloaded as much as another channel would cost, or from more sites at
+    /// once than it had paths.
     fn is_busy(&self, clock: &Clock) -> bool {
         self.recent_bytes(clock.now) >= self.params.open_fee.buys().0 as f64
+            || self.has_recent_batch(clock.now)
     }
 
     /// Counts the paths, leaving out those that depend on the session `without`.

@@ -45,12 +45,42 @@ fn parallel_downloads_from_different_sites_add_up_three_relays() {
 }
 
 #[test]
+fn a_new_clients_first_batch_of_downloads_adds_up_three_relays() {
+    for (sites, idle_seconds) in [(3, 0), (3, 5), (6, 0), (6, 5), (9, 5), (12, 5)] {
+        let mut world = World::new(Hops::Auto, &[exit(20.0); 3], sites);
+        world.run(idle_seconds * SECOND);
+        for site in 0..sites {
+            world.download(&format!("{site}.example"), 50 * MB);
+        }
+        let mbps = (sites * 400) as f64 / world.finish(HOUR).unwrap().as_secs_f64();
+        assert!(mbps > 50.0, "{mbps} Mbps from {sites} sites");
+    }
+}
+
+#[test]
+fn a_page_waits_for_a_third_path_only_briefly_and_once_and_if_one_is_coming() {
+    for (relays, is_ledger_up, most_seconds) in [(2, true, 0.4), (3, true, 1.8), (3, false, 2.4)] {
+        let mut world = World::new(Hops::Auto, &vec![exit(20.0); relays], 0);
+        world.run(5 * SECOND);
+        world.is_ledger_up = is_ledger_up;
+        let [first, second] = [0, 1].map(|page| {
+            (0..6).for_each(|site| world.download(&format!("{page}-{site}.example"), 10_000));
+            world.finish(HOUR).unwrap().as_secs_f64()
+        });
+        assert!(first <= most_seconds && second <= 0.2, "{relays} relays: {first} s, {second} s");
+    }
+}
+
+#[test]
 fn sites_that_began_on_two_paths_spread_to_the_third() {
-    let mut world = World::new(Hops::Auto, &[exit(20.0); 3], 0);
+    let unknown = Relay { is_known: false, ..exit(20.0) };
+    let mut world = World::new(Hops::Auto, &[exit(20.0), exit(20.0), unknown], 0);
     world.run(5 * SECOND);
     let mut round = || {
         (0..6).for_each(|site| world.download(&format!("{site}.example"), 10 * MB));
-        480.0 / world.finish(HOUR).unwrap().as_secs_f64()
+        world.run(SECOND);
+        world.relays[2].is_known = true;
+        480.0 / (SECOND + world.finish(HOUR).unwrap()).as_secs_f64()
     };
     let mbps = [round(), round(), round()];
     assert!(mbps[0] < 41.0 && mbps[1] > 50.0 && mbps[2] > 50.0, "{mbps:?}");

@@ -70,6 +70,8 @@ struct Download {
     site: String,
     left: u64,
     is_answered: bool,
+    /// `None` until there is a path, and the pool has been asked.
+    is_deferred: Option<bool>,
     waiter: Option<WaiterId>,
     place: Option<(Assignment, Stopwatch)>,
 }
@@ -163,6 +165,7 @@ impl World {
             site: site.into(),
             left: bytes,
             is_answered: false,
+            is_deferred: None,
             waiter: None,
             place: None,
         });
@@ -459,6 +462,12 @@ impl World {
     fn place(&mut self, download: &mut Download) {
         let to =
             Destination { host: download.site.clone(), port: 443, site: download.site.clone() };
+        if self.pool.has_path(Some(&to), &[])
+            && *download.is_deferred.get_or_insert_with(|| self.pool.defer(&to, self.now))
+            && self.pool.is_deferring()
+        {
+            return;
+        }
         let Some(at) = self.pool.assign(&to, &[], self.now) else {
             download.waiter.get_or_insert_with(|| self.pool.add_waiter(Some(to)));
             return;

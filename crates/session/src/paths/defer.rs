@@ -1,0 +1,63 @@
+//! Holds a few new connections back for a path that is about to open.
+//!
+//! A connection cannot change its exit. So downloads that begin together, before the client has all of
+//! its paths, would stay on too few of them to their end. A new site that finds another downloading
+//! on every path is the first sign of such a batch. It makes the client busy, and the batch's share for
+//! the missing paths is *deferred* until they open. Most batches are only web pages, so the wait is
+//! short, and comes at most once an epoch, and only while a path really is being built.
+
+use std::time::Duration;
+
+use tollgate_runtime::Instant;
+
+use super::backoff::Clock;
+use super::{Destination, Pool};
+use crate::Liveness;
+
+/// A dial and the opening of a channel, when both are prompt.
+const LONGEST_DEFERRAL: Duration = Liveness::MIN_TIMEOUT.saturating_mul(2);
+
+/// Connections to several sites that began together.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Batch {
+    began: Instant,
+    /// How many of them are waiting. It is zero once the wait is over.
+    deferred: usize,
+}
+
+impl Pool {
+    /// Whether a new connection should wait until [`Self::is_deferring`] is false, and be assigned then.
+    pub fn defer(&mut self, to: &Destination, now: Instant) -> bool {
+        let paths: Vec<_> = self.eligible(None, &[]).filter(|&path| self.is_good(path)).collect();
+        let missing = self.settings.paths.saturating_sub(paths.len());
+        let least_rivals = paths.iter().map(|&path| self.rivals(path, &to.site, now)).min();
+        let share = missing * least_rivals.unwrap_or(0);
+        if share == 0 || self.home(&to.site).is_some() {
+            return false;
+        }
+        if !self.has_recent_batch(now) {
+            self.batch = Some(Batch { began: now, deferred: 1 });
+            return true;
+        }
+        let batch = self.batch.as_mut().filter(|batch| (1..share).contains(&batch.deferred));
+        batch.map(|batch| batch.deferred += 1).is_some()
+    }
+
+    /// Whether deferred connections have to wait on.
+    pub fn is_deferring(&self) -> bool {
+        self.batch.is_some_and(|batch| batch.deferred > 0)
+    }
+
+    pub(super) fn has_recent_batch(&self, now: Instant) -> bool {
+        self.batch.is_some_and(|batch| now < batch.began + self.epoch())
+    }
+
+    /// Ends the wait if it has been long enough, or there is no path to wait for.
+    pub(super) fn review_deferral(&mut self, is_path_coming: bool, clock: &Clock) {
+        if let Some(batch) = &mut self.batch
+            && (!is_path_coming || clock.has_reached(batch.began + LONGEST_DEFERRAL))
+        {
+            batch.deferred = 0;
+        }
+    }
+}
