@@ -60,3 +60,26 @@ pub fn start(parts: usize) -> anyhow::Result<Vec<Child>> {
     };
     (1..parts).map(start).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Changes, Form, Scenario};
+
+    #[test]
+    fn no_part_has_more_members_than_it_has_files_for() {
+        let text = include_str!("../../../../scenarios/market.toml");
+        let all = Population::of(&Scenario::parse(text, Form::Live, &Changes::default()).unwrap());
+        assert_eq!([1 << 20, 20_000].map(|most_files| count(&all, most_files)), [1, 2]);
+        for most_files in [1024, 4096, 20_000] {
+            let layout = Layout { hosts: count(&all, most_files), here: 0 };
+            let mut files = vec![0; layout.hosts];
+            for member in all.members() {
+                let is_user = matches!(member, crate::population::Member::User(_));
+                files[layout.host_of(&all, member)] +=
+                    if is_user { FILES_PER_USER + TRANSFERS_AT_ONCE } else { FILES_PER_NODE };
+            }
+            assert!(files.iter().all(|&needed| needed < most_files), "{files:?}");
+        }
+    }
+}
