@@ -83,4 +83,4 @@ The goal of none is not met. No seed of those 15,000 broke a property on money, 
   other draws, which is among the 200 that the tests run). A window sized by rate, as uploads now have, is the likely fix.
 - **A link's first congestion** can still cost a connection after one redial has timed out. We saw it in two redraws and one other draw.
 - **A regression.** A client that is switched from `"auto"` to two hops on a network with one exit now takes that exit back and abandons channels, which spends its fee allowance. It then has no
-  spare first hop, and buying one waits. The outside check that kills first hops in turn stalled for 2.1 to 2.9 s in 5 runs of 36, against a limit of 2 s that it always met before.
+  spare first hop, and buying one waits. The outside check that kills first hops in turn stalled for 2.1 to 2.9 s in 5 runs of 36, against a limit of 2 s that it always met before. [The cause was another](spare-paths.md), and it is fixed.
