@@ -25,6 +25,10 @@ low-credit = Your credit is running low.
 credit-advice = Ask a friend for a gift now, or have credit sent to your account, which is shown below.
 no-relay = No relay is answering.
 no-relay-advice = Check your internet connection. If it works, the relays that you know may be blocked: ask a friend for a new invitation, and paste it under “Add credit”. Your credit is safe.
+upgrade-advised = There is a newer version of Tollgate. This one still works.
+upgrade-due = This version of Tollgate may stop working on { $date }.
+upgrade-overdue = This version of Tollgate is too old for the network.
+upgrade-advice = Get the new version from where you got this one, or from a friend. Your credit and settings stay as they are.
 locked = This page is read-only.
 locked-advice = To make changes, open the link that Tollgate printed when it started.
 

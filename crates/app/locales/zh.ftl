@@ -23,6 +23,10 @@ low-credit = 你的额度快用完了。
 credit-advice = 请现在向朋友要一份赠礼，或请对方把额度转到下方所示的账户。
 no-relay = 没有中继响应。
 no-relay-advice = 请检查网络连接。如果网络正常，你已知的中继可能被封锁了：请向朋友要一份新的邀请，并粘贴到“添加额度”中。你的额度不会丢失。
+upgrade-advised = Tollgate 已有新版本。当前版本仍可使用。
+upgrade-due = 此版本的 Tollgate 可能在 { $date } 停止工作。
+upgrade-overdue = 此版本的 Tollgate 对网络来说已过旧。
+upgrade-advice = 请从你获取此版本的地方或向朋友获取新版本。你的额度和设置都会保留。
 locked = 此页面为只读。
 locked-advice = 如需更改，请打开 Tollgate 启动时显示的链接。
 

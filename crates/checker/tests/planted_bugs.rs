@@ -305,6 +305,7 @@ impl World {
             payouts: Tree::new(&[row]).root(),
             probes: Tree::new(&[&measurement]).root(),
             supply: Supply { staked, held, ..Supply::default() },
+            version: Version::FIRST,
         };
         self.previous = summary.root();
         let certified = self.authority.certify(summary.clone());
@@ -388,6 +389,8 @@ impl World {
             epoch_ends: Timestamp(epoch.next().0 * EPOCH_MS),
             settled: epoch.previous(),
             outcomes: Digest::ZERO,
+            version: Version::FIRST,
+            upgrade_at: None,
         };
         let outcome = Outcome { transaction: transaction.digest(), result };
         let proof = self.authority.prove(outcome, checkpoint);

@@ -92,6 +92,8 @@ impl Run {
             epoch_ends: Timestamp(60_000),
             settled: None,
             outcomes: Digest::ZERO,
+            version: Version::FIRST,
+            upgrade_at: None,
         };
         let outcome = Outcome { transaction: query.digest(), result };
         let reply = Ok(Response::Proof(self.authority.prove(outcome, checkpoint)));

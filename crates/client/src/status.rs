@@ -1,7 +1,9 @@
 //! A client at one moment. Its page, its metrics and `/v1/status` are all made from this.
 
 use serde::Serialize;
-use tollgate_protocol::{AccountId, ByteCount, Epoch, NetworkId, Rate, RelayId};
+use tollgate_protocol::{
+    AccountId, ByteCount, Epoch, NetworkId, Rate, RelayId, UpgradeNotice, Version,
+};
 use tollgate_session::paths::Health;
 use tollgate_wallet::Balance;
 
@@ -20,6 +22,8 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Whether that was an empty wallet.
     pub is_out_of_credit: bool,
+    /// Whether this program is out of date.
+    pub upgrade: Option<UpgradeNotice>,
     /// Its credit.
     pub balance: Balance,
     /// Its paths, the one that a new site would get first.
@@ -60,6 +64,8 @@ pub struct HopStatus {
     pub relay: RelayId,
     /// Its verified score, if it has one.
     pub score_bps: Option<Rate>,
+    /// The protocol version that is spoken with it.
+    pub version: Version,
     /// What its channels can still pay for.
     pub prepaid_bytes: ByteCount,
 }

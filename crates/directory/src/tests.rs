@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    BridgeSecret, Checkpoint, Contact, Digest, Outcome, RoutedPrefix, SecretKey,
+    BridgeSecret, Checkpoint, Contact, Digest, Outcome, RoutedPrefix, SecretKey, Version,
 };
 
 use super::*;
@@ -61,6 +61,8 @@ impl World {
             epoch_ends: NOW,
             settled: None,
             outcomes: Digest::ZERO,
+            version: Version::FIRST,
+            upgrade_at: None,
         };
         Discover { pass: self.authority.prove(outcome, checkpoint) }
     }

@@ -61,6 +61,8 @@ pub fn checkpoint() -> Checkpoint {
         epoch_ends: Timestamp(16_000),
         settled: Some(Epoch(0)),
         outcomes: Digest::ZERO,
+        version: Version::FIRST,
+        upgrade_at: None,
     }
 }
 

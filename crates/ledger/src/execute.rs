@@ -47,6 +47,8 @@ impl Ledger {
         }
         if let Some(span) = run.state.clock.conclude(params, block, run.saved) {
             run.settle(span);
+            // This comes last, so that a program which knows only the old rules can run all of the block.
+            run.state.upgrades.count(params, span.epoch, &run.state.validators);
         } else if last.is_none() {
             run.freeze();
         } else if let Some(settled) = run.state.clock.claiming().previous() {
@@ -64,6 +66,8 @@ impl Ledger {
             epoch_ends: state.clock.running().end,
             settled: state.clock.claiming().previous(),
             outcomes: tree.root(),
+            version: state.upgrades.version(),
+            upgrade_at: state.upgrades.upgrade_at(),
         });
         Executed { outcomes, paid, tree, checkpoint, events }
     }
@@ -82,7 +86,7 @@ pub(crate) struct BlockRun<'a> {
 }
 
 impl BlockRun<'_> {
-    fn transaction(&mut self, Checked { digest, body }: &Checked) -> Outcome {
+    fn transaction(&mut self, Checked { digest, body, .. }: &Checked) -> Outcome {
         let result = match body {
             Err(refusal) => Err(*refusal),
             Ok(Body::Claims { sender, receipts, close }) => {

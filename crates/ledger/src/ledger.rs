@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
     Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, RelayId, Role, Supply,
-    Timestamp, ValidatorId,
+    Timestamp, ValidatorId, Version,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -16,6 +16,7 @@ use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::stakes::{Entry, Stakes};
+use crate::upgrades::Upgrades;
 use crate::validators::Validators;
 use crate::{Candidate, Lookup};
 
@@ -73,6 +74,7 @@ state! {
         pub checkpoint: Option<Checkpoint>,
         /// The root of the last settled epoch.
         pub root: Option<Digest>,
+        pub upgrades: Upgrades,
         pub clock: Clock,
         pub issued: Amount,
         pub fees: Amount,
@@ -136,6 +138,24 @@ impl Ledger {
     /// anyone has. Every validator must say the same before the same block.
     pub fn follow_committee(&mut self, committee: &[ValidatorId], incoming: &[ValidatorId]) {
         self.state.validators.follow(committee, incoming);
+    }
+
+    /// Takes the next block's leader at its word that it knows the protocol up to `version`. Every
+    /// validator must say the same before the same block.
+    pub fn signal(&mut self, leader: ValidatorId, version: Version) {
+        if self.in_committee(leader) {
+            self.state.upgrades.signal(leader, version);
+        }
+    }
+
+    /// The newest version that a validator has signalled in this epoch, or else the one in force.
+    pub fn signal_of(&self, id: ValidatorId) -> Version {
+        self.state.upgrades.signal_of(id)
+    }
+
+    /// The protocol version of the next block. A program that does not know it must not run that block.
+    pub fn version(&self) -> Version {
+        self.state.upgrades.version()
     }
 
     /// Who should be the committee, in order of id.
@@ -225,6 +245,7 @@ impl State {
             self.stakes.enter(founder.account(), Entry::Validator { endpoint: None }, Amount::ZERO);
         }
         self.validators = Validators::founded(founders);
+        self.upgrades.restart();
     }
 
     pub fn account(&self, id: AccountId) -> AccountState {

@@ -46,6 +46,7 @@ mod settle;
 mod snapshot;
 mod stakes;
 mod table;
+mod upgrades;
 mod validators;
 
 pub use block::{Block, Event, Executed, Settlement};

@@ -68,6 +68,7 @@ impl BlockRun<'_> {
             payouts: payout_tree.root(),
             probes: measurement_tree.root(),
             supply: self.state.supply(),
+            version: self.state.upgrades.version(),
         };
         self.state.root = Some(summary.root());
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };

@@ -7,7 +7,7 @@
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Checkpoint, Digest, Network};
+use tollgate_protocol::{Checkpoint, Digest, Network, UnknownVersion, Version};
 
 use crate::ledger::State;
 use crate::{FlushedNullifiers, Ledger};
@@ -28,15 +28,22 @@ pub enum BadSnapshot {
     Unbalanced,
     #[error("this is not the snapshot that the network's genesis names")]
     NotTheGenesis,
+    #[error(transparent)]
+    Outdated(#[from] UnknownVersion),
 }
 
-const HEADER: [u8; 16] = *b"tollgate/state/8";
+const HEADER: [u8; 16] = *b"tollgate/state/9";
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Snapshot {
     /// The last block that it includes.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.0.checkpoint
+    }
+
+    /// The protocol version of the next block.
+    pub fn version(&self) -> Version {
+        self.0.upgrades.version()
     }
 
     /// Gives up the nullifiers of past epochs. What is left is then the same on every validator, however
@@ -85,6 +92,7 @@ impl Ledger {
         // The new log counts its blocks from the start.
         if let Some(checkpoint) = &mut ledger.state.checkpoint {
             checkpoint.height = 0;
+            checkpoint.upgrade_at = None;
         }
         ledger.state.install_founders(network);
         Ok(ledger)

@@ -100,6 +100,13 @@ impl Validators {
         self.committee.union(&self.incoming).copied()
     }
 
+    /// Whether those who meet a condition are a quorum of the committee, and of any that is to take over.
+    pub fn has_quorum(&self, counts: impl Fn(&ValidatorId) -> bool) -> bool {
+        [&self.committee, &self.incoming].into_iter().all(|members| {
+            members.iter().filter(|&member| counts(member)).count() >= quorum(members.len())
+        })
+    }
+
     /// Records a member's vote for `subject`, in place of any vote against it.
     pub fn approve(
         &mut self,
@@ -219,7 +226,7 @@ impl Validators {
     fn add_vote(&mut self, voter: ValidatorId, subject: ValidatorId) -> bool {
         let voters = self.votes.entry(subject).or_default();
         voters.insert(voter);
-        let is_carried = voters.len() >= self.committee.len() - max_faults(self.committee.len());
+        let is_carried = voters.len() >= quorum(self.committee.len());
         if is_carried {
             self.votes.remove(&subject);
         }
@@ -253,6 +260,10 @@ impl Membership {
 
 fn max_faults(members: usize) -> usize {
     members.saturating_sub(1) / 3
+}
+
+fn quorum(members: usize) -> usize {
+    members - max_faults(members)
 }
 
 /// The smallest committee that tolerates as many faults as one of this size, and at least one.

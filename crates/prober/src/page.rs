@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
-use tollgate_protocol::{Amount, Bond, ProbeStatus, Role};
+use tollgate_protocol::{Amount, Bond, ProbeStatus, Role, Urgency};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
 
@@ -15,9 +15,14 @@ use crate::status::{EpochView, View};
 
 pub fn routes(prober: Arc<ProberState>) -> Router {
     let watched = prober.clone();
-    let health = move || watched.status.view().problem.map_or(Ok(()), Err);
+    let health = move || match view(&watched) {
+        View { upgrade: Some(notice), .. } if notice.urgency == Urgency::Overdue => {
+            Err(notice.to_string())
+        }
+        view => view.problem.map_or(Ok(()), Err),
+    };
     let common = tollgate_web::common_routes(prober.status.metrics(), health);
-    let status = async |State(prober): State<Arc<ProberState>>| Json(prober.status.view());
+    let status = async |State(prober): State<Arc<ProberState>>| Json(view(&prober));
     Router::new()
         .route("/", get(home))
         .route("/v1/status", get(status))
@@ -26,7 +31,7 @@ pub fn routes(prober: Arc<ProberState>) -> Router {
 }
 
 async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
-    let view = prober.status.view();
+    let view = view(&prober);
     let status = match (&view.problem, bond(&view)) {
         (Some(_), _) => badge(Tone::Bad, "not measuring"),
         (None, None) => badge(Tone::Warning, "bonding"),
@@ -44,6 +49,10 @@ async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
     page::page("prober", prober.uplink.network(), status, body)
 }
 
+fn view(prober: &ProberState) -> View {
+    View { upgrade: prober.uplink.upgrade_notice(), ..prober.status.view() }
+}
+
 fn bond(view: &View) -> Option<Bond> {
     view.account.as_ref()?.bonds.iter().find(|bond| bond.role == Role::Prober).copied()
 }
@@ -51,6 +60,7 @@ fn bond(view: &View) -> Option<Bond> {
 fn notices(prober: &ProberState, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     html! {
+        @if let Some(notice) = view.upgrade { (page::upgrade_notice(notice)) }
         @if let Some(problem) = &view.problem {
             (page::notice(Tone::Bad, problem, format_args!("This prober's account is {}.", prober.id.account().to_bech32m())))
         }

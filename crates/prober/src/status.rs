@@ -9,7 +9,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use tollgate_protocol::{AccountState, ByteCount, Epoch, ProbeStatus, Rate, RelayId, Report};
+use tollgate_protocol::{
+    AccountState, ByteCount, Epoch, ProbeStatus, Rate, RelayId, Report, UpgradeNotice,
+};
 
 use crate::{Plan, PlannedProbe};
 
@@ -31,6 +33,8 @@ pub struct Status {
 pub struct View {
     /// What stops the prober from working, if anything does.
     pub problem: Option<String>,
+    /// Whether this program is out of date.
+    pub upgrade: Option<UpgradeNotice>,
     /// As of the last draw.
     pub account: Option<AccountState>,
     /// Oldest first.

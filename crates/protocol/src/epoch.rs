@@ -5,7 +5,7 @@ use borsh::BorshSerialize;
 use crate::merkle::Path;
 use crate::{
     Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Measurement, Network, Predecessor,
-    Rate, RelayId, Statement, Timestamp,
+    Rate, RelayId, Statement, Timestamp, Version,
 };
 
 document! {
@@ -25,6 +25,8 @@ document! {
         pub probes: Digest,
         /// Where all the money was afterwards.
         pub supply: Supply,
+        /// The protocol version whose rules settled it.
+        pub version: Version,
     }
 
     /// One relay's row. What was held before, plus `signed_bytes`, equals `probe_bytes`,
@@ -79,7 +81,7 @@ document! {
 }
 
 impl Statement for EpochSummary {
-    const DOMAIN: &'static str = "tollgate/epoch/1";
+    const DOMAIN: &'static str = "tollgate/epoch/2";
 
     fn is_history_of(&self, earlier: &Predecessor) -> bool {
         self.epoch < earlier.unsettled

@@ -37,6 +37,7 @@ pub mod testing;
 mod transaction;
 mod units;
 mod validator_list;
+mod version;
 mod work;
 
 pub use account::BadAccount;
@@ -62,4 +63,5 @@ pub use signed::*;
 pub use transaction::*;
 pub use units::*;
 pub use validator_list::*;
+pub use version::*;
 pub use work::*;

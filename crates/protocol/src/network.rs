@@ -257,6 +257,7 @@ mod tests {
                 payouts: Digest::ZERO,
                 probes: Digest::ZERO,
                 supply: Supply::default(),
+                version: crate::Version::FIRST,
             };
             old.certify(summary).verify(&new).is_ok()
         };
@@ -273,6 +274,8 @@ mod tests {
             epoch_ends: Timestamp(1),
             settled: None,
             outcomes: Digest::ZERO,
+            version: crate::Version::FIRST,
+            upgrade_at: None,
         };
         assert!(old.certify(checkpoint).verify(&new).is_err());
         let note = old.note(&SecretKey::generate(), Generation(0), Denomination::SMALLEST);

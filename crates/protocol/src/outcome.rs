@@ -7,11 +7,11 @@
 use crate::merkle::Path;
 use crate::{
     Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
-    ProberId, PublicKey, Role, Statement, Timestamp,
+    Params, ProberId, PublicKey, Role, Statement, Timestamp, Version,
 };
 
 message! {
-    /// The ledger after one block.
+    /// The ledger after one block. No protocol version may change its encoding.
     #[derive(Copy)]
     pub struct Checkpoint {
         /// The block's place in the log.
@@ -26,6 +26,10 @@ message! {
         pub settled: Option<Epoch>,
         /// The Merkle root of the block's outcomes.
         pub outcomes: Digest,
+        /// The protocol version that the next block runs under.
+        pub version: Version,
+        /// The first epoch of the version after that, if a switch is announced.
+        pub upgrade_at: Option<Epoch>,
     }
 
     /// What came of one transaction.
@@ -148,13 +152,23 @@ document! {
 }
 
 impl Statement for Checkpoint {
-    const DOMAIN: &'static str = "tollgate/checkpoint/2";
+    const DOMAIN: &'static str = "tollgate/checkpoint/3";
 }
 
 impl Checkpoint {
     /// The epoch that has ended and is not settled, if there is one.
     pub fn closing(&self) -> Option<Epoch> {
         self.epoch.previous().filter(|ended| self.settled < Some(*ended))
+    }
+
+    /// When an epoch starts, if no outage stretches the epochs between then and now.
+    pub fn start_of(&self, epoch: Epoch, params: &Params) -> Timestamp {
+        let next = self.epoch.next();
+        let distance_ms = epoch.0.abs_diff(next.0).saturating_mul(params.epoch_ms);
+        if epoch >= next {
+            return self.epoch_ends.plus_ms(distance_ms);
+        }
+        Timestamp(self.epoch_ends.0.saturating_sub(distance_ms))
     }
 }
 

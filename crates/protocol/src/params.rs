@@ -37,6 +37,8 @@ document! {
         pub validator_stake: Amount,
         /// How long stake stays at risk after its owner leaves.
         pub unbond_epochs: u64,
+        /// How long a switch of protocol version is announced, unless every validator is ready for it.
+        pub notice_epochs: u64,
         /// The length of a generation of notes. A note buys things in its own and the next.
         pub generation_epochs: u64,
         /// For how many generations after its own a note can still be paid into an account.
@@ -77,6 +79,8 @@ impl Params {
             prober_stake: Amount(100_000_000_000),
             validator_stake: Amount(1_000_000_000_000),
             unbond_epochs: DAY,
+            // Epochs of under a minute are for tests, which cannot wait for 144.
+            notice_epochs: if epoch_ms < 60_000 { 3 } else { DAY },
             generation_epochs: 7 * DAY,
             redeem_generations: 52,
             committee_size: 9,
@@ -123,6 +127,7 @@ impl Params {
             self.closed_epochs,
             self.cap_epochs,
             self.hold_epochs,
+            self.notice_epochs,
             self.generation_epochs,
             self.redeem_generations,
             self.pull_epochs,

@@ -10,7 +10,7 @@ use crate::{
     AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
     Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt, Refusal,
     RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement, ValidatorId,
-    Verified,
+    Verified, Version,
 };
 
 message! {
@@ -267,9 +267,10 @@ impl Transaction {
         let mut notes = Note::verify_all(network, &notes).into_iter();
         let check = |(transaction, shape): (Self, Result<(), Refusal>)| {
             let digest = transaction.digest();
+            let version = transaction.version();
             let body =
                 shape.and_then(|()| transaction.into_body(network, &mut signatures, &mut notes));
-            Verified(Checked { digest, body })
+            Verified(Checked { digest, version, body })
         };
         transactions.into_iter().zip(shapes).map(check).collect()
     }
@@ -287,11 +288,12 @@ impl Transaction {
         let mut receipts = batch.verify().into_iter();
         let check = |transaction: Self| {
             let digest = transaction.digest();
+            let version = transaction.version();
             let claimed = transaction.claimed().len();
             let mut signatures =
                 once(true).chain(receipts.by_ref().take(claimed)).chain(repeat(true));
             let body = transaction.into_body(network, &mut signatures, &mut repeat(true));
-            Verified(Checked { digest, body })
+            Verified(Checked { digest, version, body })
         };
         transactions.into_iter().map(check).collect()
     }
@@ -376,6 +378,8 @@ fn all_of(verdicts: &mut impl Iterator<Item = bool>, count: usize) -> bool {
 pub struct Checked {
     /// The transaction's digest.
     pub digest: Digest,
+    /// The protocol version that introduced its kind.
+    pub version: Version,
     /// What it says, or why nobody said it.
     pub body: Result<Body, Refusal>,
 }

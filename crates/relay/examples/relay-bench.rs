@@ -106,8 +106,16 @@ async fn client(
     let time = Timestamp(0);
     let epoch_ends = Timestamp(60_000);
     let outcomes = Digest::ZERO;
-    let checkpoint =
-        Checkpoint { height: 1, time, epoch: Epoch(0), epoch_ends, settled: None, outcomes };
+    let checkpoint = Checkpoint {
+        height: 1,
+        time,
+        epoch: Epoch(0),
+        epoch_ends,
+        settled: None,
+        outcomes,
+        version: Version::FIRST,
+        upgrade_at: None,
+    };
     let proof = authority.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint);
     let tunnel = Tunnel::connect(&contact(relay), &TunnelOptions::default()).await?;
     let network = authority.network().clone();

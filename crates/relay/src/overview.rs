@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role};
+use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role, UpgradeNotice, Urgency};
 use tollgate_uplink::Uplink;
 
 use crate::carry::{Admission, Pipes};
@@ -32,6 +32,8 @@ pub struct Overview {
     pub exit: bool,
     /// What its operator should know, gravest first.
     pub notices: Vec<Notice>,
+    /// Whether this program is out of date. The notices say so too.
+    pub upgrade: Option<UpgradeNotice>,
     /// The speed that it registers.
     pub claim_bps: Rate,
     /// The speed that it holds itself to.
@@ -106,6 +108,7 @@ impl Overview {
             reachability: registration.reachability,
             exit: relay.is_exit,
             notices: Vec::new(),
+            upgrade: relay.uplink.upgrade_notice(),
             claim_bps: *relay.claim.borrow(),
             limit_bps: relay.scheduler.limit(),
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
@@ -119,6 +122,9 @@ impl Overview {
             statement,
             latest,
         };
+        if let Some(notice) = overview.upgrade {
+            overview.add_notice(notice.urgency == Urgency::Overdue, notice.what(), notice.advice());
+        }
         if status.has_heard_ledger && !status.is_ledger_reachable {
             let advice = "Users are still served, and their receipts are kept until it is back.";
             overview.add_notice(true, "The ledger is not answering.", advice);
@@ -138,6 +144,7 @@ impl Overview {
             overview.add_notice(false, format!("Users reach the relay {reachability}."), advice);
         }
         overview.add_score_notice();
+        overview.notices.sort_by_key(|notice| !notice.is_fault);
         overview
     }
 

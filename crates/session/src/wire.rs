@@ -8,6 +8,10 @@
 //! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see the tunnel crate's `punch` |
 //!
 //! A request that is turned down has a [`Denial`] as its status.
+//!
+//! A later protocol version only adds messages. The relay names its newest in [`VERSION_HEADER`], and
+//! the client then uses only what both know. The client never names its own, so a relay sends a later
+//! message only to a client that has used one. Nothing outside TLS depends on either's version.
 
 use std::marker::PhantomData;
 use std::net::SocketAddr;
@@ -18,11 +22,13 @@ use http::StatusCode;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Delivery, PriorityClaim, Proof, Receipt, Signature, Signed,
-    Statement,
+    Statement, Version,
 };
 
-/// The control stream. The number is the version of its messages.
+/// The control stream.
 pub const SESSION_PATH: &str = "/v4/session";
+/// On the answer to [`SESSION_PATH`], the newest protocol version that the relay knows.
+pub const VERSION_HEADER: &str = "version";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
 /// Keeps a relay that is behind NAT on call.
@@ -98,6 +104,20 @@ impl From<SocketAddr> for Target {
     fn from(address: SocketAddr) -> Self {
         Self::Host { host: address.ip().to_string(), port: address.port() }
     }
+}
+
+/// The answer that opens a control stream. Its version is two hexadecimal digits, which HPACK's Huffman
+/// code (RFC 7541, appendix B) always packs into two bytes. So its length is the same in every release.
+pub fn session_answer(newest: Version) -> http::Response<()> {
+    let answer = http::Response::builder().header(VERSION_HEADER, hex::encode([newest.0]));
+    answer.body(()).expect("hexadecimal digits are a valid header")
+}
+
+/// The newest version that both a relay, by its [`session_answer`], and a client that knows `own` speak.
+pub fn common_version<Body>(answer: &http::Response<Body>, own: Version) -> Version {
+    let header = answer.headers().get(VERSION_HEADER);
+    let named = header.and_then(|digits| hex::FromHex::from_hex(digits).ok());
+    named.map_or(Version::FIRST, |[newest]: [u8; 1]| Version(newest)).clamp(Version::FIRST, own)
 }
 
 /// A datagram as it goes in a stream: its length in two bytes, big-endian, and its payload (as in
@@ -395,6 +415,15 @@ mod tests {
         let mut deframer = Deframer::<FromClient>::default();
         deframer.push(&[255; 4]);
         assert!(matches!(deframer.pop(), Err(DecodeError::Oversized { .. })));
+    }
+
+    #[test]
+    fn a_session_speaks_the_older_ends_version() {
+        for (relay, client, common) in [(1, 2, 1), (2, 1, 1), (2, 2, 2), (255, 17, 17), (0, 2, 1)] {
+            let answer = session_answer(Version(relay));
+            assert_eq!(answer.headers()[VERSION_HEADER].len(), 2);
+            assert_eq!(common_version(&answer, Version(client)), Version(common));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tollgate_app::output::Output;
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
+use tollgate_protocol::{Amount, ByteCount, Digest, Epoch, Version};
 use tollgate_uplink::Uplink;
 
 use self::audit::Audit;
@@ -46,6 +46,12 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let progress = ProgressBar::new(epochs);
     for epoch in (0..epochs).map(Epoch) {
         let missing = || format!("no validator could prove epoch {epoch}");
+        // The rows of an unknown version would look like broken rules.
+        let known =
+            uplink.epoch(epoch).await.with_context(missing)?.version.check_known(Version::NEWEST);
+        known.with_context(|| {
+            format!("the epochs before {epoch} are sound, and the rest cannot be checked")
+        })?;
         let ((payouts, summary), (measurements, _)) =
             tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))
                 .with_context(missing)?;

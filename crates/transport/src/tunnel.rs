@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
     ByteCount, ChannelId, ChannelTerms, Contact, Delivery, Network, PriorityClaim, Proof, Receipt,
-    RelayId, SecretKey, Signed,
+    RelayId, SecretKey, Signed, Version,
 };
 use tollgate_session::wire::{self, Attach, Deframer};
 use tollgate_session::{
@@ -71,6 +71,8 @@ pub struct TunnelStatus {
     pub broken: bool,
     /// How promptly the relay answers.
     pub responsiveness: Responsiveness,
+    /// The newest protocol version that both ends know. It is the first until the relay has answered.
+    pub version: Version,
     /// Why it is over, if it is.
     pub ended: Option<TunnelError>,
 }
@@ -121,6 +123,7 @@ impl Tunnel {
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
                 timer: now,
+                version: Version::FIRST,
                 ended: None,
             }),
             timer_moved: Notify::new(),
@@ -250,7 +253,7 @@ impl Tunnel {
 
     /// How things stand.
     pub fn status(&self) -> TunnelStatus {
-        let State { session, ended, .. } = &*self.driver.state.lock();
+        let State { session, version, ended, .. } = &*self.driver.state.lock();
         TunnelStatus {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
@@ -260,6 +263,7 @@ impl Tunnel {
             overloaded: session.is_overloaded(),
             broken: self.driver.connection.legs.is_broken(),
             responsiveness: session.responsiveness(),
+            version: *version,
             ended: ended.clone(),
         }
     }
@@ -327,6 +331,8 @@ struct State {
     pings: VecDeque<oneshot::Sender<Duration>>,
     /// When the timer will next fire.
     timer: Instant,
+    /// No message of a later version may be sent.
+    version: Version,
     ended: Option<TunnelError>,
 }
 
@@ -343,7 +349,9 @@ impl Driver {
     }
 
     async fn listen(&self, answer: ResponseFuture) -> Result<(), TunnelError> {
-        let mut body = RelayConnection::granted(answer.await?)?;
+        let answer = answer.await?;
+        self.state.lock().version = wire::common_version(&answer, Version::NEWEST);
+        let mut body = RelayConnection::granted(answer)?;
         let mut messages = Deframer::default();
         while let Some(chunk) = body.data().await.transpose()? {
             body.flow_control().release_capacity(chunk.len())?;

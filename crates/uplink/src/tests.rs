@@ -11,7 +11,7 @@ use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, BlindSignature, BlindedNote, Certified, Challenge, Checkpoint, Denomination,
     Digest, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params,
-    Query, Refusal, SecretKey, Timestamp, Transaction, TxResult,
+    Query, Refusal, SecretKey, Timestamp, Transaction, TxResult, Version,
 };
 
 use crate::{CallError, GatewayKeys, Route, Uplink};
@@ -172,6 +172,8 @@ fn checkpoint(height: u64, time_ms: u64) -> Checkpoint {
         epoch_ends: Timestamp(60_000),
         settled: None,
         outcomes: Digest::ZERO,
+        version: Version::FIRST,
+        upgrade_at: None,
     }
 }
 

@@ -13,7 +13,9 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Checkpoint, Endpoint, Network, Sealed, Timestamp, Transaction};
+use tollgate_protocol::{
+    Checkpoint, Endpoint, Network, Sealed, Timestamp, Transaction, UpgradeNotice, Version,
+};
 
 use crate::clock::LedgerClock;
 use crate::{CallError, Direct, work};
@@ -37,7 +39,7 @@ struct Inner {
     routes: Mutex<Arc<[Arc<dyn Route>]>>,
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
-    clock: Mutex<Option<LedgerClock>>,
+    clock: Arc<Mutex<Option<LedgerClock>>>,
 }
 
 impl Uplink {
@@ -51,10 +53,12 @@ impl Uplink {
 
     /// An uplink over these routes. It starts with one at random, to spread the load.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
-        let preferred = AtomicUsize::new(tollgate_runtime::random::<u16>().into());
-        let routes = Mutex::new(routes.into());
-        let inner = Inner { network, routes, preferred, clock: Mutex::new(None) };
-        Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY }
+        Self::with_clock(network, routes, Arc::default())
+    }
+
+    /// An uplink with other routes, which shares this one's newest checkpoint.
+    pub fn sibling(&self, routes: Vec<Arc<dyn Route>>) -> Self {
+        Self::with_clock(self.network().clone(), routes, self.inner.clock.clone())
     }
 
     /// An uplink straight to these validators, from `source` if this machine has several addresses.
@@ -88,6 +92,11 @@ impl Uplink {
     /// The newest checkpoint that any call has seen.
     pub fn latest(&self) -> Option<Checkpoint> {
         self.inner.clock.lock().map(|clock| clock.latest)
+    }
+
+    /// Whether the newest checkpoint shows this program to be out of date.
+    pub fn upgrade_notice(&self) -> Option<UpgradeNotice> {
+        self.notice_in(&self.latest()?)
     }
 
     /// The ledger's time now, a little behind if anything, once any call has seen a checkpoint.
@@ -213,10 +222,19 @@ impl Uplink {
         Ok(responses)
     }
 
-    /// Takes note of a checkpoint that the caller has verified.
+    /// Takes note of a checkpoint that the caller has verified, and logs any news of an upgrade.
     pub fn observe(&self, checkpoint: Checkpoint) {
         let mut clock = self.inner.clock.lock();
-        clock.get_or_insert_with(|| LedgerClock::new(checkpoint)).observe(checkpoint);
+        let before = clock.and_then(|clock| self.notice_in(&clock.latest));
+        let clock = clock.get_or_insert_with(|| LedgerClock::new(checkpoint));
+        clock.observe(checkpoint);
+        // The estimate of a switch's time moves with every outage, and that is no news.
+        let gist = |notice: UpgradeNotice| (notice.wanted, notice.from_ms.is_some());
+        if let Some(notice) = self.notice_in(&clock.latest)
+            && before.map(gist) != Some(gist(notice))
+        {
+            tracing::warn!("{notice}");
+        }
     }
 
     /// Whether every other clone is gone.
@@ -226,6 +244,21 @@ impl Uplink {
 
     pub(crate) fn prefer_another_route(&self) {
         self.inner.preferred.fetch_add(1, Relaxed);
+    }
+
+    fn with_clock(
+        network: Network,
+        routes: Vec<Arc<dyn Route>>,
+        clock: Arc<Mutex<Option<LedgerClock>>>,
+    ) -> Self {
+        let preferred = AtomicUsize::new(tollgate_runtime::random::<u16>().into());
+        let routes = Mutex::new(routes.into());
+        let inner = Inner { network, routes, preferred, clock };
+        Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY }
+    }
+
+    fn notice_in(&self, tip: &Checkpoint) -> Option<UpgradeNotice> {
+        UpgradeNotice::for_node(Version::NEWEST, tip, self.network().params())
     }
 
     fn routes(&self) -> Arc<[Arc<dyn Route>]> {

@@ -37,7 +37,7 @@ impl Application for EngineAdapter {
         let Validator { context, mempool, admission, .. } = &*validator;
         let max_liars = context.committee().max_faults();
         let drained = admission.backlog(|backlog| backlog.drained(max_liars, context.now()));
-        Payload { drained, batches: mempool.select(ancestors) }.encode()
+        Payload { drained, signal: context.signal(), batches: mempool.select(ancestors) }.encode()
     }
 
     /// Only the end of an epoch, and its grace, wait for empty blocks.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Application, Engine, EngineState, Host, Inbox, Log, Watch};
-use tollgate_protocol::{Endpoint, Network, ValidatorId};
+use tollgate_protocol::{Endpoint, Network, UnknownVersion, ValidatorId, Version};
 
 use crate::admission::charges::Charges;
 use crate::admission::rate_limits::RateLimits;
@@ -13,7 +13,7 @@ use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
 use crate::application::EngineAdapter;
-use crate::context::{Context, Progress};
+use crate::context::{Context, Progress, Versions};
 use crate::execution::beacon::Draws;
 use crate::execution::executor::{self, Executor};
 use crate::execution::restart::{Carried, InitialState};
@@ -52,12 +52,14 @@ pub struct Setup {
     pub rate_limits: RateLimits,
     /// How much of the settled epochs it keeps.
     pub history: History,
+    /// The protocol versions that it has, and wants.
+    pub versions: Versions,
 }
 
 impl Validator {
     /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
     /// `genesis`. `launch` starts the engine, for this application and from that engine state.
-    pub fn start<O: Into<InitialState>, E>(
+    pub fn start<O: Into<InitialState>, E: From<UnknownVersion>>(
         setup: Setup,
         genesis: impl FnOnce() -> Result<O, E>,
         launch: impl FnOnce(
@@ -65,8 +67,9 @@ impl Validator {
             Option<EngineState>,
         ) -> Result<(Engine, Log, Inbox), E>,
     ) -> Result<Arc<Self>, E> {
-        let Setup { network, id, endpoints, host, disk, workers, rate_limits, history } = setup;
-        let (kept, loaded) = newest_sound(&network, &*disk);
+        let Setup { network, id, endpoints, host, disk, workers, rate_limits, history, versions } =
+            setup;
+        let (kept, loaded) = newest_sound(&network, &*disk, versions.known)?;
         let (resume, InitialState { ledger, carried }) = resume_from(loaded, genesis)?;
         let Carried { draw, catalogue, uncertified } = carried;
         let store = Arc::new(BatchStore::open(disk.clone()));
@@ -78,7 +81,9 @@ impl Validator {
         let committee = log.engine_state().committee().clone();
         let admitted = committee.members().into();
         let list = Arc::new(executor::list_of(&ledger, &committee));
-        let progress = Progress { tip, committee, admitted, list, executed_at: host.uptime() };
+        let signal = ledger.signal_of(id);
+        let progress =
+            Progress { tip, committee, admitted, list, signal, executed_at: host.uptime() };
         let charges = Charges::new(rate_limits, network.params(), host.random());
         let context = Arc::new(Context {
             progress: Watch::new(progress),
@@ -87,6 +92,8 @@ impl Validator {
             metrics: Metrics::default(),
             stop: CancellationToken::new(),
             me: id,
+            versions,
+            outdated: Watch::default(),
             network,
             host,
             disk,
@@ -161,16 +168,22 @@ pub(crate) fn resume_from<O: Into<InitialState>, E>(
     Ok((Some(engine_state), InitialState { ledger, carried }))
 }
 
-/// The snapshots worth keeping, and the last one's state.
-pub(crate) fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Loaded>) {
+/// The snapshots worth keeping, and the last one's state. One of a version that is not `known` is not
+/// damaged, and stays for the release that wrote it.
+pub(crate) fn newest_sound(
+    network: &Network,
+    disk: &dyn Disk,
+    known: Version,
+) -> Result<(Vec<Manifest>, Option<Loaded>), UnknownVersion> {
     let mut kept = snapshot::survey(network, disk);
     while let Some(newest) = kept.last() {
+        newest.version().check_known(known)?;
         if let Some(position) = newest.load(network, disk) {
-            return (kept, Some(position));
+            return Ok((kept, Some(position)));
         }
         tracing::warn!(height = newest.height(), "a snapshot is damaged, and is deleted");
         snapshot::delete(disk, newest.height());
         kept.pop();
     }
-    (kept, None)
+    Ok((kept, None))
 }

@@ -13,12 +13,13 @@ use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::Network;
+use tollgate_protocol::{Network, UnknownVersion, Version};
 use tollgate_web::ListenError;
 
 use crate::admission::rate_limits::RateLimits;
 use crate::api::server;
 use crate::assembly::{Setup, newest_sound, resume_from};
+use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
 use crate::storage::disk::{Disk, Folder};
 use crate::sync::epochs::History;
@@ -53,6 +54,8 @@ pub struct Config {
     /// How much of the settled epochs to keep.
     #[serde(default)]
     pub history: History,
+    /// Signal no later protocol version than this, so that a new release can be tried and taken back.
+    pub signal_at_most: Option<Version>,
     /// The pace of the log.
     #[serde(default)]
     pub timing: Timing,
@@ -96,8 +99,20 @@ pub enum StartError {
     Snapshot(#[from] BadSnapshot),
     #[error(transparent)]
     Export(#[from] ExportError),
+    #[error(transparent)]
+    Outdated(#[from] UnknownVersion),
     #[error("this network's genesis names a snapshot: set genesis_snapshot to a copy of it")]
     NoSnapshot,
+}
+
+/// Why a validator stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Stopped {
+    #[error(transparent)]
+    Engine(Stop),
+    #[error(transparent)]
+    Outdated(UnknownVersion),
 }
 
 impl Config {
@@ -114,6 +129,7 @@ impl Config {
             workers: None,
             rate_limits: RateLimits::default(),
             history: History::default(),
+            signal_at_most: None,
             timing: Timing::default(),
         }
     }
@@ -152,7 +168,7 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     let folder = Folder::of(&network, &config.data);
     let engine_folder = folder.path(ENGINE);
     let disk: Arc<dyn Disk> = Arc::new(folder);
-    let (_, loaded) = newest_sound(&network, &*disk);
+    let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
     let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
     let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
     let (handover, ledger) = restart::export(&network, &disk, origin, log)?;
@@ -188,6 +204,10 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         workers: workers.map_or(1, NonZeroUsize::get),
         rate_limits: config.rate_limits,
         history: config.history,
+        versions: Versions {
+            wanted: config.signal_at_most.unwrap_or(Version::NEWEST),
+            ..Versions::default()
+        },
     };
     let launch = |application, resume| {
         let network = network.clone();
@@ -207,7 +227,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             hooks.application.into_iter().fold(application, |inner, wrap| wrap(inner));
         Ok(tollgate_engine::start(engine, config.peers, &engine_folder, application)?)
     };
-    let validator = Validator::start(setup, || config.genesis(&network), launch)?;
+    let validator = Validator::start::<_, StartError>(setup, || config.genesis(&network), launch)?;
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |inner, wrap| wrap(inner));
     validator.context.spawn(server::serve(
         listener,
@@ -230,9 +250,10 @@ impl Handle {
         self.api
     }
 
-    /// Waits until it has stopped, which it does by itself only on a failure.
-    pub async fn stopped(&self) -> Stop {
-        self.validator.engine().stopped().await
+    /// Waits until it has stopped, which it does by itself only on a failure, or if it is out of date.
+    pub async fn stopped(&self) -> Stopped {
+        let stop = self.validator.engine().stopped().await;
+        self.validator.outdated().map_or(Stopped::Engine(stop), Stopped::Outdated)
     }
 
     /// Stops it, and lets go of its ports and its folder.

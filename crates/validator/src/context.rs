@@ -7,7 +7,9 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{Checkpoint, Network, ValidatorId, ValidatorList};
+use tollgate_protocol::{
+    Checkpoint, Network, UnknownVersion, UpgradeNotice, ValidatorId, ValidatorList, Version,
+};
 
 use crate::metrics::Metrics;
 use crate::storage::disk::Disk;
@@ -16,6 +18,9 @@ use crate::wire::message::PeerMessage;
 pub struct Context {
     pub network: Network,
     pub me: ValidatorId,
+    pub versions: Versions,
+    /// Set when the network has switched to rules that this validator does not know.
+    pub outdated: Watch<Option<UnknownVersion>>,
     pub host: Arc<dyn Host>,
     pub disk: Arc<dyn Disk>,
     pub engine: Engine,
@@ -28,6 +33,28 @@ pub struct Context {
     pub stop: CancellationToken,
 }
 
+/// The protocol versions that a validator has, and wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    /// The newest whose rules it has. Only a test has reason to name another than [`Version::NEWEST`].
+    pub known: Version,
+    /// The newest that it signals, if it knows that.
+    pub wanted: Version,
+}
+
+impl Default for Versions {
+    fn default() -> Self {
+        Self { known: Version::NEWEST, wanted: Version::NEWEST }
+    }
+}
+
+impl Versions {
+    /// What it tells the others that it is ready for.
+    pub fn signalled(self) -> Version {
+        self.known.min(self.wanted)
+    }
+}
+
 /// How far the executor has come.
 #[derive(Clone)]
 pub struct Progress {
@@ -38,6 +65,8 @@ pub struct Progress {
     pub admitted: Arc<[ValidatorId]>,
     /// The committee, as nodes are to be told of it.
     pub list: Arc<ValidatorList>,
+    /// The newest protocol version that the ledger counts this validator as ready for.
+    pub signal: Version,
     /// When the tip was executed, by [`Host::uptime`].
     pub executed_at: Duration,
 }
@@ -49,6 +78,30 @@ impl Context {
         self.host.spawn(Box::pin(async move {
             stop.run_until_cancelled(task).await;
         }));
+    }
+
+    /// Returns only if this validator knows a version that is in force. Otherwise the validator stops,
+    /// since it could only vote for what it cannot check, and answer from a state that has stood still.
+    pub async fn require(&self, version: Version) {
+        if let Err(unknown) = version.check_known(self.versions.known) {
+            self.outdated.set(Some(unknown));
+            self.engine.stop().await;
+            self.stop.cancel();
+            std::future::pending().await
+        }
+    }
+
+    /// What to signal in a block. An idle block has no payload, so nothing is said twice.
+    pub fn signal(&self) -> Option<Version> {
+        self.progress.read(|progress| {
+            let signal = self.versions.signalled().max(progress.tip.version);
+            (signal != progress.signal).then_some(signal)
+        })
+    }
+
+    /// What its operator should be told of a coming switch.
+    pub fn upgrade_notice(&self) -> Option<UpgradeNotice> {
+        UpgradeNotice::for_validator(self.versions.known, &self.tip(), self.network.params())
     }
 
     pub fn now(&self) -> Duration {

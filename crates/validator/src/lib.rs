@@ -39,7 +39,8 @@ pub mod wire;
 
 pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
-pub use config::{Config, Handle, Hooks, StartError, Wrapper, export, start};
+pub use config::{Config, Handle, Hooks, StartError, Stopped, Wrapper, export, start};
+pub use context::Versions;
 pub use execution::restart::{ExportError, Handover, InitialState};
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tollgate_engine::Engine;
-use tollgate_protocol::{Endpoint, Epoch, Timestamp, ValidatorId};
+use tollgate_protocol::{
+    Endpoint, Epoch, Timestamp, UnknownVersion, UpgradeNotice, ValidatorId, Version,
+};
 
 use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
@@ -75,6 +77,14 @@ pub struct Status {
     pub committee: Vec<ValidatorId>,
     /// Whom it has lately heard from.
     pub reachable: Vec<ValidatorId>,
+    /// The protocol version in force.
+    pub version: Version,
+    /// The first epoch of the next, if a switch is announced.
+    pub upgrade_at: Option<Epoch>,
+    /// The newest that this validator knows.
+    pub known_version: Version,
+    /// Whether it must be upgraded before that switch.
+    pub upgrade: Option<UpgradeNotice>,
 }
 
 impl Validator {
@@ -96,7 +106,16 @@ impl Validator {
             leader: engine.leader,
             committee: engine.committee,
             reachable: engine.reachable,
+            version: tip.version,
+            upgrade_at: tip.upgrade_at,
+            known_version: self.context.versions.known,
+            upgrade: self.context.upgrade_notice(),
         }
+    }
+
+    /// Why it has stopped, if that was for a protocol version that it does not know.
+    pub fn outdated(&self) -> Option<UnknownVersion> {
+        self.context.outdated.get()
     }
 
     /// Whether all of the network's history is on its disk.

@@ -8,7 +8,7 @@ use std::fmt::Display;
 use axum::response::Html;
 use maud::DOCTYPE;
 pub use maud::{Markup, html};
-use tollgate_protocol::Network;
+use tollgate_protocol::{Network, UpgradeNotice, Urgency};
 
 /// How something is going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,6 +172,12 @@ pub fn badge(tone: Tone, text: impl Display) -> Markup {
 /// What is wrong, and what to do about it.
 pub fn notice(tone: Tone, what: impl Display, advice: impl Display) -> Markup {
     html! { p.notice.(tone.class()) role="status" { strong { (what) } " " (advice) } }
+}
+
+/// Says that this program is out of date.
+pub fn upgrade_notice(upgrade: UpgradeNotice) -> Markup {
+    let tone = if upgrade.urgency == Urgency::Advised { Tone::Warning } else { Tone::Bad };
+    notice(tone, upgrade.what(), upgrade.advice())
 }
 
 fn grouped(value: u64) -> String {

@@ -11,7 +11,8 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tollgate_client::{Addresses, ConnectError};
+use tollgate_client::{Addresses, ConnectError, Status};
+use tollgate_protocol::Urgency;
 
 use super::state::{Running, Site};
 use super::visitor::Visitor;
@@ -21,6 +22,9 @@ pub fn routes(site: Arc<Site>) -> Router {
     registry.register_collector(Box::new(Metrics(site.clone())));
     let watched = site.clone();
     let health = move || match watched.client.get().ok_or(Site::NOT_JOINED)?.status() {
+        Status { upgrade: Some(notice), .. } if notice.urgency == Urgency::Overdue => {
+            Err(notice.to_string())
+        }
         status if status.ready => Ok(()),
         status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
     };

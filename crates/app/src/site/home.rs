@@ -4,7 +4,7 @@ use axum::response::Html;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use tollgate_client::{Client, Health, PathStatus, Status};
-use tollgate_protocol::{Amount, ByteCount, Epoch};
+use tollgate_protocol::{Amount, ByteCount, Epoch, UpgradeNotice, Urgency};
 use tollgate_wallet::{Balance, Wallet};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
@@ -61,6 +61,7 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
         ),
     ];
     let body = html! {
+        @if let Some(notice) = status.upgrade { (upgrade(visitor, notice)) }
         (warning(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))
@@ -80,6 +81,18 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
         badge(Tone::Bad, visitor.text("not-connected"))
     };
     visitor.page(&wallet.network().genesis().name, Some(state), body)
+}
+
+fn upgrade(visitor: &Visitor, notice: UpgradeNotice) -> Markup {
+    let (tone, what) = match notice.urgency {
+        Urgency::Advised => (Tone::Warning, "upgrade-advised"),
+        Urgency::Due => (Tone::Bad, "upgrade-due"),
+        Urgency::Overdue => (Tone::Bad, "upgrade-overdue"),
+    };
+    let deadline_ms = notice.from_ms.unwrap_or_default().0 as i64;
+    let deadline = Timestamp::from_millisecond(deadline_ms).unwrap_or_default();
+    let date = deadline.to_zoned(TimeZone::system()).strftime("%Y-%m-%d");
+    page::notice(tone, visitor.format(what, &[("date", &date)]), visitor.text("upgrade-advice"))
 }
 
 fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {

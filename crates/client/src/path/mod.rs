@@ -255,6 +255,7 @@ impl Paths {
             let describe = |(hop, status): (&&Hop, &tollgate_transport::TunnelStatus)| HopStatus {
                 relay: hop.relay,
                 score_bps: relays.get(&hop.relay).and_then(|entry| entry.score),
+                version: status.version,
                 prepaid_bytes: status.remaining,
             };
             let round_trip = statuses.last().and_then(|exit| exit.responsiveness.round_trip);
@@ -275,6 +276,7 @@ impl Paths {
             ready: state.pool.has_path(None, &[]),
             trouble: state.trouble.as_ref().map(ToString::to_string),
             is_out_of_credit: state.trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
+            upgrade: wallet.uplink().upgrade_notice(),
             balance,
             paths,
             known_relays: relays.len(),

@@ -114,7 +114,7 @@ impl Access {
         let validators =
             endpoints.iter().map(|endpoint| hooked(hook.as_ref(), direct(endpoint))).collect();
         let fallback = hooked(hook.as_ref(), Arc::new(gateway_keys.through(fallback)));
-        let account_uplink = Uplink::new(uplink.network().clone(), Vec::new());
+        let account_uplink = uplink.sibling(Vec::new());
         let access = Self {
             uplink,
             account_uplink,

@@ -12,5 +12,6 @@ mod prober_pay;
 mod probes;
 mod random;
 mod snapshots;
+mod upgrades;
 mod validators;
 mod world;

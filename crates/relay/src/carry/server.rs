@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
-use tollgate_protocol::IpPrefix;
+use tollgate_protocol::{IpPrefix, Version};
 use tollgate_runtime::net::TcpListener;
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
@@ -267,7 +267,7 @@ impl Server {
                 Some(rendezvous.stand_by(peer, request.into_body(), respond).map(|_| true).boxed())
             }
             (&Method::POST, wire::SESSION_PATH) if !peer.has_control.swap(true, Relaxed) => {
-                let send = respond.send_response(Response::new(()), false).ok();
+                let send = respond.send_response(wire::session_answer(Version::NEWEST), false).ok();
                 let serve = async move {
                     if let Some(send) = send {
                         control.serve(peer, request.into_body(), send).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use tollgate_protocol::{
     ChannelState, ChannelTerms, Checkpoint, Digest, Epoch, NetworkId, Params, Rate, Receipt,
-    RelayId, SecretKey, Timestamp,
+    RelayId, SecretKey, Timestamp, Version,
 };
 
 use super::*;
@@ -23,6 +23,8 @@ const CHECKPOINT: Checkpoint = Checkpoint {
     epoch_ends: Timestamp(60_000),
     settled: None,
     outcomes: Digest([0; 32]),
+    version: Version::FIRST,
+    upgrade_at: None,
 };
 const TIME: LedgerTime =
     LedgerTime { now: CHECKPOINT.time, epoch: CHECKPOINT.epoch, epoch_ends: CHECKPOINT.epoch_ends };

@@ -32,6 +32,8 @@ struct RelayTotals {
 pub enum BrokenRule {
     #[error("it does not follow from the epoch before")]
     Chain,
+    #[error("its protocol version is neither that of the epoch before, nor the next")]
+    Version,
     #[error("its money does not add up to what was issued")]
     Supply,
     #[error("its rows are out of order, or name a relay twice")]
@@ -91,6 +93,11 @@ impl Audit {
             Some(last) => summary.previous == last.root() && summary.start_ms == last.end_ms,
             None => summary.previous == Digest::ZERO,
         };
+        let is_in_step = self
+            .last
+            .as_ref()
+            .is_none_or(|last| (last.version..=last.version.next()).contains(&summary.version));
+        require(is_in_step, BrokenRule::Version)?;
         let length_ms = summary.end_ms.ms_since(summary.start_ms);
         require(follows && length_ms >= genesis.params.epoch_ms, BrokenRule::Chain)?;
         let issued = match (&self.last, genesis.snapshot) {
@@ -165,7 +172,7 @@ fn require(holds: bool, breach: BrokenRule) -> Result<(), BrokenRule> {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Supply, Timestamp};
+    use tollgate_protocol::{Supply, Timestamp, Version};
 
     use super::*;
 
@@ -181,6 +188,7 @@ mod tests {
             previous: Digest::ZERO,
             payouts: Digest::ZERO,
             probes: Digest::ZERO,
+            version: Version::FIRST,
             supply: Supply { staked: network.genesis().issued(), ..Supply::default() },
         };
         let row = Payout {

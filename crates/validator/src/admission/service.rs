@@ -124,6 +124,7 @@ impl Admission {
         from: Requester,
     ) -> Result<Proof, RpcError> {
         transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+        self.check_version(&transaction)?;
         let encoded = codec::encode(&transaction);
         if encoded.len() > Transaction::MAX_BYTES {
             return Err(RpcError::NotAdmitted(Refusal::Oversized));
@@ -176,11 +177,17 @@ impl Admission {
 
     /// Logs a transaction of this validator's own.
     pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
+        self.check_version(&transaction)?;
         let encoded = codec::encode(&transaction);
         let digest = transaction.digest();
         let waiting = Waiting::new(&transaction, encoded, digest, Sender::Validator);
         let answer = self.enqueue(&mut self.state.lock(), waiting, None, None)?;
         self.wait(answer).await
+    }
+
+    /// No validator votes for a batch with a transaction whose version is not in force.
+    fn check_version(&self, transaction: &Transaction) -> Result<(), RpcError> {
+        (transaction.version() <= self.context.tip().version).then_some(()).ok_or(RpcError::NotYet)
     }
 
     /// Queues again whatever a peer's batch turned out not to bring into the log.

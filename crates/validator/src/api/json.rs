@@ -84,9 +84,17 @@ async fn supply(api: State<ApiState>) -> Result<Json<Value>, Failure> {
 
 async fn validators(api: State<ApiState>) -> Result<Json<Value>, Failure> {
     api.validator.freshen().await?;
-    let candidates = api.validator.context.ledger.read().await.validators();
-    let row = |Candidate { id, stake, membership, votes, .. }| json!({ "id": id, "stake": stake, "membership": membership.name(), "votes": votes });
-    Ok(Json(candidates.into_iter().map(row).collect()))
+    let ledger = api.validator.context.ledger.read().await;
+    let row = |Candidate { id, stake, membership, votes, .. }| {
+        json!({
+            "id": id,
+            "stake": stake,
+            "membership": membership.name(),
+            "votes": votes,
+            "signal": ledger.signal_of(id),
+        })
+    };
+    Ok(Json(ledger.validators().into_iter().map(row).collect()))
 }
 
 async fn table<R: Listed>(

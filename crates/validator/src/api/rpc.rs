@@ -24,7 +24,9 @@ impl Validator {
     pub(crate) async fn answer_from(&self, request: Request, from: Requester) -> Reply {
         let context = &self.context;
         let limit = Duration::from_millis(rpc::WAIT_MS);
-        let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
+        let can_serve = context.engine.status().caught_up
+            && context.is_admitted(context.me)
+            && !context.stop.is_cancelled();
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             _ if !can_serve && !matches!(request, Request::Network | Request::Validators) => {

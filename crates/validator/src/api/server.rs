@@ -50,7 +50,7 @@ use crate::api::explorer;
 use crate::api::history::RecentTotals;
 use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
-use crate::validator::Validator;
+use crate::validator::{Status, Validator};
 
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
 const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
@@ -155,6 +155,8 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     let health = move || match watched.status() {
         status if !status.caught_up => Err("catching up".to_owned()),
         status if status.stalled => Err("no block has come lately: is there a quorum?".to_owned()),
+        // It is still well, but this is what its operator's alarm watches.
+        Status { upgrade: Some(notice), .. } => Err(notice.to_string()),
         _ => Ok(()),
     };
     let common = tollgate_web::common_routes(validator.context.metrics.registry(), health);

@@ -64,6 +64,8 @@ pub fn tip_of(ledger: &Ledger) -> Checkpoint {
         epoch_ends: Timestamp(0),
         settled: None,
         outcomes: Digest::ZERO,
+        version: ledger.version(),
+        upgrade_at: None,
     })
 }
 
@@ -89,6 +91,9 @@ pub fn apply(
 ) -> Executed {
     let members = before.committee().members();
     ledger.follow_committee(members, before.incoming());
+    if let Some(version) = payload.signal {
+        ledger.signal(block.proposer, version);
+    }
     let block = tollgate_ledger::Block {
         height: block.height,
         time: block.time,
@@ -120,6 +125,7 @@ impl Cursor<'_> {
             self.jump(manifest, loaded).await;
         }
         loop {
+            executor.context.require(executor.context.tip().version).await;
             let next = async {
                 let block = self.log.next().await?;
                 let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
@@ -219,6 +225,7 @@ impl Cursor<'_> {
         }
         self.log.acknowledge(&ledger.nominees());
         self.publish(&ledger);
+        log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants));
 
         self.unsaved_bytes += payload.size() as u64;
@@ -287,7 +294,8 @@ impl Cursor<'_> {
             backlog.follow(closing, relays, Duration::from_millis(params.grace_ms), now)
         });
         let list = Arc::new(list_of(ledger, &committee));
-        context.progress.set(Progress { tip, committee, admitted, list, executed_at: now });
+        let signal = ledger.signal_of(context.me);
+        context.progress.set(Progress { tip, committee, admitted, list, signal, executed_at: now });
     }
 
     /// Lets members and nominees connect, and returns who they are. Applicants may not.
@@ -298,6 +306,20 @@ impl Cursor<'_> {
         let endpoints = peers.into_iter().filter_map(|candidate| candidate.endpoint);
         self.executor.context.engine.locate(endpoints.collect());
         admitted
+    }
+}
+
+fn log_upgrade(context: &Context, before: &Checkpoint, after: &Checkpoint) {
+    if before.settled == after.settled {
+        return;
+    }
+    let next = before.version.next();
+    match (context.upgrade_notice(), after.upgrade_at) {
+        (Some(notice), Some(_)) => tracing::warn!("{notice}"),
+        _ if after.version == next => tracing::info!("protocol version {next} is in force"),
+        (_, upgrade_at) if upgrade_at == before.upgrade_at => {}
+        (_, Some(epoch)) => tracing::info!("protocol version {next} is due in epoch {epoch}"),
+        (_, None) => tracing::info!("protocol version {next} has lost its quorum, and is put off"),
     }
 }
 

@@ -17,7 +17,8 @@ use tollgate_ledger::{
     BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, Nullifier, Settlement, Snapshot,
 };
 use tollgate_protocol::{
-    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction, ValidatorId,
+    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction,
+    UnknownVersion, ValidatorId, Version,
 };
 
 use crate::execution::executor;
@@ -29,7 +30,7 @@ use crate::storage::segment::Damaged;
 use crate::sync::epochs;
 use crate::wire::batch::Payload;
 
-const HEADER: [u8; 19] = *b"tollgate/handover/2";
+const HEADER: [u8; 19] = *b"tollgate/handover/3";
 
 /// The state from which a network's log begins.
 pub struct InitialState {
@@ -67,6 +68,8 @@ pub enum ExportError {
     Empty,
     #[error("{0} is damaged or missing; copy it from another survivor's data folder")]
     Damaged(String),
+    #[error(transparent)]
+    Outdated(#[from] UnknownVersion),
 }
 
 impl From<Ledger> for InitialState {
@@ -84,6 +87,7 @@ impl InitialState {
         if named != Some(handover.digest()) {
             return Err(BadSnapshot::NotTheGenesis);
         }
+        handover.checkpoint.version.check_known(Version::NEWEST)?;
         Ok(Self { ledger: Ledger::inherit(network, from)?, carried: handover.carried })
     }
 }
@@ -189,6 +193,7 @@ pub(crate) fn export(
     let store = BatchStore::open(disk.clone());
     let params = network.params();
     while let Some(block) = log.peek() {
+        ledger.version().check_known(Version::NEWEST)?;
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
         let batches = payload.batches.iter().map(|entry| store.read(entry.digest, 0).pop());
         let Some(batches) = batches.collect::<Option<Vec<_>>>() else {
@@ -225,6 +230,7 @@ pub(crate) fn export(
         }
         log.acknowledge(&ledger.nominees());
     }
+    ledger.version().check_known(Version::NEWEST)?;
     carried.uncertified.retain(|settled| !epochs::is_stored(network, &**disk, settled.epoch()));
 
     // Flushing makes the result the same whichever snapshot the replay began from.

@@ -169,8 +169,14 @@ impl Mempool {
             let _thread = threads.acquire().await;
             let banned = this.origin(from, |origin| this.context.now() < origin.banned_until);
             if !banned
-                && checks.get_or_init(|| this.check(batch, Trust::Unverified)).await.is_some()
+                && let Some(checked) =
+                    checks.get_or_init(|| this.check(batch, Trust::Unverified)).await
             {
+                if validity::version_needed(checked) > this.context.tip().version {
+                    // An honest origin has seen the switch a moment sooner, and will offer it again.
+                    this.pool.lock().remove(digest);
+                    return;
+                }
                 return this.advance(vec![digest], Step::Checked);
             }
             this.pool.lock().remove(digest);
@@ -264,7 +270,11 @@ impl Mempool {
             stored.size == entry.size && Batch::is_live(stored.expires, block.height)
         };
         let valid = async |entry: Entry| {
-            self.open(entry.digest, block.proposer, Trust::Unverified).await.is_some()
+            let opened = self.open(entry.digest, block.proposer, Trust::Unverified).await;
+            let Some(checked) = opened else { return false };
+            let needed = validity::version_needed(&checked);
+            self.context.progress.until(|progress| progress.tip.version >= needed).await;
+            true
         };
         let verdicts = stream::iter(payload.batches.clone()).map(valid);
         join_all(payload.batches.iter().map(fits)).await.into_iter().all(|fits| fits)

@@ -1,6 +1,6 @@
 //! Which batches are valid. Every validator must decide this alike.
 
-use tollgate_protocol::{Action, Checked, Network, Query, Transaction, Verified};
+use tollgate_protocol::{Action, Checked, Network, Query, Transaction, Verified, Version};
 
 use crate::wire::batch::Batch;
 
@@ -9,14 +9,22 @@ pub const BATCH_COST_US: u64 = 18_000;
 
 /// Checks another validator's batch. It is valid if an honest validator could have made it: it is no
 /// more work than a queue gives at once, and has no transaction that would have been refused.
+///
+/// Nor may it have one that cannot be read here. A later release might read that, and would take its
+/// signatures to have been checked.
 pub fn check(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
     let transactions = batch.transactions();
     let before_last: u64 = transactions.iter().rev().skip(1).map(cost_us).sum();
-    if before_last >= BATCH_COST_US {
+    if before_last >= BATCH_COST_US || transactions.len() != batch.count() {
         return None;
     }
     let checked = Transaction::check_all(network, transactions);
     checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
+}
+
+/// The version that must be in force before these transactions may enter the log.
+pub fn version_needed(transactions: &[Verified<Checked>]) -> Version {
+    transactions.iter().map(|checked| checked.version).max().unwrap_or(Version::FIRST)
 }
 
 /// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
@@ -51,4 +59,21 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
     };
     (2 * SIGNATURE + cost) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{ValidatorId, codec};
+
+    use super::*;
+
+    #[test]
+    fn a_transaction_that_only_a_later_release_could_read_makes_a_batch_invalid() {
+        let authority = Authority::default();
+        let known = codec::encode(&Transaction::query(Query::Accounts(Vec::new())));
+        let batch = |contents: &[&[u8]]| Batch::new(ValidatorId([0; 32]), 0, contents);
+        assert!(check(authority.network(), &batch(&[&known])).is_some());
+        assert!(check(authority.network(), &batch(&[&known, &[u8::MAX]])).is_none());
+    }
 }

@@ -14,7 +14,7 @@ use tollgate_protocol::{
     RowProof, codec,
 };
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const CHECKSUM_BYTES: usize = 32;
 /// Committees name the same probers over and over, which the fastest level already finds.
 const ZSTD_LEVEL: i32 = 1;
@@ -194,7 +194,7 @@ fn split<'a>(
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Digest, Supply, Timestamp};
+    use tollgate_protocol::{Digest, Supply, Timestamp, Version};
 
     use super::*;
 
@@ -221,6 +221,7 @@ mod tests {
             payouts: Tree::new(&[row]).root(),
             probes: Tree::new::<Measurement>(&[]).root(),
             supply: Supply::default(),
+            version: Version::FIRST,
         });
         let file = |rows| {
             let payouts = Table::new(rows);

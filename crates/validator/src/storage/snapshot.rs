@@ -11,14 +11,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::EngineState;
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, codec};
+use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, Version, codec};
 
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
 
 const DIR: &str = "snapshots";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {
@@ -34,6 +34,8 @@ pub type Loaded = (Position<Ledger>, Catalogue);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotDigest {
     pub height: u64,
+    /// The protocol version in force. A program that does not know it may be unable to read the rest.
+    pub version: Version,
     chunks: Digest,
 }
 
@@ -44,18 +46,22 @@ pub struct Manifest {
 }
 
 impl Statement for SnapshotDigest {
-    const DOMAIN: &'static str = "tollgate/snapshot/1";
+    const DOMAIN: &'static str = "tollgate/snapshot/2";
 }
 
 impl SnapshotDigest {
-    pub fn new(height: u64, chunks: &[Digest]) -> Self {
-        Self { height, chunks: Digest::of(Self::DOMAIN, chunks) }
+    pub fn new(height: u64, version: Version, chunks: &[Digest]) -> Self {
+        Self { height, version, chunks: Digest::of(Self::DOMAIN, chunks) }
     }
 }
 
 impl Manifest {
     pub fn height(&self) -> u64 {
         self.seal.unverified().height
+    }
+
+    pub fn version(&self) -> Version {
+        self.seal.unverified().version
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -65,7 +71,7 @@ impl Manifest {
     /// The manifest in these bytes, if the network certified it.
     pub fn check(network: &Network, bytes: &[u8]) -> Option<Self> {
         let manifest: Self = borsh::from_slice(bytes.strip_prefix(&[VERSION])?).ok()?;
-        let seal = SnapshotDigest::new(manifest.height(), &manifest.chunks);
+        let seal = SnapshotDigest::new(manifest.height(), manifest.version(), &manifest.chunks);
         (manifest.seal.verify(network) == Ok(&seal)).then_some(manifest)
     }
 

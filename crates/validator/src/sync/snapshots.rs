@@ -101,6 +101,7 @@ impl Snapshots {
         let offers = self.offers(&peers, above, enough).await;
         let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
         let manifest = offers.into_values().max_by_key(Manifest::height)?;
+        context.require(manifest.version()).await;
         let height = manifest.height();
         tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
         let unfinished = Unfinished::new(context, height);
@@ -201,6 +202,7 @@ impl Snapshots {
             self.due.until(Option::is_some).await;
             let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
             let height = position.engine_state.height();
+            let version = position.ledger.version();
             let disk = context.disk.clone();
             let began = context.now();
             let flush = move || (position.ledger.flush_nullifiers(), position);
@@ -217,7 +219,7 @@ impl Snapshots {
             let certify = async {
                 // The blocks that settled them are about to be pruned.
                 archive.durable_through(settled).await;
-                context.engine.sign(SnapshotDigest::new(height, &chunks)).await
+                context.engine.sign(SnapshotDigest::new(height, version, &chunks)).await
             };
             let seal = tokio::select! {
                 biased;

@@ -7,9 +7,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
 use tollgate_engine::MAX_PAYLOAD_BYTES;
-use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, codec};
+use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, Version, codec};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// An encoded batch whose header has been read. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -38,6 +38,8 @@ pub struct Entry {
 pub struct Payload {
     /// The leader knows of no claims that were in time for this epoch and still wait.
     pub drained: Option<Epoch>,
+    /// The newest protocol version that the leader is ready for, unless the ledger has that already.
+    pub signal: Option<Version>,
     /// Executed in this order.
     pub batches: Vec<Entry>,
 }
@@ -89,6 +91,11 @@ impl Batch {
     /// The digests of what it holds, at a hundredth of the cost of checking it.
     pub fn contents(&self) -> Vec<Digest> {
         self.encoded().map(Transaction::digest_of_encoded).collect()
+    }
+
+    /// How many transactions it holds, those that this program cannot read included.
+    pub fn count(&self) -> usize {
+        self.encoded().count()
     }
 
     fn encoded(&self) -> impl Iterator<Item = &[u8]> {
@@ -167,7 +174,7 @@ mod tests {
     fn a_block_that_names_too_much_is_refused_before_anything_is_fetched() {
         let named = |count| {
             let batches = vec![Entry { digest: Digest::ZERO, size: 1 << 20 }; count];
-            Payload::decode(&Payload { drained: None, batches }.encode())
+            Payload::decode(&Payload { batches, ..Payload::default() }.encode())
         };
         assert!(named(16).is_some());
         assert!(named(17).is_none());

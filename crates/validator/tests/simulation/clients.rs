@@ -165,7 +165,7 @@ impl<'a> Clients<'a> {
         Some(shown.1.iter().map(|row| row.signed_bytes.0).sum())
     }
 
-    async fn query(&self, query: Query) -> (TxResult, Checkpoint) {
+    pub async fn query(&self, query: Query) -> (TxResult, Checkpoint) {
         self.submit(Transaction::Query { nonce: self.cluster.simulation.roll(..=u128::MAX), query })
             .await
     }

@@ -8,13 +8,15 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollgate_engine::simulation::{self, Boot, Liar, Machine, Simulation};
 use tollgate_engine::wire::Interceptor;
-use tollgate_engine::{Config, Founding, Host, StartError};
+use tollgate_engine::{Application, Config, Founding, Host};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{Reply, Request, Response};
 use tollgate_protocol::{
-    Allocation, Amount, Endpoint, Genesis, IpPrefix, Network, Params, SecretKey, ValidatorId,
+    Allocation, Amount, Endpoint, Genesis, IpPrefix, Network, Params, SecretKey, UnknownVersion,
+    ValidatorId,
 };
-use tollgate_validator::{Disk, Setup, Status, Validator};
+use tollgate_validator::wire::PeerMessage;
+use tollgate_validator::{Disk, Setup, Status, Validator, Versions};
 
 /// Short, so that a storm sees epochs settle, snapshots taken and the log pruned.
 const EPOCH_MS: u64 = 5_000;
@@ -27,15 +29,23 @@ pub struct Cluster {
     pub simulation: Simulation,
     pub network: Network,
     pub hosts: Vec<Site>,
+    /// What machines that are added from now on start from.
+    pub genesis: fn(&Network) -> Ledger,
+    /// Stands between the engine and the validator, on machines that are added from now on.
+    pub wrapper: Option<Wrapper>,
     founding: Founding,
 }
+
+type Wrapper = Arc<dyn Fn(Arc<dyn Application>) -> Arc<dyn Application> + Send + Sync>;
 
 pub struct Site {
     pub machine: Machine,
     running: Arc<Mutex<Option<Running>>>,
+    /// Of the release that it runs when it next boots.
+    installed: Arc<Mutex<Versions>>,
 }
 
-type Running = (Arc<dyn Host>, Arc<Validator>);
+type Running = Result<(Arc<dyn Host>, Arc<Validator>), UnknownVersion>;
 
 struct Files(simulation::Disk);
 
@@ -65,7 +75,14 @@ impl Cluster {
             predecessors: Vec::new(),
         };
         let network = Network::new(genesis).unwrap();
-        Self { simulation: simulation.clone(), network, hosts: Vec::new(), founding }
+        Self {
+            simulation: simulation.clone(),
+            network,
+            hosts: Vec::new(),
+            genesis: Ledger::new,
+            wrapper: None,
+            founding,
+        }
     }
 
     /// Boots a new machine with one of the keys.
@@ -76,6 +93,10 @@ impl Cluster {
         let founding = self.founding.clone();
         let running = Arc::new(Mutex::new(None));
         let slot = running.clone();
+        let genesis = self.genesis;
+        let wrapper = self.wrapper.clone();
+        let installed = Arc::new(Mutex::new(Versions::default()));
+        let versions = installed.clone();
         let machine = self.simulation.machine(key(number).id(), move |boot: Boot| {
             let endpoints: Vec<_> = founding.validators().into_iter().map(endpoint).collect();
             let setup = Setup {
@@ -86,6 +107,7 @@ impl Cluster {
                 host: boot.host.clone(),
                 disk: Arc::new(Files(boot.disk.clone())),
                 workers: 1,
+                versions: *versions.lock(),
                 rate_limits: Default::default(),
             };
             let launch = |application, resume| {
@@ -99,15 +121,16 @@ impl Cluster {
                     host: boot.host.clone(),
                     interceptor: interceptor.clone(),
                 };
-                boot.start(config, application)
+                let application = wrapper.iter().fold(application, |inner, wrap| wrap(inner));
+                Ok(boot.start(config, application).unwrap())
             };
-            let genesis = || Ok::<_, StartError>(Ledger::new(&network));
-            *slot.lock() =
-                Some((boot.host.clone(), Validator::start(setup, genesis, launch).unwrap()));
+            let genesis = || Ok::<_, UnknownVersion>(genesis(&network));
+            let started = Validator::start(setup, genesis, launch);
+            *slot.lock() = Some(started.map(|validator| (boot.host.clone(), validator)));
         });
         machine.disk().set_sync_time(Duration::from_millis(1));
         machine.boot();
-        self.hosts.push(Site { machine, running });
+        self.hosts.push(Site { machine, running, installed });
     }
 
     /// The machines whose word should be true. A validator that has left is no longer told anything.
@@ -145,7 +168,7 @@ impl Site {
 
     /// The requests arrive in this order, and the validator does nothing else between them.
     pub async fn ask_together(&self, requests: Vec<Request>) -> Option<Vec<Reply>> {
-        let (host, validator) = self.running.lock().clone()?;
+        let (host, validator) = self.running.lock().clone()?.ok()?;
         let (reply, replied) = oneshot::channel();
         host.spawn(Box::pin(async move {
             let answer = |request| validator.answer(request, IpPrefix::of([192, 0, 2, 1].into()));
@@ -155,7 +178,24 @@ impl Site {
     }
 
     pub fn status(&self) -> Status {
-        self.running.lock().as_ref().unwrap().1.status()
+        self.running.lock().clone().unwrap().unwrap().1.status()
+    }
+
+    /// Sends other validators a message in its name.
+    pub fn send(&self, to: &[ValidatorId], message: &PeerMessage) {
+        self.running.lock().clone().unwrap().unwrap().1.engine().send(to, message.encode());
+    }
+
+    /// Kills it, and boots a release with these versions on the same disk.
+    pub fn install(&self, versions: Versions) {
+        self.machine.kill();
+        *self.installed.lock() = versions;
+        self.machine.boot();
+    }
+
+    /// Why it has stopped or would not start, if that was for an unknown version.
+    pub fn outdated(&self) -> Option<UnknownVersion> {
+        self.running.lock().clone()?.map_or_else(Some, |(_, validator)| validator.outdated())
     }
 }
 

@@ -9,6 +9,7 @@
 mod clients;
 mod cluster;
 mod impersonation;
+mod upgrades;
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use axum::response::Html;
-use tollgate_ledger::{Candidate, Membership};
+use tollgate_ledger::{Ledger, Membership};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
@@ -19,10 +19,11 @@ pub async fn show(api: State<ApiState>) -> Html<String> {
     if !status.caught_up {
         let advice = format!("It has reached block {}, and shows nothing yet.", status.height);
         let notice = page::notice(Tone::Warning, "This validator is catching up.", advice);
-        return frame(validator, html! { (notice) (validators(&status, &[])) });
+        return frame(validator, html! { (notice) (validators(&status, None)) });
     }
     let ledger = validator.context.ledger.read().await;
     let body = html! {
+        @if let Some(notice) = status.upgrade { (page::upgrade_notice(notice)) }
         @if status.stalled {
             (page::notice(
                 Tone::Bad,
@@ -34,7 +35,7 @@ pub async fn show(api: State<ApiState>) -> Html<String> {
         (charts(&epochs))
         (recent(&epochs))
         (supply(ledger.issued(), ledger.supply()))
-        (validators(&status, &ledger.validators()))
+        (validators(&status, Some(&ledger)))
     };
     frame(validator, body)
 }
@@ -110,7 +111,8 @@ fn supply(issued: Amount, supply: Supply) -> Markup {
     section("Supply", hint, table(["Where", "Credit", "Units"], rows, ""))
 }
 
-fn validators(status: &Status, candidates: &[Candidate]) -> Markup {
+fn validators(status: &Status, ledger: Option<&Ledger>) -> Markup {
+    let candidates = ledger.map(Ledger::validators).unwrap_or_default();
     let others =
         candidates.iter().map(|candidate| candidate.id).filter(|id| !status.committee.contains(id));
     let row = |id: ValidatorId| {
@@ -127,9 +129,20 @@ fn validators(status: &Status, candidates: &[Candidate]) -> Markup {
             false => badge(Tone::Bad, "silent"),
         };
         let stake = html! { @if let Some(totals) = candidate { (money("stake", totals.stake)) } };
-        [page::id(id), text(membership.name()), text(votes), stake, health]
+        let signal = html! { @if let Some(ledger) = ledger { "version " (ledger.signal_of(id)) } };
+        [page::id(id), text(membership.name()), text(votes), stake, signal, health]
     };
     let rows = status.committee.iter().copied().chain(others).map(row);
-    let hint = format!("More than two thirds must be in touch. This is block {}.", status.height);
-    section("Validators", &hint, table(["Validator", "Role", "Votes", "Stake", "Health"], rows, ""))
+    let Status { height, version, .. } = status;
+    let mut hint = format!(
+        "More than two thirds must be in touch. This is block {height}, under protocol version {version}."
+    );
+    if let Some(epoch) = status.upgrade_at {
+        hint += &format!(" Version {} is announced for epoch {epoch}.", version.next());
+    }
+    section(
+        "Validators",
+        &hint,
+        table(["Validator", "Role", "Votes", "Stake", "Ready for", "Health"], rows, ""),
+    )
 }
