@@ -28,6 +28,10 @@ spec:
 lab scenario:
     cargo run --release --bin tollgate-lab -- run scenarios/{{ scenario }}.toml --form live --out target/lab/{{ scenario }}
 
+# Upgrade a devnet under load, from this tree to a patched copy of it.
+upgrade:
+    scripts/try-upgrade
+
 # Build the release's files, and run them under Wine and qemu.
 release:
     scripts/release
