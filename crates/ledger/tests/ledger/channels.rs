@@ -84,3 +84,23 @@ fn a_halt_of_any_length_refunds_nothing_that_is_still_owed() {
     assert_eq!(world.claim(&key, 5_000), Ok(Epoch(0)));
     assert_eq!(world.balance(&key), Amount::ZERO);
 }
+
+#[test]
+fn a_claim_counts_as_paying_the_fee_on_what_it_adds() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    for (total, fee) in [(1_000_000, 20_000), (1_500_000, 10_000), (1_500_000, 0)] {
+        let claim = world.claims(&relay(0), vec![world.receipt(&key, total)], &[]);
+        assert_eq!(world.block(vec![claim]).paid, [Amount(fee)]);
+    }
+}
+
+#[test]
+fn a_relays_channels_are_counted_until_they_are_forgotten() {
+    let mut world = World::new();
+    let keys = [world.open().0, world.open().0];
+    assert_eq!(world.ledger.channel_count(relay(0).id()), 2);
+    world.submit(world.claims(&relay(0), vec![], &[keys[0].id()]));
+    world.skip(params().closed_epochs + 2);
+    assert_eq!(world.ledger.channel_count(relay(0).id()), 1);
+}

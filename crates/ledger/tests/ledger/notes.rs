@@ -47,6 +47,19 @@ fn a_pass_can_be_repeated_for_a_whole_life_and_never_after_two() {
 }
 
 #[test]
+fn a_note_worth_exactly_the_fee_buys_a_pass_and_is_shown_as_spent_once_it_is_on_disk() {
+    let mut world = World::with(Params { pass_fee: size(1).value(), ..params() });
+    let notes = [world.note(size(1)), world.note(size(1))];
+    let pass = world.submit(world.spend(&notes[..1], Purpose::Pass));
+    assert!(matches!(pass, TxResult::Pass(_)), "{pass:?}");
+    world.skip(2);
+    let serials = notes.iter().map(|(note, _)| (note.generation, note.key)).collect();
+    let answer = world
+        .submit(Transaction::Query { nonce: Default::default(), query: Query::Notes(serials) });
+    assert_eq!(answer, TxResult::Notes(vec![true, false]));
+}
+
+#[test]
 fn a_note_listed_twice_counts_for_nothing_and_is_still_good() {
     let mut world = World::new();
     let note = world.note(size(2));

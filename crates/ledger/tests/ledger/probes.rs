@@ -15,6 +15,107 @@ fn unnamed(world: &mut World, bytes: u64) -> SecretKey {
     key
 }
 
+/// What a prober's account gains by disclosing a channel with this total.
+fn disclose(world: &mut World, by: u32, on: u32, key: &SecretKey, total: u64) -> Amount {
+    world.draw();
+    let before = world.balance(&prober(by));
+    world.submit(world.report(by, on, SPEED, &[(key, total)]));
+    world.balance(&prober(by)) - before
+}
+
+#[test]
+fn each_prober_has_an_allowance_of_its_own_at_each_relay_and_only_in_one_epoch() {
+    let mut world = World::new();
+    let mut spares = Vec::new();
+    for on in 0..RELAYS {
+        for by in 0..PROBERS {
+            let (key, ChannelTerms { deposit, .. }) = world.open_to(on);
+            let refund = disclose(&mut world, by, on, &key, deposit.0);
+            assert!(refund > params().open_fee, "prober {by} got {refund} at relay {on}");
+            spares.push((by, on, world.open_to(on).0));
+        }
+    }
+    world.settle();
+    for (by, on, key) in spares {
+        assert_eq!(disclose(&mut world, by, on, &key, 1_000), Amount::ZERO);
+    }
+}
+
+#[test]
+fn an_allowance_refunds_the_opening_fees_of_two_probes_and_no_more() {
+    let mut world = World::new();
+    let mut refunds = Vec::new();
+    for _ in 0..2 * Reports::CHANNELS_PER_PROBE + 1 {
+        let (key, _) = world.open();
+        refunds.push(disclose(&mut world, 0, 0, &key, 0));
+    }
+    assert_eq!(refunds.pop(), Some(Amount::ZERO));
+    assert!(refunds.iter().all(|&refund| refund == params().open_fee), "{refunds:?}");
+}
+
+#[test]
+fn an_unused_allowance_and_its_opening_fee_keep_for_twelve_epochs() {
+    for (epochs, refund) in [(12, params().open_fee), (13, Amount::ZERO)] {
+        let mut world = World::new();
+        let (key, _) = world.open();
+        for _ in 0..epochs {
+            world.draw();
+            // Probers who prove a probe are paid out of the fees, which must not use this one up.
+            let (probe, ChannelTerms { deposit, .. }) = world.open_to(1);
+            world.submit(world.report(1, 1, SPEED, &[(&probe, deposit.0)]));
+            world.submit(world.claims(&relay(1), vec![], &[probe.id()]));
+            world.block((2..PROBERS).map(|by| world.report(by, 1, SPEED, &[])).collect());
+            world.settle();
+        }
+        assert_eq!(disclose(&mut world, 0, 0, &key, 0), refund, "after {epochs} epochs");
+    }
+}
+
+#[test]
+fn a_relay_that_can_repay_only_part_of_two_debts_repays_the_rest_later() {
+    let mut world = World::new();
+    let keys = [world.open().0, world.open().0];
+    world.draw();
+    for key in &keys {
+        world.claim(key, 100_000).unwrap();
+    }
+    world.block((2..PROBERS).map(|by| world.report(by, 0, SPEED, &[])).collect());
+    assert_eq!(world.row(false).unwrap().paid_bytes, ByteCount(200_000));
+    let amount = world.balance(&relay(0)) - params().open_fee - Amount(150_000);
+    world.act(&relay(0), Action::Transfer { to: user(0).id(), amount });
+    assert_eq!(world.balance(&relay(0)), Amount(150_000));
+    for (by, key) in (0..).zip(&keys) {
+        disclose(&mut world, by, 0, key, 100_000);
+    }
+    assert_eq!(world.row(false).unwrap().returned_bytes, ByteCount(150_000));
+    world.act(&user(0), Action::Transfer { to: relay(0).id(), amount });
+    assert_eq!(world.row(false).unwrap().returned_bytes, ByteCount(50_000));
+}
+
+#[test]
+fn burned_bytes_forgive_as_much_of_a_relays_debts_and_no_more() {
+    let mut world = World::new();
+    let (rest_of_the_cap, _) = world.open();
+    let paid = unnamed(&mut world, 100_000);
+    world.claim(&rest_of_the_cap, CAP - 100_000).unwrap();
+    world.skip(1);
+    let amount = world.balance(&relay(0));
+    world.act(&relay(0), Action::Transfer { to: user(0).id(), amount });
+    let (held, _) = world.open();
+    world.draw();
+    world.claim(&held, 60_000).unwrap();
+    assert_eq!(world.row(false).unwrap().held_bytes, ByteCount(60_000));
+    disclose(&mut world, 0, 0, &paid, 100_000);
+    disclose(&mut world, 1, 0, &held, 60_000);
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.skip(params().unbond_epochs + params().hold_epochs + 4);
+    let total = |column: fn(&Payout) -> ByteCount| {
+        world.settled.iter().flat_map(|epoch| &epoch.payouts).map(column).sum::<ByteCount>()
+    };
+    assert_eq!(total(|row| row.burned_bytes), ByteCount(60_000));
+    assert_eq!(total(|row| row.returned_bytes), ByteCount(100_000));
+}
+
 #[test]
 fn a_probe_that_is_named_twice_and_by_two_probers_goes_back_once() {
     let mut world = World::new();

@@ -301,8 +301,12 @@ impl World {
 
     /// A channel of 256 MiB, less the fee, to the first relay.
     pub fn open(&mut self) -> (SecretKey, ChannelTerms) {
+        self.open_to(0)
+    }
+
+    pub fn open_to(&mut self, index: u32) -> (SecretKey, ChannelTerms) {
         let note = [self.note(size(6))];
-        let result = self.submit(self.spend(&note, Purpose::Channel(relay(0).id())));
+        let result = self.submit(self.spend(&note, Purpose::Channel(relay(index).id())));
         let [(note, key)] = note;
         let key = key.bind(note.generation);
         let terms = result.channel(key.id()).unwrap().terms;

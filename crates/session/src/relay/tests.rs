@@ -1,6 +1,7 @@
 //! A payer and a relay's sessions, joined with no network and driven on virtual time.
 
 mod leases;
+mod offers;
 
 use std::time::Duration;
 
