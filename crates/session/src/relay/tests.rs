@@ -170,6 +170,35 @@ fn what_a_dead_connection_lost_on_two_channels_does_not_block_the_second_once_th
     assert!(pair.carried - pair.signed() <= 2 * FIRST_WINDOW, "more than the fees was lost");
 }
 
+/// The cheat runs up all the debt that it can, reconnects so that the debt looks lost, and spends a tiny
+/// channel to have it written off. It also offers each spent channel, and its last receipt, again.
+#[test]
+fn a_chain_of_spent_channels_has_no_more_written_off_than_their_fees() {
+    const TINY: u64 = 1000;
+    let mut pair = Pair::new();
+    let large = terms(pair.attach(1 << 30).id(), 1 << 30);
+    for spent in 1..=20 {
+        let key = pair.attach(TINY);
+        let tiny = as_opened(terms(key.id(), TINY));
+        let last_receipt = Receipt::sign(NETWORK, &key, ByteCount(TINY));
+        for attempt in 0..3 {
+            pair.send_all();
+            pair.reconnect(large);
+            let is_taken = pair.relay.handle_attach(pair.id, Ok(&tiny), TIME, pair.now).is_some();
+            pair.send_all();
+            let is_paid = pair.relay.handle_receipt(pair.id, &last_receipt, TIME).is_ok();
+            assert_eq!([is_taken, is_paid], [attempt == 0; 2]);
+        }
+        pair.reconnect(large);
+        pair.send_all();
+        let unpaid = pair.carried - spent * TINY;
+        let fees = (spent + 1) * FIRST_WINDOW;
+        // Paying has grown the window by a thirty-second of itself.
+        assert!(unpaid <= fees + spent * TINY / 32, "{unpaid} unpaid after {spent} channels");
+        assert!(unpaid > fees - FIRST_WINDOW / 2, "nothing was written off");
+    }
+}
+
 #[test]
 fn a_connection_that_dies_with_all_its_credit_in_flight_leaves_some_to_the_next() {
     let mut pair = Pair::new();
