@@ -8,13 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::bls12381::primitives::group::{G1, G2, SmallScalar};
-use commonware_cryptography::bls12381::primitives::ops::{self, threshold};
-use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature, Variant};
+use commonware_cryptography::bls12381::primitives::ops;
+use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
 use commonware_math::algebra::Space;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
+use parking_lot::Mutex;
 use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId};
 
+use super::lagrange::Weights;
 use crate::Subject;
 use crate::keys::{KEY_COUNT, KeyRing};
 
@@ -44,6 +46,8 @@ pub(super) enum Attempt {
 pub(super) struct Job {
     /// Each point, and the place of the key that signs it.
     points: Vec<(usize, G1)>,
+    /// The part that was made here, encoded and as it was. Decoding a point costs almost as much as signing it.
+    own: Mutex<Option<(Vec<ThresholdSignature>, Vec<G1>)>>,
 }
 
 pub(super) fn id(subject: &Subject) -> Digest {
@@ -99,7 +103,7 @@ impl Job {
                 .collect::<Option<_>>()
                 .ok_or(BadNotes)?,
         };
-        Ok(Self { points })
+        Ok(Self { points, own: Mutex::default() })
     }
 
     pub fn is_notes(&self) -> bool {
@@ -110,7 +114,9 @@ impl Job {
     pub fn part(&self, ring: &KeyRing) -> Option<Reply> {
         let shares = ring.shares.as_ref()?;
         let sign = |&(key, point): &(usize, G1)| shares[key].private.expose(|share| point * share);
-        let values = self.points.iter().map(|point| sign(point).into()).collect();
+        let signed: Vec<_> = self.points.iter().map(sign).collect();
+        let values: Vec<_> = signed.iter().copied().map(Into::into).collect();
+        *self.own.lock() = Some((values.clone(), signed));
         Some(Reply::Part { round: ring.round, values })
     }
 
@@ -132,12 +138,13 @@ impl Job {
         };
         let decoded = parts.iter().map(|(from, values)| {
             let index = ring.holders.index(*from).map(Participant::from_usize);
-            index.zip(self.decode(values)).ok_or_else(|| vec![*from])
+            let own = self.own.lock().clone().filter(|(encoded, _)| encoded == values);
+            let points = own.map(|(_, points)| points).or_else(|| self.decode(values));
+            index.zip(points).ok_or_else(|| vec![*from])
         });
         let decoded: Vec<_> = decoded.collect::<Result<_, _>>()?;
-        if let Some(signatures) = self.interpolate(ring, &decoded)
-            && self.holds(&signatures, group_key)
-        {
+        let signatures = self.interpolate(ring, &decoded);
+        if self.holds(&signatures, group_key) {
             return Ok(signatures.into_iter().map(Into::into).collect());
         }
         let lies = |(index, values): &(Participant, Vec<G1>)| {
@@ -156,17 +163,12 @@ impl Job {
         all.then(|| values.iter().map(ThresholdSignature::point).collect())?
     }
 
-    fn interpolate(&self, ring: &KeyRing, parts: &[(Participant, Vec<G1>)]) -> Option<Vec<G1>> {
-        let of_point = |place: usize| -> Vec<_> {
-            let part = |(index, values): &(_, Vec<G1>)| PartialSignature::<MinSig> {
-                index: *index,
-                value: values[place],
-            };
-            parts.iter().map(part).collect()
-        };
-        let by_point: Vec<_> = (0..self.points.len()).map(of_point).collect();
-        // Every key is shared among the same holders in the same way, so any sharing's weights do.
-        threshold::recover_multiple(&ring.sharings[0], by_point.iter().collect(), &Sequential).ok()
+    fn interpolate(&self, ring: &KeyRing, parts: &[(Participant, Vec<G1>)]) -> Vec<G1> {
+        // Every key is shared among the same holders in the same way, so one set of weights does.
+        let signers: Vec<_> = parts.iter().map(|(index, _)| usize::from(*index)).collect();
+        let weights = Weights::new(ring.holders.members().len(), &signers);
+        let at = |place: usize| weights.apply(parts.iter().map(|(_, values)| &values[place]));
+        (0..self.points.len()).map(at).collect()
     }
 
     /// Whether each value is its point times the secret behind `public` of its key.

@@ -10,6 +10,7 @@
 //! application.
 
 mod job;
+mod lagrange;
 mod recent;
 
 use std::collections::{BTreeMap, BTreeSet};

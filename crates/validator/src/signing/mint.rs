@@ -149,6 +149,7 @@ impl Mint {
     }
 
     async fn sign_together(&self, waiters: Vec<Waiter>) {
+        let Err(waiters) = self.run_round(waiters).await else { return };
         // Anyone can pay for bytes that are no curve point, and they must not spoil the others' round.
         let is_sound =
             |waiter: &Waiter| waiter.notes.iter().all(|(_, note)| note.blinded.point().is_some());
@@ -157,10 +158,17 @@ impl Mint {
         for waiter in unsound {
             waiter.reply.send(Err(RpcError::Malformed(BadNotes.to_string()))).ok();
         }
+        self.run_round(waiters).await.ok();
+    }
+
+    /// Answers these requests, or gives them back if any has a note that no mint could sign.
+    async fn run_round(&self, waiters: Vec<Waiter>) -> Result<(), Vec<Waiter>> {
         let notes = waiters.iter().flat_map(|waiter| &waiter.notes).copied();
         let (generations, requests): (Vec<_>, Vec<_>) = notes.unzip();
         let evidence = codec::encode(&(self.context.tip().height, generations));
-        let Ok(minted) = self.context.engine.mint(requests.clone(), evidence).await else { return };
+        let Ok(minted) = self.context.engine.mint(requests.clone(), evidence).await else {
+            return Err(waiters);
+        };
         self.context.metrics.minted.inc_by(minted.len() as u64);
         self.context.metrics.mint_rounds.inc();
         let mut signed = self.signed.lock();
@@ -173,6 +181,7 @@ impl Mint {
         for Waiter { notes, reply } in waiters {
             reply.send(Ok(minted.by_ref().take(notes.len()).collect())).ok();
         }
+        Ok(())
     }
 
     /// Whether every one of these was paid for, in that size, by the height that the asker names.

@@ -1,0 +1,95 @@
+//! Lagrange interpolation at zero, with its weights kept as small integers.
+//!
+//! Holder `i` of `n` has the sharing polynomial's value at `x = i + 1`. If those at the places `A` are absent,
+//! the weight of the one at `x` is
+//!
+//! ```text
+//! (-1)^(x - 1) * C(n, x) * product over a in A of (a - x) / a
+//! ```
+//!
+//! Among four validators that is 3, -3 and 1, for example. As field elements the same weights are 255 bits
+//! long, and multiplying by them cost more than signing. All inputs are public, so timing gives nothing away.
+
+use commonware_cryptography::bls12381::primitives::group::{G1, Scalar};
+use commonware_math::algebra::{Additive, Field};
+
+/// The weights of one quorum's parts, as fractions with a common denominator.
+pub(super) struct Weights {
+    numerators: Vec<i128>,
+    /// None where the denominator is 1.
+    inverse_denominator: Option<Scalar>,
+}
+
+impl Weights {
+    /// For these signers, who are a quorum of so many holders. With 32 holders a numerator has under 80 bits.
+    pub fn new(holders: usize, signers: &[usize]) -> Self {
+        let place = |index: usize| index as i128 + 1;
+        let absent: Vec<_> =
+            (0..holders).filter(|index| !signers.contains(index)).map(place).collect();
+        let numerator = |x: i128| {
+            let binomial = (1..=x).fold(1, |product, k| product * (holders as i128 - k + 1) / k);
+            let sign = if x % 2 == 1 { 1 } else { -1 };
+            sign * binomial * absent.iter().map(|a| a - x).product::<i128>()
+        };
+        let numerators: Vec<_> = signers.iter().map(|index| numerator(place(*index))).collect();
+        let denominator: i128 = absent.iter().product();
+        let common = numerators.iter().fold(denominator, |common, next| gcd(common, next.abs()));
+        let denominator = u64::try_from(denominator / common).expect("it has at most 50 bits");
+        Self {
+            numerators: numerators.iter().map(|numerator| numerator / common).collect(),
+            inverse_denominator: (denominator > 1).then(|| Scalar::from_u64(denominator).inv()),
+        }
+    }
+
+    /// The weighted sum of the signers' parts, which come in the signers' order.
+    pub fn apply<'a>(&self, parts: impl Iterator<Item = &'a G1> + Clone) -> G1 {
+        let largest = self.numerators.iter().map(|numerator| numerator.unsigned_abs()).max();
+        let mut sum = G1::zero();
+        for bit in (0..=largest.and_then(u128::checked_ilog2).unwrap_or(0)).rev() {
+            sum = sum + &sum;
+            for (part, numerator) in parts.clone().zip(&self.numerators) {
+                if numerator.unsigned_abs() >> bit & 1 == 1 {
+                    sum = if *numerator > 0 { sum + part } else { sum - part };
+                }
+            }
+        }
+        self.inverse_denominator.as_ref().map_or(sum, |inverse| sum * inverse)
+    }
+}
+
+fn gcd(a: i128, b: i128) -> i128 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_math::algebra::{CryptoGroup, Random};
+    use rand::seq::SliceRandom;
+
+    use super::*;
+    use crate::committee::MAX_VALIDATORS;
+
+    #[test]
+    fn any_quorum_of_any_committee_recovers_the_secret() {
+        for holders in 1..=MAX_VALIDATORS {
+            let quorum = holders - (holders - 1) / 3;
+            let polynomial: Vec<_> = (0..quorum).map(|_| Scalar::random(rand::rng())).collect();
+            let part = |index: usize| {
+                let x = Scalar::from_u64(index as u64 + 1);
+                let horner = |sum: Scalar, coefficient| sum * &x + coefficient;
+                G1::generator() * &polynomial.iter().rev().fold(Scalar::zero(), horner)
+            };
+            let parts: Vec<_> = (0..holders).map(part).collect();
+            let mut order: Vec<_> = (0..holders).collect();
+            for _ in 0..4 {
+                // The first and the last holders have the most extreme weights.
+                for signers in [&order[..quorum], &order[holders - quorum..]] {
+                    let sum = Weights::new(holders, signers)
+                        .apply(signers.iter().map(|index| &parts[*index]));
+                    assert_eq!(sum, G1::generator() * &polynomial[0], "{signers:?} of {holders}");
+                }
+                order.shuffle(&mut rand::rng());
+            }
+        }
+    }
+}
