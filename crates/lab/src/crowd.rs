@@ -40,8 +40,8 @@ const LEAD_IN: Duration = Duration::from_secs(12);
 /// How long after the last arrival the run goes on.
 const LEAD_OUT: Duration = Duration::from_secs(20);
 const GIFT: Amount = Amount(1 << 30);
-/// What a light user leaves of a first channel, which comes to 11 notes.
-const CHANGE: Amount = Amount(61 * 1024 * 1024 + 3 * 256 * 1024 + 64 * 1024);
+/// A channel's change once it is rounded up: a whole note, and three small ones.
+const CHANGE: Amount = Amount((64 << 20) + (1 << 20) + (256 << 10) + (64 << 10));
 /// Those of a first byte that do not involve the ledger: reaching the first relay, and then the origin.
 const OTHER_ROUND_TRIPS: u32 = 10;
 
@@ -281,12 +281,15 @@ impl Wallet {
         Ok(())
     }
 
-    /// Collects a closed channel's change as notes, and later opens a channel with as many.
+    /// Collects a closed channel's change, opens a channel, and pays small notes in to round change up. A
+    /// real wallet does the last first, with notes from earlier channels. It averages 3.2 to 3.6 notes.
     async fn replace_channel(self, user: usize, arrived: Instant) -> Result<(), Refusal> {
         let closed = self.load.keys.of("change", user);
         let change = retry(|| self.uplink.account(closed.id())).await?.balance;
-        let cash = self.withdraw(&closed, 0, &Vec::from_iter(Denomination::split(change))).await?;
-        self.spend(&cash, self.load.relay).await?;
+        let notes = Denomination::split(change).take(3 + user / self.load.crowd.load_hosts % 2);
+        let cash = self.withdraw(&closed, 0, &Vec::from_iter(notes)).await?;
+        self.spend(&cash[..1], self.load.relay).await?;
+        self.spend(&cash[1..], Purpose::Deposit(closed.id())).await?;
         self.load.regular_s.lock().push(arrived.elapsed().as_secs_f64());
         Ok(())
     }

@@ -162,6 +162,14 @@ impl Intent {
         self.notes[0].0
     }
 
+    /// The account that it pays into, if it is a deposit.
+    pub fn payee(&self) -> Option<AccountId> {
+        match self.purpose {
+            Purpose::Deposit(account) => Some(account),
+            Purpose::Channel(_) | Purpose::Pass => None,
+        }
+    }
+
     pub fn value(&self) -> Amount {
         self.notes.iter().map(|(_, note)| note.denomination.value()).sum()
     }
@@ -273,6 +281,24 @@ impl WalletRecord {
     pub fn require_full_recovery(&mut self) {
         self.synced = Generation(0);
         self.behind = true;
+        // Another copy may have paid notes into one of these after this copy had emptied it.
+        for channel in self.channels.values() {
+            if matches!(channel.stage, ChannelStage::Closed) {
+                self.one_time_accounts
+                    .entry(channel.slot)
+                    .or_insert((Amount::ZERO, ChangeTo::Notes));
+            }
+        }
+    }
+
+    /// The slot of the channel whose change goes to this account.
+    pub fn slot_of(&self, account: AccountId) -> Option<KeySlot> {
+        self.channels.get(&ChannelId(account.0)).map(|channel| channel.slot)
+    }
+
+    /// A spend for this purpose whose outcome is not known.
+    pub fn intent_for(&self, purpose: Purpose) -> Option<&Intent> {
+        self.intents.values().find(|intent| intent.purpose == purpose)
     }
 
     /// The first slot of a sequence that has never been in a withdrawal.
@@ -409,7 +435,10 @@ impl WalletRecord {
             closed.map(|channel| (channel.terms.expires, channel.terms.id)).collect();
         closed.sort_unstable();
         for (_, id) in closed.iter().rev().skip(Self::CLOSED_CHANNELS) {
-            self.channels.remove(id);
+            // A deposit's outcome is booked to its account by way of the channel.
+            if self.intent_for(Purpose::Deposit(id.account())).is_none() {
+                self.channels.remove(id);
+            }
         }
         while self.spending.len() > Self::EPOCHS_OF_SPENDING {
             self.spending.pop_first();

@@ -6,7 +6,7 @@ use tollgate_uplink::{Answer, CallError};
 use crate::error::WalletError;
 use crate::record::{ChangeTo, Intent, KeySlot, PayingAccount};
 use crate::size::ChannelSize;
-use crate::state::{Core, Reservation, State};
+use crate::state::{Core, Reading, Reservation, State};
 use crate::stock;
 
 /// How often a step is tried again after the ledger has shown the wallet to be out of date.
@@ -96,6 +96,31 @@ impl Core {
         Ok(Some(reservation))
     }
 
+    /// Pays small notes into a closed channel's account, so that its change comes out as fewer, and
+    /// returns that account as it then is.
+    pub(crate) async fn round_up_change(&self, slot: KeySlot) -> Result<Reading, WalletError> {
+        let account = self.key_of(slot).id();
+        let purpose = Purpose::Deposit(account);
+        // Otherwise the reading below might count notes that are still counted in their intent.
+        let begun = self.state.lock().record.intent_for(purpose).cloned();
+        if let Some(intent) = begun {
+            self.conclude(&intent).await?;
+        }
+        let (reading, epoch) = self.read_account(account).await?;
+        let (_reservation, intent) = {
+            let mut state = self.state.lock();
+            state.record.set_one_time_balance(slot, reading.balance);
+            let slots = stock::round_up(&state.held(), &state.wanted(), reading.balance);
+            if slots.is_empty() || state.record.slot_of(account).is_none() {
+                return Ok((reading, epoch));
+            }
+            let intent = state.record.intend(&slots, purpose);
+            (self.reserve(&mut state, vec![intent.first()]), intent)
+        };
+        let answer = self.conclude(&intent).await?;
+        Ok(self.record_account(account, &answer)?)
+    }
+
     /// Takes up every spend that was begun and that no call is waiting for. It reserves none, so a
     /// caller that tries again joins in, and does not set more notes aside.
     pub(crate) async fn conclude_abandoned(&self) -> Result<(), WalletError> {
@@ -110,7 +135,7 @@ impl Core {
         };
         for intent in abandoned {
             match self.conclude(&intent).await {
-                Ok(()) | Err(WalletError::Ledger(CallError::Refused(_))) => {}
+                Ok(_) | Err(WalletError::Ledger(CallError::Refused(_))) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -134,7 +159,7 @@ impl Core {
         Some((self.reserve(&mut state, vec![intent.first()]), intent))
     }
 
-    async fn conclude(&self, intent: &Intent) -> Result<(), WalletError> {
+    async fn conclude(&self, intent: &Intent) -> Result<Answer, WalletError> {
         self.save().await?;
         let notes: Vec<_> =
             intent.notes.iter().map(|(at, note)| (*note, self.note_key(*at))).collect();
@@ -150,7 +175,7 @@ impl Core {
         // A spare channel is for when the ledger is away, so its proof must not depend on asking
         // again. If this fails the intent is still on disk, and nothing is lost.
         self.save().await.ok();
-        Ok(())
+        Ok(answer)
     }
 
     fn take_outcome(&self, intent: &Intent, outcome: &Result<Answer, CallError>) {
@@ -175,9 +200,11 @@ impl Core {
             (TxResult::Accounts(accounts), _)
                 if intent.purpose != Purpose::Deposit(self.key.id()) =>
             {
-                record.one_time_accounts.insert(first, (intent.value(), ChangeTo::Notes));
+                let payee = intent.payee().and_then(|account| record.slot_of(account));
+                let payee = payee.unwrap_or(first);
+                record.one_time_accounts.insert(payee, (intent.value(), ChangeTo::Notes));
                 record.set_one_time_balance(
-                    first,
+                    payee,
                     accounts.iter().map(|account| account.balance).sum(),
                 );
             }

@@ -7,22 +7,20 @@ use tollgate_protocol::{Amount, Denomination, Note, Spend};
 use crate::record::{KeySlot, MAX_NOTES};
 use crate::size::ChannelSize;
 
-/// Notes that add up to exactly this size, oldest first within a denomination.
-///
-/// Small change is spent where it can stand in for a larger note. Otherwise every channel that is
-/// given back would leave a handful of notes that nothing ever uses.
+/// The fewest notes that add up to exactly this size, oldest first within a denomination. With powers
+/// of four, greed finds them.
 pub(crate) fn pick(held: &[(KeySlot, Denomination)], size: ChannelSize) -> Option<Vec<KeySlot>> {
-    let mut spare = held.to_vec();
-    spare.sort_by_key(|&(slot, denomination)| (std::cmp::Reverse(denomination), slot));
-    let mut chosen = take(&mut spare, size.value(), Spend::MAX_NOTES)?;
-    while let Some(&(_, smallest)) = chosen.last() {
-        spare.retain(|(_, denomination)| *denomination < smallest);
-        let room = Spend::MAX_NOTES + 1 - chosen.len();
-        let Some(change) = take(&mut spare, smallest.value(), room) else { break };
-        chosen.pop();
-        chosen.extend(change);
+    let mut notes = held.to_vec();
+    notes.sort_by_key(|&(slot, denomination)| (std::cmp::Reverse(denomination), slot));
+    let mut missing = size.value();
+    let mut chosen = Vec::new();
+    for (slot, denomination) in notes {
+        if denomination.value() <= missing && chosen.len() < Spend::MAX_NOTES {
+            missing -= denomination.value();
+            chosen.push(slot);
+        }
     }
-    Some(chosen.into_iter().map(|(slot, _)| slot).collect())
+    (missing == Amount::ZERO).then_some(chosen)
 }
 
 /// The notes to withdraw so that the stock covers what is expected, as far as `budget` goes.
@@ -67,22 +65,57 @@ pub(crate) fn refill(
     held: &[(KeySlot, Denomination)],
     expected: &BTreeMap<ChannelSize, usize>,
     needed: Option<ChannelSize>,
-    mut balance: Amount,
+    balance: Amount,
 ) -> Vec<Denomination> {
-    let needed = needed.filter(|size| size.value() <= balance);
-    let lacking = levels(held, expected).into_iter().flat_map(|level| {
-        std::iter::repeat_n(level.denomination, (level.wanted - level.stocked) as usize)
-    });
-    let mut order = Vec::new();
-    for denomination in needed.into_iter().flat_map(ChannelSize::notes).chain(lacking) {
-        if let Some(left) = balance.checked_sub(denomination.value()) {
-            balance = left;
-            order.push(denomination);
-        }
-    }
-    order.extend(Denomination::split(balance));
+    let mut order: Vec<_> = lacking(held, expected, needed, balance).collect();
+    order.extend(Denomination::split(balance - order.iter().map(|note| note.value()).sum()));
     order.truncate(MAX_NOTES);
     order
+}
+
+/// The notes for a size that is `needed` now, and then those that the stock lacks, as far as `budget` goes.
+fn lacking(
+    held: &[(KeySlot, Denomination)],
+    expected: &BTreeMap<ChannelSize, usize>,
+    needed: Option<ChannelSize>,
+    mut budget: Amount,
+) -> impl Iterator<Item = Denomination> {
+    let needed = needed.filter(|size| size.value() <= budget);
+    let missing = levels(held, expected).into_iter().flat_map(|level| {
+        std::iter::repeat_n(level.denomination, (level.wanted - level.stocked) as usize)
+    });
+    let wanted = needed.into_iter().flat_map(ChannelSize::notes).chain(missing);
+    wanted.filter(move |note| budget.checked_sub(note.value()).map(|left| budget = left).is_some())
+}
+
+/// The small notes to pay into a closed channel's account, so that its change comes out as fewer.
+///
+/// A shopper does the same: for 61 MiB of change, which is seven notes, she hands over 3 and takes one of 64.
+/// Each base-4 digit is rounded up, from the lowest, if there are enough spare notes of its size.
+pub(crate) fn round_up(
+    held: &[(KeySlot, Denomination)],
+    expected: &BTreeMap<ChannelSize, usize>,
+    change: Amount,
+) -> Vec<KeySlot> {
+    /// For each digit, the spare notes that it takes to round it up. A 1 costs three notes and saves one, so
+    /// it waits for a surplus. The slack also makes the choice depend more on the digit, which is public,
+    /// and less on what the wallet holds.
+    const LEAST_SPARE: [usize; 4] = [usize::MAX, 7, 4, 1];
+    let mut rest = change - lacking(held, expected, None, change).map(Denomination::value).sum();
+    let mut paid = Vec::new();
+    for Level { denomination, wanted, .. } in levels(held, expected) {
+        let value = denomination.value();
+        let digit = (rest.0 / value.0 % 4) as usize;
+        let alike = held.iter().filter(|(_, note)| *note == denomination);
+        let spare = alike.clone().count().saturating_sub(wanted as usize);
+        if value < ChannelSize::FIRST.value() && spare >= LEAST_SPARE[digit] {
+            for (slot, _) in alike.take(4 - digit) {
+                paid.push(*slot);
+                rest += value;
+            }
+        }
+    }
+    paid
 }
 
 /// The notes to pay back into the account, where credit can be sent and never expires.
@@ -152,18 +185,6 @@ pub(crate) fn cover(
     size.notes().chain(restock(held, expected, rest)).take(MAX_NOTES).collect()
 }
 
-/// Takes notes worth `amount` from a list that has the largest first. With powers of four, greed
-/// finds the fewest.
-fn take(
-    notes: &mut Vec<(KeySlot, Denomination)>,
-    mut amount: Amount,
-    most: usize,
-) -> Option<Vec<(KeySlot, Denomination)>> {
-    let mut fits = |value| amount.checked_sub(value).map(|left| amount = left).is_some();
-    let taken: Vec<_> = notes.extract_if(.., |(_, note)| fits(note.value())).take(most).collect();
-    (amount == Amount::ZERO).then_some(taken)
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -195,7 +216,11 @@ mod tests {
             add(&mut held, ChannelSize::FIRST.notes().collect());
             let spent = pick(&held, ChannelSize::FIRST).unwrap();
             held.retain(|(slot, _)| !spent.contains(slot));
-            add(&mut held, Denomination::split(Amount(opened * 7_654_321 % (63 << 20))).collect());
+            let change = Amount(opened * 7_654_321 % (63 << 20));
+            let paid = round_up(&held, &BTreeMap::new(), change);
+            let change = change + worth(&held, &paid);
+            held.retain(|(slot, _)| !paid.contains(slot));
+            add(&mut held, Denomination::split(change).collect());
             let small = held.iter().filter(|(_, note)| note.value() < ChannelSize::FIRST.value());
             assert!(small.count() < 60, "after {opened} channels");
         }

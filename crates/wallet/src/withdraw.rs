@@ -195,7 +195,9 @@ impl Core {
         let smallest = Denomination::SMALLEST.value();
         match change {
             ChangeTo::Notes => {
-                while self.withdraw(PayingAccount::OneTime(slot), None, plan).await? >= smallest {}
+                let payer = PayingAccount::OneTime(slot);
+                let mut reading = Some(self.round_up_change(slot).await?);
+                while self.withdraw(payer, reading.take(), plan).await? >= smallest {}
             }
             ChangeTo::Account => {
                 self.transfer_to_account(&self.key_of(slot)).await?;

@@ -114,7 +114,7 @@ impl World {
         Amount(channels * self.chain.network().params().open_fee.0)
     }
 
-    fn copy_of_folder(&self) -> TempDir {
+    pub fn copy_of_folder(&self) -> TempDir {
         let copy = tempfile::tempdir().unwrap();
         std::fs::copy(self.folder.path().join("wallet"), copy.path().join("wallet")).unwrap();
         copy

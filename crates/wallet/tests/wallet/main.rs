@@ -6,5 +6,6 @@ mod accounting;
 mod blindness;
 #[allow(dead_code, reason = "the client's tests use the rest")]
 mod chain;
+mod change;
 mod derivation;
 mod months;
