@@ -45,6 +45,9 @@ pub struct Flood {
     /// The epoch's length. It must leave the validators time to start.
     #[arg(long, default_value_t = 30)]
     epoch_s: u64,
+    /// A round trip to add between validators.
+    #[arg(long, default_value_t = 0)]
+    validator_rtt_ms: u64,
     /// Where the report and the logs go.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -76,21 +79,34 @@ impl Flood {
         let mut rig = Rig::found(&self.out, &self.placement, &keys, genesis_spec, |preload| {
             workload.fill(preload)
         })?;
+        let paths =
+            Paths::uniform(&rig.endpoints, Duration::from_millis(self.validator_rtt_ms), None);
         if let Some(place) = self.placement.serve {
             drop(workload);
-            return rig.serve(place).map(|()| ExitCode::SUCCESS);
+            rig.start(place, &paths)?;
+            return rig.attend();
         }
         let mut report = Report::default();
         report.measures.set("verify_us_per_receipt", verify_us(rig.network.id()));
-        tokio::runtime::Runtime::new()?.block_on(flood(&mut rig, &workload, &mut report))?;
+        tokio::runtime::Runtime::new()?.block_on(flood(
+            &mut rig,
+            &paths,
+            &workload,
+            &mut report,
+        ))?;
         report.conclude(&Targets::default(), &self.out)
     }
 }
 
-async fn flood(rig: &mut Rig, workload: &Workload, report: &mut Report) -> anyhow::Result<()> {
+async fn flood(
+    rig: &mut Rig,
+    paths: &Paths,
+    workload: &Workload,
+    report: &mut Report,
+) -> anyhow::Result<()> {
     let recorder = Recorder::in_memory();
     let claims = workload.sign(rig.network.id(), &recorder);
-    (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
+    (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, paths))?;
     rig.ready().await?;
     let connections = Connections::to(rig, &recorder);
     let observer = connections.uplink(0);
