@@ -82,6 +82,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
+| [fewer-notes](fewer-notes.md) | How does change come back as three notes and not eleven, and what does that reveal? |
 | [newcomers](newcomers.md) | How large a crowd can the mint serve? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
 | [clones](clones.md) | What if one wallet runs on two devices? **Partly superseded:** how a channel changes hands by [relay-sessions](relay-sessions.md). |
