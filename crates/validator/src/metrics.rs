@@ -8,8 +8,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tollgate_ledger::Ledger;
-use tollgate_protocol::Checkpoint;
 use tollgate_protocol::rpc::{Reply, RpcError};
+use tollgate_protocol::{Body, Checked, Checkpoint, Verified};
 
 macro_rules! metrics {
     ($($name:ident: $kind:ty = $help:literal,)*) => {
@@ -48,6 +48,7 @@ metrics! {
     missing_epochs: Gauge = "Settled epochs that are still to be fetched",
     borrowed_pages: Counter = "Pages of nullifiers that were read from a peer, for want of the file",
     transactions: Counter = "Transactions executed",
+    receipts: Counter = "Receipts in those, of which some were logged twice",
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",
     forgeries: Counter = "Transactions that came with a forged signature",
@@ -74,6 +75,14 @@ impl Metrics {
         self.nullifiers.set(census.nullifiers as i64);
         self.transactions.inc_by(transactions as u64);
         self.block_seconds.observe(took.as_secs_f64());
+    }
+
+    pub fn count_receipts<'a>(&self, transactions: impl Iterator<Item = &'a Verified<Checked>>) {
+        for checked in transactions {
+            if let Ok(Body::Claims { receipts, .. }) = &checked.body {
+                self.receipts.inc_by(receipts.len() as u64);
+            }
+        }
     }
 
     pub fn answered(&self, reply: &Reply) {

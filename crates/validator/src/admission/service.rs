@@ -49,7 +49,8 @@ struct State {
     open: BTreeMap<Digest, Open>,
     /// Those that a peer's batch holds too. A slow answer makes senders ask a second validator, so
     /// without this the log would carry everything twice just when it is busiest.
-    parked: Vec<(Class, Waiting)>,
+    /// They are kept under that batch.
+    parked: BTreeMap<Digest, Vec<(Class, Waiting)>>,
     /// Until when.
     penalised: BTreeMap<Sender, Duration>,
     /// An unauthenticated peer may be a relay or a NAT that speaks for many, who should not all pay for a few
@@ -193,13 +194,15 @@ impl Admission {
     /// Queues again whatever a peer's batch turned out not to bring into the log.
     pub fn unpark(&self) {
         let state = &mut *self.state.lock();
-        for (class, waiting) in std::mem::take(&mut state.parked) {
+        let ended = state.parked.extract_if(.., |batch, _| !self.mempool.is_reliable(*batch));
+        let unparked: Vec<_> = ended.flat_map(|(_, parked)| parked).collect();
+        for (class, waiting) in unparked {
             let digest = waiting.digest;
             if !state.open.contains_key(&digest) {
                 continue;
             }
-            if self.mempool.carries(digest) {
-                state.parked.push((class, waiting));
+            if let Some(batch) = self.mempool.carrier(digest) {
+                state.parked.entry(batch).or_default().push((class, waiting));
             } else if state.queues[class as usize].push(waiting) {
                 self.arrivals[class as usize].notify_one();
             } else {
@@ -268,9 +271,9 @@ impl Admission {
         if !state.queues[class as usize].push(waiting) {
             return Err(RpcError::Busy);
         }
-        let ticket = submission
-            .filter(|_| class == Class::Staked)
-            .map(|submission| state.backlog.arrive(submission, !self.mempool.carries(digest), now));
+        let ticket = submission.filter(|_| class == Class::Staked).map(|submission| {
+            state.backlog.arrive(submission, self.mempool.carrier(digest).is_none(), now)
+        });
         let (reply, answer) = oneshot::channel();
         let answer = answer.shared();
         state.open.insert(digest, Open { reply, answer: answer.clone(), ticket, payment });
@@ -394,8 +397,13 @@ impl State {
                 backlog.leave(open.remove(&waiting.digest)?.ticket?);
                 return None;
             }
-            if !waiting.was_parked && mempool.carries(waiting.digest) {
-                parked.push((class, Waiting { was_parked: true, ..waiting }));
+            if !waiting.was_parked
+                && let Some(batch) = mempool.carrier(waiting.digest)
+            {
+                parked
+                    .entry(batch)
+                    .or_default()
+                    .push((class, Waiting { was_parked: true, ..waiting }));
                 return None;
             }
             Some(waiting)

@@ -200,6 +200,7 @@ impl Cursor<'_> {
         }
         let network = context.network.clone();
         let charges = admission.charges.clone();
+        context.metrics.count_receipts(batches.iter().flat_map(|batch| batch.iter()));
         let execute = move || {
             let transactions: Vec<_> =
                 batches.iter().flat_map(|batch| batch.iter()).cloned().collect();

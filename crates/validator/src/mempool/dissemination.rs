@@ -112,11 +112,18 @@ impl Mempool {
         }
     }
 
-    /// Whether a peer's batch will bring this transaction into the log.
-    pub fn carries(&self, transaction: Digest) -> bool {
+    /// The peer's batch that will bring this transaction into the log, if there is one.
+    pub fn carrier(&self, transaction: Digest) -> Option<Digest> {
         let committee = self.context.committee();
         let now = self.context.now();
-        self.pool.lock().carries(transaction, &committee, now)
+        self.pool.lock().carrier(transaction, &committee, now)
+    }
+
+    /// Whether a batch that was a [carrier](Self::carrier) still waits, and can still be relied on.
+    pub fn is_reliable(&self, batch: Digest) -> bool {
+        let committee = self.context.committee();
+        let now = self.context.now();
+        self.pool.lock().is_reliable(batch, &committee, now)
     }
 
     /// When a batch came here, which is now if it had to be fetched.

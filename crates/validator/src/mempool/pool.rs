@@ -138,13 +138,24 @@ impl<T> Pool<T> {
         self.pending.insert(batch.digest, pending);
     }
 
-    /// Whether a peer's batch will bring this transaction into the log. One that any leader
-    /// may name surely will. Another that has only just come may be a liar's bait, and is relied on only while
-    /// the log is so busy that the transaction would be waiting anyway.
-    pub fn carries(&self, transaction: Digest, committee: &Committee, now: Duration) -> bool {
-        self.carriers.get(&transaction).is_some_and(|batch| {
-            let pending = &self.pending[batch];
-            (pending.is_ready() && (pending.eager || self.is_available(*batch, committee)))
+    /// The peer's batch that will bring this transaction into the log, if one [can be relied on](Self::is_reliable).
+    pub fn carrier(
+        &self,
+        transaction: Digest,
+        committee: &Committee,
+        now: Duration,
+    ) -> Option<Digest> {
+        let batch = self.carriers.get(&transaction).copied();
+        batch.filter(|batch| self.is_reliable(*batch, committee, now))
+    }
+
+    /// Whether a waiting batch will get into the log. One that a quorum holds surely will, even while it waits
+    /// to be checked here, since an honest peer has found it valid. Another that has only just come may be a
+    /// liar's bait, and is relied on only while the log is so busy that its transactions would be waiting anyway.
+    pub fn is_reliable(&self, batch: Digest, committee: &Committee, now: Duration) -> bool {
+        self.pending.get(&batch).is_some_and(|pending| {
+            (pending.eager && pending.is_ready())
+                || self.is_available(batch, committee)
                 || (now < pending.arrived + AVAILABLE_WITHIN && self.bytes() >= BUSY_BYTES)
         })
     }
@@ -363,13 +374,27 @@ mod tests {
         let mut table = Table::new();
         let bait = table.add(3, 100_000, false, &[3]);
         let transaction = table.pool.pending[&bait].contents[0];
-        let carried =
-            |table: &Table| table.pool.carries(transaction, &table.committee, Duration::ZERO);
+        let carried = |table: &Table| {
+            table.pool.carrier(transaction, &table.committee, Duration::ZERO).is_some()
+        };
         assert!(!carried(&table));
         table.pool.mark_held(table.ids[1], bait);
         assert!(carried(&table));
         table.pool.remove(bait);
         assert!(table.pool.carriers.is_empty());
+    }
+
+    #[test]
+    fn a_validator_that_is_behind_with_its_checks_relies_on_what_its_peers_have_checked() {
+        let mut table = Table::new();
+        let batch = Batch::new(table.ids[3], 0, &[vec![0; 100_000]]);
+        table.pool.insert(&batch, false, Duration::ZERO, ());
+        let late = 10 * AVAILABLE_WITHIN;
+        table.pool.mark_held(table.ids[3], batch.digest);
+        assert!(!table.pool.is_reliable(batch.digest, &table.committee, late));
+        table.pool.mark_held(table.ids[1], batch.digest);
+        assert!(table.pool.is_reliable(batch.digest, &table.committee, late));
+        assert_eq!(table.select(1, &[]), [], "it names nothing that it has not checked");
     }
 
     #[test]
