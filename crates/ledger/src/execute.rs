@@ -7,8 +7,8 @@
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Body, ByteCount, ChannelId, ChannelTerms, Checked, Checkpoint, Denomination, Note,
-    Outcome, Params, ProberId, Purpose, Query, Receipt, Refusal, RelayId, Reports, Role, TxResult,
-    Verified,
+    Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal, RelayId, Reports, Role,
+    TxResult, Verified,
 };
 
 use crate::accounts::Now;
@@ -92,7 +92,7 @@ impl BlockRun<'_> {
             Ok(Body::Claims { sender, receipts, close }) => {
                 Ok(self.claims(*sender, receipts, close))
             }
-            Ok(Body::Spend { notes, purpose }) => self.spend(notes, *purpose),
+            Ok(Body::Spend { notes, purpose, name }) => self.spend(notes, *purpose, *name),
             Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
             Ok(Body::Reports { prober, reports }) => Ok(self.reports(*prober, reports)),
             Ok(Body::Beacon(beacon)) => self.state.scorer.draw(self.params, beacon).map(|drawn| {
@@ -163,13 +163,17 @@ impl BlockRun<'_> {
         TxResult::Saved { epoch, refused, total: ByteCount::ZERO }
     }
 
-    fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<TxResult, Refusal> {
+    fn spend(
+        &mut self,
+        notes: &[Note],
+        purpose: Purpose,
+        name: PublicKey,
+    ) -> Result<TxResult, Refusal> {
         let now = self.now;
         let repeat = |state: &State| state.notes.were_spent_on(now, notes, purpose);
         match purpose {
-            Purpose::Channel(relay) => self.open(notes, relay),
+            Purpose::Channel(relay) => self.open(notes, relay, name.into()),
             Purpose::Pass => {
-                let name = notes[0].purchase_key();
                 if !repeat(self.state) {
                     let worth = self.redeem(notes, purpose, self.params.pass_fee)?;
                     self.collect(self.params.pass_fee);
@@ -190,8 +194,7 @@ impl BlockRun<'_> {
         }
     }
 
-    fn open(&mut self, notes: &[Note], relay: RelayId) -> Result<TxResult, Refusal> {
-        let id = notes[0].purchase_key().into();
+    fn open(&mut self, notes: &[Note], relay: RelayId, id: ChannelId) -> Result<TxResult, Refusal> {
         let fee = self.params.open_fee;
         if let Some(channel) = self.state.channel(id) {
             let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();

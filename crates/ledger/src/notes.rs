@@ -119,7 +119,7 @@ impl Lookup {
         let mut all = Vec::new();
         for body in transactions.iter().flat_map(|checked| &checked.body) {
             match body {
-                Body::Spend { notes, purpose } => {
+                Body::Spend { notes, purpose, .. } => {
                     all.extend(notes.iter().map(|note| Self::spent(note.generation, note.key)));
                     all.extend(Self::purchases(notes, *purpose, days.clone()));
                 }

@@ -350,7 +350,8 @@ impl Transaction {
                 if !all_of(notes, spent.len()) {
                     return Err(Refusal::ForgedNote);
                 }
-                (authentic, Body::Spend { notes: spent, purpose })
+                let name = spent[0].purchase_key();
+                (authentic, Body::Spend { notes: spent, purpose, name })
             }
             Self::Account(tx) => {
                 let account = tx.signer();
@@ -398,6 +399,9 @@ pub enum Body {
     Spend {
         notes: Vec<Note>,
         purpose: Purpose,
+        /// The first one's [purchase key](Note::purchase_key). It costs more to find than the ledger, which has one
+        /// thread, takes for all the rest of an opening.
+        name: PublicKey,
     },
     Account {
         account: AccountId,
