@@ -10,22 +10,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_actor::Feedback;
+use commonware_codec::{Copying, DecodeExt, Encode, FixedSize};
 use commonware_consensus::marshal::standard::Inline;
 use commonware_consensus::simplex::elector::{self, Elector, RoundRobin, RoundRobinElector};
-use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::simplex::types::{Activity, Nullify};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::types::{Epoch, FixedEpocher, Height, Round, ViewDelta};
+use commonware_consensus::types::{Epoch, FixedEpocher, Height, Round, View, ViewDelta};
 use commonware_consensus::{Epochable, Reporter};
 use commonware_cryptography::Sha256;
 use commonware_cryptography::blake3::Digest;
+use commonware_cryptography::certificate::Attestation;
+use commonware_cryptography::ed25519::Signature;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
-use commonware_utils::NZDuration;
+use commonware_utils::{NZDuration, Participant};
 use parking_lot::Mutex;
 
 use super::builder::Builder;
 use super::memory::{Memory, Past, journal_partition};
-use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard};
+use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, Vote, guard};
 use crate::failure::Failure;
 use crate::net::{Link, Topic};
 use crate::{Committee, EngineState};
@@ -65,6 +68,7 @@ pub(super) async fn vote<E: Runtime>(
         };
         memory.enter(at.term()).await?;
         let timeout = shared.timing.leader_timeout * (1 << doublings);
+        introduce_voters(run, at.term());
         let mut simplex = start(context.child("term"), run, marshal, &at, scheme, floor, timeout);
         shared.progress.update(|progress| progress.voting = true);
         tokio::select! {
@@ -81,6 +85,21 @@ pub(super) async fn vote<E: Runtime>(
             }
             _ = &mut simplex => return Err(Failure::Other("simplex stopped".into())),
         }
+    }
+}
+
+/// Tells a new simplex which members are voting, since it skips a leader that it has not heard from.
+///
+/// Otherwise a validator would skip whoever was not in its first quorum. If half do, the view has a quorum for
+/// nothing until it times out. Simplex takes any vote as a sign of life, and ignores one for view 0 unchecked.
+fn introduce_voters(run: &Run, term: u64) {
+    let signature = Signature::decode(Copying(&[0; Signature::SIZE])).expect("it has that length");
+    let attestation = Attestation { signer: Participant::new(0), signature: signature.into() };
+    let round = Round::new(Epoch::new(term), View::zero());
+    let sign_of_life = Vote::Nullify(Nullify { round, attestation }).encode();
+    let votes = run.shared.mux.term_queue(term, Topic::Votes);
+    for (peer, _) in run.reports().into_iter().filter(|(_, report)| report.voting) {
+        votes.push(peer, sign_of_life.clone());
     }
 }
 

@@ -76,6 +76,21 @@ fn a_dead_leader_is_soon_skipped_without_waiting() {
 }
 
 #[test]
+fn a_new_term_skips_no_leader_that_is_alive() {
+    with_founders(4, async |simulation, harness| {
+        simulation.set_network_faults(far_apart(80));
+        simulation.wait(seconds(2)).await;
+        let first = harness.world.height();
+        let has_run = || harness.world.height() >= first + 30 * TERM_BLOCKS;
+        simulation.expect("30 terms", seconds(200), has_run).await;
+        let record = harness.world.record.lock();
+        let times: Vec<_> = record.links.range(first..).map(|(_, link)| link.time.0).collect();
+        let longest_gap_ms = times.windows(2).map(|pair| pair[1] - pair[0]).max();
+        assert!(longest_gap_ms < Some(500), "{longest_gap_ms:?}");
+    });
+}
+
+#[test]
 fn a_partition_early_in_a_term_is_not_taken_for_views_that_time_out() {
     with_founders(4, async |simulation, harness| {
         let machines = harness.machines(0..4);
