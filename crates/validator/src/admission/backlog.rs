@@ -13,8 +13,8 @@
 //! claim moves the cutoff by at most half a grace for each fiftieth of the roster: 5 s in all.
 //!
 //! A sender is waited for only while all that it has here fits its quota, which is what an honest
-//! one can have to say. So a flood holds nothing open. Anyone can name a sender, so submissions whose
-//! signature has been checked have a quota of their own.
+//! one can have to say. So a flood holds nothing open. Others can forge a sender's name or replay
+//! its claims, so each [`Standing`] has a quota of its own.
 //!
 //! Validators tell each other when they are behind. A word that only liars could be giving is
 //! honoured for one more grace: by then relays have turned to other validators.
@@ -36,7 +36,7 @@ pub struct Backlog {
     /// The transactions that are waited for, oldest first.
     awaited: BTreeSet<Ticket>,
     /// How many items each sender has here, waited for or not.
-    loads: BTreeMap<Name, usize>,
+    loads: BTreeMap<(PublicKey, Standing), usize>,
     tickets: u64,
     /// When a transaction last came that is waited for, and that no peer's batch had yet.
     last_news: Duration,
@@ -46,19 +46,23 @@ pub struct Backlog {
 /// A bonded sender's claims or reports.
 #[derive(Clone, Copy, Debug)]
 pub struct Submission {
-    pub sender: Name,
+    pub sender: PublicKey,
+    pub standing: Standing,
     /// How many receipts or reports.
     pub items: usize,
     /// How many the sender may have here, and still be waited for.
     pub quota: usize,
 }
 
-/// The key that a submission names as its sender.
+/// Who could have sent a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Name {
-    pub key: PublicKey,
-    /// Whether its signature was checked on arrival.
-    pub is_proven: bool,
+pub enum Standing {
+    /// It changes nothing, so it may be a replay.
+    Stale,
+    /// Its signature has not been checked, so it may be forged.
+    Unproven,
+    /// Only its sender.
+    Proven,
 }
 
 /// Stands for one [`Submission`], from its arrival to its execution.
@@ -66,7 +70,8 @@ pub struct Name {
 pub struct Ticket {
     arrived: Duration,
     serial: u64,
-    sender: Name,
+    sender: PublicKey,
+    standing: Standing,
     items: usize,
 }
 
@@ -90,22 +95,26 @@ struct Closing {
 impl Submission {
     /// The same, once its signature has been checked.
     pub fn proven(self) -> Self {
-        Self { sender: Name { is_proven: true, ..self.sender }, ..self }
+        match self.standing {
+            Standing::Stale => self,
+            Standing::Unproven | Standing::Proven => Self { standing: Standing::Proven, ..self },
+        }
     }
 }
 
 impl Backlog {
     /// Whether a submission fits its sender's quota, or is the only one that the sender has here.
-    pub fn has_room(&self, Submission { sender, items, quota }: Submission) -> bool {
-        self.loads.get(&sender).is_none_or(|load| load + items <= quota)
+    pub fn has_room(&self, Submission { sender, standing, items, quota }: Submission) -> bool {
+        self.loads.get(&(sender, standing)).is_none_or(|load| load + items <= quota)
     }
 
     /// Takes note of a submission, which is no news if a peer's batch has it already.
     pub fn arrive(&mut self, submission: Submission, is_news: bool, now: Duration) -> Ticket {
-        let Submission { sender, items, quota } = submission;
+        let Submission { sender, standing, items, quota } = submission;
         self.tickets += 1;
-        let ticket = Ticket { arrived: now, serial: self.tickets, sender, items: items.max(1) };
-        let load = self.loads.entry(sender).or_default();
+        let ticket =
+            Ticket { arrived: now, serial: self.tickets, sender, standing, items: items.max(1) };
+        let load = self.loads.entry((sender, standing)).or_default();
         *load += ticket.items;
         if *load <= quota {
             self.awaited.insert(ticket);
@@ -119,10 +128,11 @@ impl Backlog {
     /// A submission has been executed or dropped.
     pub fn leave(&mut self, ticket: Ticket) {
         self.awaited.remove(&ticket);
-        let load = self.loads.get_mut(&ticket.sender).expect("a ticket leaves once");
+        let key = (ticket.sender, ticket.standing);
+        let load = self.loads.get_mut(&key).expect("a ticket leaves once");
         *load -= ticket.items;
         if *load == 0 {
-            self.loads.remove(&ticket.sender);
+            self.loads.remove(&key);
         }
     }
 
@@ -233,8 +243,8 @@ mod tests {
     }
 
     fn claims(relay: u64, items: usize) -> Submission {
-        let sender = Name { key: PublicKey(Digest::of("relay", &relay).0), is_proven: false };
-        Submission { sender, items, quota: 100 }
+        let sender = PublicKey(Digest::of("relay", &relay).0);
+        Submission { sender, standing: Standing::Unproven, items, quota: 100 }
     }
 
     fn drained_ms(senders: impl Fn(u64) -> Range<u64>, executed: impl Fn(u64) -> u64) -> u64 {
@@ -254,7 +264,7 @@ mod tests {
                 pending.push((executed(now), backlog.arrive(claims(relay, 1), true, ms(now))));
             }
             for (_, ticket) in pending.extract_if(.., |(due, _)| *due <= now) {
-                backlog.served(&[(RelayId(ticket.sender.key.0), ticket.arrived)]);
+                backlog.served(&[(RelayId(ticket.sender.0), ticket.arrived)]);
                 backlog.leave(ticket);
             }
             if backlog.drained(1, ms(now)).is_some() {

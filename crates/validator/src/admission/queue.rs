@@ -25,7 +25,7 @@ pub enum Class {
     Open,
     /// Reads, which nobody pays for.
     Reads,
-    /// Senders that lately forged a signature, and what a bonded one repeats or sends beyond its quota.
+    /// Senders that lately forged a signature, and what a bonded one sends beyond its quota.
     Penalised,
 }
 

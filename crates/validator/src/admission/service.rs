@@ -18,7 +18,7 @@ use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Transaction, 
 
 use crate::admission::backlog::{Backlog, Submission, Ticket};
 use crate::admission::batcher::{self, Offence, SealedBatch, Verdict};
-use crate::admission::bonded::Bonded;
+use crate::admission::bonded;
 use crate::admission::charges::{Category, Charges, Payment, Requester};
 use crate::admission::precheck::precheck;
 use crate::admission::queue::{Class, Kind, Queue, Sender, Waiting};
@@ -136,7 +136,7 @@ impl Admission {
         }
         let answer = {
             let ledger = self.context.ledger.read().await;
-            let staked = Bonded::of(&ledger, &transaction);
+            let staked = bonded::submission(&ledger, &transaction);
             // A relay needs even its refusals certified, to know that it can drop those receipts.
             if staked.is_none() {
                 precheck(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
@@ -153,27 +153,26 @@ impl Admission {
         transaction: Transaction,
         encoded: Vec<u8>,
         digest: Digest,
-        staked: Option<Bonded>,
+        mut staked: Option<Submission>,
         from: Requester,
     ) -> Result<Awaited, RpcError> {
         let time = self.context.tip().time;
-        let on_credit = staked.is_some_and(|staked| self.charges.has_credit(staked.key, time));
+        let on_credit = staked.is_some_and(|staked| self.charges.has_credit(staked.sender, time));
         let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
         let unauthenticated = Sender::Unauthenticated(from.address, Kind::of(&transaction));
-        let sender = staked.map_or(unauthenticated, |staked| Sender::Staked(staked.key));
+        let sender = staked.map_or(unauthenticated, |staked| Sender::Staked(staked.sender));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
-        let mut submission = staked.and_then(|staked| staked.submission);
         let mut state = self.state.lock();
         waiting.unproven = staked.is_some();
-        if waiting.unproven && state.needs_proof(sender, submission, self.context.now()) {
+        if waiting.unproven && state.needs_proof(sender, staked, self.context.now()) {
             let is_authentic = || batcher::is_authentic(&self.context.network, &transaction);
             if !MutexGuard::unlocked(&mut state, is_authentic) {
                 return Err(RpcError::NotAdmitted(Refusal::BadSignature));
             }
             waiting.unproven = false;
-            submission = submission.map(Submission::proven);
+            staked = staked.map(Submission::proven);
         }
-        self.enqueue(&mut state, waiting, submission, payment)
+        self.enqueue(&mut state, waiting, staked, payment)
     }
 
     /// Logs a transaction of this validator's own.
@@ -354,7 +353,7 @@ impl Admission {
 }
 
 impl State {
-    /// Where a transaction queues. A bonded sender's has no `submission` if it changes nothing.
+    /// Where a transaction queues.
     fn class(&self, sender: Sender, submission: Option<Submission>, now: Duration) -> Class {
         let has_room = submission.is_some_and(|submission| self.backlog.has_room(submission));
         match sender {
