@@ -148,3 +148,21 @@ An idle relay has 16.0-16.1 MiB, and one with 2,000 clients 184-192, up from 166
 On the lossy link, ten metered downloads of 60 MB got 0.79 once, and otherwise 0.92-1.02 of the unmetered speed. Ten of 5 MB got 0.75-1.13,
 with a median of 0.89. Both are worse than the first look's. We did not find out why. Frame sizes should not matter there, since a turn on
 that link is 25 kB; the scheduler's new reaction to loss was the first suspect, and [has been cleared](overload.md#the-second-round). On a machine four times oversubscribed, ten more of 60 MB got 0.72-1.04.
+
+## A third look, with multipath and padding
+
+`against_shadowsocks.py` on an idle virtual machine of 8 EPYC cores, five runs of an incremental build: speed 1.19 to 1.58 times shadowsocks-rust's,
+CPU 0.73 to 0.98, first byte 0.73, 1.04, 1.14, 1.16 and 1.22. The host's speed drifts twofold within minutes, so the options below were clean builds, timed in
+turns of 10 fetches. Each figure is the median of 250, over shadowsocks-rust's in the same turns.
+
+| Option | First byte | The unchanged build, in the same turns | Build time on 8 cores |
+| --- | --- | --- | --- |
+| Thin link-time optimisation | 1.05, 1.11, 0.94 | 1.06, 1.26, 1.05 | 291 s, against 230 |
+| Fat, with one codegen unit | 1.01, 1.01, 0.92 | The same | 801 s |
+| `trace!` compiled out, in h2 too | 1.01, 1.05, 1.08 | 1.03, 1.04, 1.08 | |
+| That, and the SOCKS reply before `CONNECT` | 1.01, 1.17, 1.04 | 1.04, 1.09, 0.99 | |
+
+The last makes the reply 0.2 to 0.4 ms earlier and the first byte no earlier, so the path through the relay is the longer one, as we had thought. The profile is as flat
+as before: 57% of the client's samples and 55% of the relay's are in our program, in no one place. Only smaller code helps, and only as far as parity.
+We kept none: every test program would pay for the optimisation, to save a user 0.1 ms. **The first byte stays a few percent behind on loopback, and the CPU is
+nowhere near half.** On a real path shadowsocks pays a round trip for each new connection, and Tollgate does not.
