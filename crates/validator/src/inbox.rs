@@ -30,6 +30,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             }
             Ok(PeerMessage::Batch { eager, bytes }) => mempool.receive(from, eager, bytes.into()),
             Ok(PeerMessage::Held(digests)) => mempool.held(from, &digests),
+            Ok(PeerMessage::Vouch(digest)) => mempool.vouched(from, digest),
             Ok(PeerMessage::Offer(digests)) => mempool.offered(from, digests),
             Ok(PeerMessage::Answer(serial, answer)) => peers.answered(from, serial, answer),
             Ok(PeerMessage::Behind(epoch, behind)) => {

@@ -5,6 +5,8 @@
 //! that it holds a batch, names it or votes for it before finding it [valid](super::validity). So
 //! a liar's forgeries never reach the log, where everyone would have to wait for them. And whoever meets
 //! a batch only in a final block, as in catching up, need not check again what a quorum has.
+//!
+//! While the log is busy, the checking of receipts is [shared out](super::vouching).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::sync::{Notify, OnceCell, Semaphore, oneshot};
 use tollgate_engine::{Block, Watch};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
@@ -22,6 +24,7 @@ use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, cod
 use crate::context::Context;
 use crate::mempool::pool::{Pool, Step};
 use crate::mempool::validity;
+use crate::mempool::vouching::{self, VOUCHED_WITHIN, Vouchers};
 use crate::storage::batches::{BatchStore, Stored};
 use crate::sync::batches::BatchFetcher;
 use crate::sync::nullifiers::NullifierStore;
@@ -36,6 +39,8 @@ const BAN_FOR: Duration = Duration::from_secs(60);
 /// The work that a lying leader can cause with one block, before the first invalid batch ends it.
 const UNSOLICITED_AT_ONCE: usize = 8;
 const MAX_UNSOLICITED: usize = 64;
+/// 300 receipts, or a millisecond of checking.
+const LEAST_VOUCHED_BYTES: usize = 32 << 10;
 /// From one origin: more than all of Driftway's receipts.
 const BUFFERED_BYTES_PER_S: u32 = 8 << 20;
 
@@ -50,6 +55,9 @@ pub struct Mempool {
     store: Arc<BatchStore>,
     nullifiers: Arc<NullifierStore>,
     pool: Mutex<Pool<Checks>>,
+    vouchers: Mutex<Vouchers>,
+    /// Batches that are being left to their checkers, and how to say that those have vouched.
+    awaited: Mutex<BTreeMap<Digest, oneshot::Sender<()>>>,
     /// Batches that a block named before their origin's message came.
     unsolicited: Mutex<BTreeMap<Digest, Checks>>,
     /// The engine admits only so many peers, so this is bounded.
@@ -87,6 +95,8 @@ impl Mempool {
             fetcher: BatchFetcher::new(context.clone(), peers),
             store,
             pool: Mutex::new(Pool::new(context.me)),
+            vouchers: Mutex::default(),
+            awaited: Mutex::default(),
             unsolicited: Mutex::default(),
             origins: Mutex::default(),
             threads_per_origin: context.workers.available_permits().div_ceil(2),
@@ -134,6 +144,8 @@ impl Mempool {
     /// Disseminates this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         self.nullifiers.read_ahead(&checked).await;
+        // First, so that peers have this word by the time that they have the batch.
+        self.vouch(&batch, &checked);
         let committee = self.context.committee();
         let now = self.context.now();
         let mut pool = self.pool.lock();
@@ -168,11 +180,15 @@ impl Mempool {
         }
         let checks = self.unsolicited.lock().remove(&batch.digest).unwrap_or_default();
         pool.insert(&batch, eager, now, checks.clone());
+        let is_busy = pool.is_busy();
         drop(pool);
         self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
         let this = self.clone();
         let digest = batch.digest;
         self.context.spawn(async move {
+            if is_busy {
+                this.await_checkers(from, digest).await;
+            }
             let _thread = threads.acquire().await;
             let banned = this.origin(from, |origin| this.context.now() < origin.banned_until);
             if !banned
@@ -203,6 +219,18 @@ impl Mempool {
             drop(pool);
             self.room.notify_waiters();
             self.context.engine.wake();
+        }
+    }
+
+    /// A peer says that it has checked a batch's receipts, and that none is forged.
+    pub fn vouched(&self, from: ValidatorId, digest: Digest) {
+        let committee = self.context.committee();
+        if committee.contains(from) {
+            let mut vouchers = self.vouchers.lock();
+            vouchers.hear(from, digest, self.context.now());
+            if vouchers.is_vouched(digest, &committee) {
+                self.awaited.lock().remove(&digest);
+            }
         }
     }
 
@@ -312,6 +340,7 @@ impl Mempool {
             self.context.metrics.pooled_bytes.set(pool.bytes() as i64);
             expired
         };
+        self.vouchers.lock().retain_peers(&committee);
         self.room.notify_waiters();
         expired.iter().filter_map(|checks| checks.get()?.clone()).collect()
     }
@@ -391,16 +420,51 @@ impl Mempool {
         checks.get_or_init(check).await.clone()
     }
 
+    /// Gives a batch's checkers a moment to vouch for it, unless that would be in vain.
+    async fn await_checkers(&self, origin: ValidatorId, digest: Digest) {
+        let Context { me, host, .. } = &*self.context;
+        let committee = self.context.committee();
+        let (on_vouched, vouched) = oneshot::channel();
+        {
+            let vouchers = self.vouchers.lock();
+            if vouchers.is_vouched(digest, &committee)
+                || !vouchers.is_worth_awaiting(*me, origin, digest, &committee, self.context.now())
+            {
+                return;
+            }
+            self.awaited.lock().insert(digest, on_vouched);
+        }
+        host.within(VOUCHED_WITHIN, vouched).await;
+        self.awaited.lock().remove(&digest);
+    }
+
     async fn check(&self, batch: Batch, trust: Trust) -> Option<Transactions> {
         let _worker = self.context.workers.acquire().await;
+        let committee = self.context.committee();
+        let is_vouched = self.vouchers.lock().is_vouched(batch.digest, &committee);
         let network = self.context.network.clone();
+        let copy = batch.clone();
         let check = move || match trust {
-            Trust::Unverified => validity::check(&network, &batch),
-            Trust::Final => Some(Transaction::check_prevalidated(&network, batch.transactions())),
+            Trust::Unverified if is_vouched => validity::check_vouched(&network, &copy),
+            Trust::Unverified => validity::check(&network, &copy),
+            Trust::Final => Some(Transaction::check_prevalidated(&network, copy.transactions())),
         };
         let checked = self.context.host.compute(check).await?;
+        match trust {
+            Trust::Unverified if is_vouched => _ = self.context.metrics.vouched_batches.inc(),
+            Trust::Unverified => self.vouch(&batch, &checked),
+            Trust::Final => {}
+        }
         self.nullifiers.read_ahead(&checked).await;
         Some(Arc::new(checked))
+    }
+
+    /// Vouches for a batch whose receipts were all checked here, if none was forged and they are enough
+    /// to be worth a message.
+    fn vouch(&self, batch: &Batch, checked: &[Verified<Checked>]) {
+        if batch.bytes.len() >= LEAST_VOUCHED_BYTES && vouching::deserves_vouching(checked) {
+            self.context.send(&self.context.peers(), &PeerMessage::Vouch(batch.digest));
+        }
     }
 
     async fn durable(&self, digest: Digest, proposer: ValidatorId) -> Stored {

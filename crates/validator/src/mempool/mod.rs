@@ -3,4 +3,6 @@
 
 pub mod dissemination;
 pub mod pool;
+mod recent;
 pub mod validity;
+mod vouching;

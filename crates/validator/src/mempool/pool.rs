@@ -4,12 +4,13 @@
 //! held up. An *eager* batch skips that wait: it is small and had an idle link to itself, so it
 //! arrives before any block that names it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tollgate_engine::Committee;
 use tollgate_protocol::{Digest, ValidatorId};
 
+use crate::mempool::recent::RecentDigests;
 use crate::wire::batch::{Batch, Entry, Payload};
 
 /// How much of its own a validator has waiting to be executed: its share of an epoch's last claims
@@ -24,7 +25,6 @@ const BUSY_BYTES: usize = 2 << 20;
 const EAGER_BYTES: usize = 32 << 10;
 /// A peer may be a few blocks ahead, and so have moved its window.
 const SLACK: usize = 3;
-const REMEMBERED_HOLDINGS: usize = 8192;
 const AVAILABLE_WITHIN: Duration = Duration::from_secs(1);
 const OFFER_EVERY: Duration = Duration::from_secs(1);
 
@@ -34,7 +34,7 @@ pub struct Pool<T> {
     pending: BTreeMap<Digest, Pending<T>>,
     loads: BTreeMap<ValidatorId, Load>,
     /// A peer's word can come before the batch does, so it is kept apart.
-    holdings: BTreeMap<ValidatorId, Holdings>,
+    holdings: BTreeMap<ValidatorId, RecentDigests>,
     /// For a transaction, the first waiting batch that holds it.
     carriers: BTreeMap<Digest, Digest>,
     arrivals: u64,
@@ -65,12 +65,6 @@ struct Pending<T> {
 struct Load {
     bytes: usize,
     batches: usize,
-}
-
-#[derive(Default)]
-struct Holdings {
-    digests: BTreeSet<Digest>,
-    oldest_first: VecDeque<Digest>,
 }
 
 impl<T> Pool<T> {
@@ -156,7 +150,7 @@ impl<T> Pool<T> {
         self.pending.get(&batch).is_some_and(|pending| {
             (pending.eager && pending.is_ready())
                 || self.is_available(batch, committee)
-                || (now < pending.arrived + AVAILABLE_WITHIN && self.bytes() >= BUSY_BYTES)
+                || (now < pending.arrived + AVAILABLE_WITHIN && self.is_busy())
         })
     }
 
@@ -191,15 +185,7 @@ impl<T> Pool<T> {
 
     /// A peer says that the batch is on its disk.
     pub fn mark_held(&mut self, peer: ValidatorId, digest: Digest) {
-        let holdings = self.holdings.entry(peer).or_default();
-        if holdings.digests.insert(digest) {
-            holdings.oldest_first.push_back(digest);
-        }
-        if holdings.oldest_first.len() > REMEMBERED_HOLDINGS
-            && let Some(oldest) = holdings.oldest_first.pop_front()
-        {
-            holdings.digests.remove(&oldest);
-        }
+        self.holdings.entry(peer).or_default().insert(digest);
     }
 
     /// What a block at this height should name, given what its ancestors do. If not everything
@@ -279,6 +265,10 @@ impl<T> Pool<T> {
         self.holdings.retain(|peer, _| committee.contains(*peer));
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.bytes() >= BUSY_BYTES
+    }
+
     pub fn bytes(&self) -> usize {
         self.loads.values().map(|load| load.bytes).sum()
     }
@@ -298,7 +288,7 @@ impl<T> Pool<T> {
     fn is_available(&self, digest: Digest, committee: &Committee) -> bool {
         let holds = |member: &&ValidatorId| {
             **member == self.me
-                || self.holdings.get(member).is_some_and(|held| held.digests.contains(&digest))
+                || self.holdings.get(member).is_some_and(|held| held.contains(digest))
         };
         committee.members().iter().filter(holds).count() >= committee.quorum()
     }

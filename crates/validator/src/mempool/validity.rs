@@ -13,12 +13,25 @@ pub const BATCH_COST_US: u64 = 18_000;
 /// Nor may it have one that cannot be read here. A later release might read that, and would take its
 /// signatures to have been checked.
 pub fn check(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
+    check_with(Transaction::check_all, network, batch)
+}
+
+/// The same, for a batch whose receipts are [vouched for](super::vouching).
+pub fn check_vouched(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
+    check_with(Transaction::check_all_but_receipts, network, batch)
+}
+
+fn check_with(
+    check: fn(&Network, Vec<Transaction>) -> Vec<Verified<Checked>>,
+    network: &Network,
+    batch: &Batch,
+) -> Option<Vec<Verified<Checked>>> {
     let transactions = batch.transactions();
     let before_last: u64 = transactions.iter().rev().skip(1).map(cost_us).sum();
     if before_last >= BATCH_COST_US || transactions.len() != batch.count() {
         return None;
     }
-    let checked = Transaction::check_all(network, transactions);
+    let checked = check(network, transactions);
     checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
 }
 

@@ -29,6 +29,8 @@ pub enum PeerMessage {
     Ask(u64, Fetch),
     /// What was asked for, unless the sender does not have it.
     Answer(u64, Option<Vec<u8>>),
+    /// The sender has itself checked every receipt in this batch, and none is forged.
+    Vouch(Digest),
 }
 
 /// What one validator can fetch from another.

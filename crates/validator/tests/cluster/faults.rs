@@ -13,8 +13,9 @@ use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, BlindedNote, BridgeSecret, Claims, Contact, Descriptor, Digest, Discover, Epoch,
-    Generation, NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, ValidatorId, codec,
+    Action, BlindedNote, BridgeSecret, ByteCount, Claims, Contact, Descriptor, Digest, Discover,
+    Epoch, Generation, NetworkId, Purpose, Receipt, Refusal, Role, Signed, Spend, Transaction,
+    ValidatorId, codec,
 };
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_validator::Hooks;
@@ -182,6 +183,57 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     let listings =
         eventually("a listing", async || rig.through(0).listings(&request).await.ok()).await;
     assert_eq!(listings[0].descriptor, descriptor);
+    rig.finish().await;
+}
+
+/// The liar's batch is valid, since claims may hold forged receipts. Each honest validator must find this one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_that_vouches_for_a_forged_receipt_gets_it_saved_by_nobody() {
+    let rig = Rig::started(60_000).await;
+    let channel = rig.open_channel().await;
+    let good = rig.receipt(&channel, 100);
+    let mut receipts = vec![good; 1000];
+    receipts.push(Receipt { total: ByteCount(200), ..good });
+    let claims = codec::encode(&rig.claims(&rig.relay, receipts));
+    let liar = rig.validator(0);
+    let status = liar.status();
+    let batch = Batch::new(status.id, status.height, &[claims]);
+    let digest = batch.digest;
+    for message in [
+        PeerMessage::Vouch(digest),
+        PeerMessage::Vouch(digest),
+        PeerMessage::Batch { eager: false, bytes: batch.bytes.into() },
+    ] {
+        liar.engine().send(&status.committee, message.encode());
+    }
+    for validator in 1..4 {
+        let saved = async || rig.saved(validator, &channel).await.filter(|saved| *saved > 0);
+        assert_eq!(eventually("the batch", saved).await, 100);
+        assert_eq!(rig.metric(validator, "vouched_batches_total").await, 0);
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn receipts_that_two_of_four_have_vouched_for_are_not_checked_again() {
+    let rig = Rig::started(60_000).await;
+    let channel = rig.open_channel().await;
+    let claims = codec::encode(&rig.claims(&rig.relay, vec![rig.receipt(&channel, 100); 1000]));
+    let status = rig.validator(0).status();
+    let batch = Batch::new(status.id, status.height, &[claims]);
+    for voucher in [0, 1] {
+        let vouch = PeerMessage::Vouch(batch.digest).encode();
+        rig.validator(voucher).engine().send(&status.committee, vouch);
+    }
+    // A round through the log gives both words time to arrive.
+    rig.save(&channel, 50).await;
+    let batch = PeerMessage::Batch { eager: false, bytes: batch.bytes.into() }.encode();
+    rig.validator(0).engine().send(&status.committee, batch);
+    for validator in [2, 3] {
+        let saved = async || rig.saved(validator, &channel).await.filter(|saved| *saved == 100);
+        eventually("the batch", saved).await;
+        assert_eq!(rig.metric(validator, "vouched_batches_total").await, 1);
+    }
     rig.finish().await;
 }
 

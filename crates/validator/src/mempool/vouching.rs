@@ -1,0 +1,151 @@
+//! Sharing out the checking of receipts while the log is busy. It does no I/O.
+//!
+//! Receipts' signatures are over half of a validator's work at an epoch's end, and each has only one right
+//! verdict. A validator that has checked all of a batch's, and found none forged, *vouches* for the batch.
+//! Of `f + 1` members who vouch, one is honest, so nobody else need check it.
+//!
+//! A batch's digest picks `f` *checkers* beside its origin. The others wait a moment for their word, and check
+//! for themselves if it does not come. So a checker that is dead, slow or lying costs time and nothing else.
+//! Only receipts are ever taken on trust. Notes, and all other signatures, are checked by everyone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tollgate_engine::Committee;
+use tollgate_protocol::{Body, Checked, Digest, ValidatorId, Verified};
+
+use crate::mempool::recent::RecentDigests;
+
+/// For a checker to do its work, and for its word to cross 200 ms of round trip.
+pub const VOUCHED_WITHIN: Duration = Duration::from_millis(250);
+/// Under a flood every validator vouches dozens of times in this long. One that has not is not waited for.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
+
+/// What each peer has vouched for lately.
+#[derive(Default)]
+pub struct Vouchers(BTreeMap<ValidatorId, Voucher>);
+
+#[derive(Default)]
+struct Voucher {
+    batches: RecentDigests,
+    last_heard: Duration,
+}
+
+/// Whether a batch has receipts, and none is forged.
+pub fn deserves_vouching(transactions: &[Verified<Checked>]) -> bool {
+    let receipts = transactions.iter().flat_map(|checked| match &checked.body {
+        Ok(Body::Claims { receipts, .. }) => &receipts[..],
+        _ => &[],
+    });
+    receipts.clone().next().is_some() && receipts.into_iter().all(Option::is_some)
+}
+
+impl Vouchers {
+    /// A member vouches for a batch, which may not have come yet.
+    pub fn hear(&mut self, from: ValidatorId, batch: Digest, now: Duration) {
+        let voucher = self.0.entry(from).or_default();
+        voucher.batches.insert(batch);
+        voucher.last_heard = now;
+    }
+
+    /// Whether enough members have vouched that this batch's receipts need no checking.
+    pub fn is_vouched(&self, batch: Digest, committee: &Committee) -> bool {
+        let vouchers =
+            committee.members().iter().filter(|member| self.has_vouched(**member, batch));
+        vouchers.count() > checker_count(committee)
+    }
+
+    /// Whether to leave a batch to its checkers for a moment: this validator is not one, and all are at work.
+    pub fn is_worth_awaiting(
+        &self,
+        me: ValidatorId,
+        origin: ValidatorId,
+        batch: Digest,
+        committee: &Committee,
+        now: Duration,
+    ) -> bool {
+        let is_at_work = |peer: ValidatorId| {
+            self.0.get(&peer).is_some_and(|voucher| now < voucher.last_heard + SILENT_AFTER)
+        };
+        self.has_vouched(origin, batch)
+            && checkers(origin, batch, committee).all(|peer| peer != me && is_at_work(peer))
+    }
+
+    /// Forgets the word of validators that have gone.
+    pub fn retain_peers(&mut self, committee: &Committee) {
+        self.0.retain(|peer, _| committee.contains(*peer));
+    }
+
+    fn has_vouched(&self, peer: ValidatorId, batch: Digest) -> bool {
+        self.0.get(&peer).is_some_and(|voucher| voucher.batches.contains(batch))
+    }
+}
+
+/// Even where no member is allowed to lie, an origin's word is not taken alone.
+fn checker_count(committee: &Committee) -> usize {
+    committee.max_faults().max(1)
+}
+
+fn checkers(
+    origin: ValidatorId,
+    batch: Digest,
+    committee: &Committee,
+) -> impl Iterator<Item = ValidatorId> {
+    let others = committee.members().iter().copied().filter(move |member| *member != origin);
+    let first = usize::from(u16::from_le_bytes(batch.prefix())) % others.clone().count().max(1);
+    others.cycle().skip(first).take(checker_count(committee))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::SecretKey;
+
+    use super::*;
+
+    const NOW: Duration = Duration::from_secs(100);
+
+    fn ids(count: u8) -> Vec<ValidatorId> {
+        (0..count).map(|seed| SecretKey::from_seed([seed; 32]).id()).collect()
+    }
+
+    #[test]
+    fn a_batch_is_vouched_for_only_by_more_members_than_may_lie() {
+        for (members, enough) in [(3, 2), (4, 2), (7, 3), (16, 6), (32, 11)] {
+            let ids = ids(members + 20);
+            let (members, outsiders) = ids.split_at(members.into());
+            let committee = Committee::new(members).unwrap();
+            let batch = Digest([1; 32]);
+            let mut vouchers = Vouchers::default();
+            for peer in outsiders.iter().chain(&members[1..enough].repeat(2)) {
+                vouchers.hear(*peer, batch, NOW);
+            }
+            vouchers.hear(members[0], Digest([2; 32]), NOW);
+            assert!(!vouchers.is_vouched(batch, &committee));
+            vouchers.hear(members[0], batch, NOW);
+            assert!(vouchers.is_vouched(batch, &committee));
+        }
+    }
+
+    #[test]
+    fn exactly_the_checkers_do_not_wait_and_nobody_waits_for_a_silent_one() {
+        let ids = ids(7);
+        let committee = Committee::new(&ids).unwrap();
+        for number in 0..20 {
+            let batch = Digest::of("test", &number);
+            let mut vouchers = Vouchers::default();
+            let waiting = |vouchers: &Vouchers, now| {
+                let waits = |me: &&ValidatorId| {
+                    vouchers.is_worth_awaiting(**me, ids[0], batch, &committee, now)
+                };
+                ids[1..].iter().filter(waits).count()
+            };
+            for peer in &ids {
+                vouchers.hear(*peer, Digest::ZERO, NOW);
+            }
+            assert_eq!(waiting(&vouchers, NOW), 0, "its origin has not vouched for it");
+            vouchers.hear(ids[0], batch, NOW);
+            assert_eq!(waiting(&vouchers, NOW), 4);
+            assert_eq!(waiting(&vouchers, NOW + SILENT_AFTER), 0);
+        }
+    }
+}
