@@ -256,7 +256,7 @@ impl Transaction {
         Self::check(network, transactions, Receipts::Unchecked)
     }
 
-    /// The same answer, for transactions in which an honest validator is known to have found no
+    /// The same answer, for transactions in which a quorum has found no
     /// forged receipt. Every other signature is checked.
     pub fn check_all_but_receipts(
         network: &Network,

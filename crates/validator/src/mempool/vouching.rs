@@ -2,9 +2,10 @@
 //!
 //! Receipts' signatures are over half of a validator's work at an epoch's end, and each has only one right
 //! verdict. A validator that has checked all of a batch's, and found none forged, *vouches* for the batch.
-//! Of `f + 1` members who vouch, one is honest, so nobody else need check it.
+//! Once a quorum has, the other `f` need not check it. That trusts nobody anew: a quorum that lied could certify
+//! whatever it liked anyway.
 //!
-//! A batch's digest picks `f` *checkers* beside its origin. The others wait a moment for their word, and check
+//! A batch's digest picks the *checkers* who make a quorum with its origin. The others wait a moment for their word, and check
 //! for themselves if it does not come. So a checker that is dead, slow or lying costs time and nothing else.
 //! Only receipts are ever taken on trust. Notes, and all other signatures, are checked by everyone.
 
@@ -48,11 +49,11 @@ impl Vouchers {
         voucher.last_heard = now;
     }
 
-    /// Whether enough members have vouched that this batch's receipts need no checking.
+    /// Whether a quorum has vouched, so that this batch's receipts need no checking.
     pub fn is_vouched(&self, batch: Digest, committee: &Committee) -> bool {
         let vouchers =
             committee.members().iter().filter(|member| self.has_vouched(**member, batch));
-        vouchers.count() > checker_count(committee)
+        vouchers.count() >= committee.quorum()
     }
 
     /// Whether to leave a batch to its checkers for a moment: this validator is not one, and all are at work.
@@ -81,11 +82,6 @@ impl Vouchers {
     }
 }
 
-/// Even where no member is allowed to lie, an origin's word is not taken alone.
-fn checker_count(committee: &Committee) -> usize {
-    committee.max_faults().max(1)
-}
-
 fn checkers(
     origin: ValidatorId,
     batch: Digest,
@@ -93,7 +89,7 @@ fn checkers(
 ) -> impl Iterator<Item = ValidatorId> {
     let others = committee.members().iter().copied().filter(move |member| *member != origin);
     let first = usize::from(u16::from_le_bytes(batch.prefix())) % others.clone().count().max(1);
-    others.cycle().skip(first).take(checker_count(committee))
+    others.cycle().skip(first).take(committee.quorum() - 1)
 }
 
 #[cfg(test)]
@@ -109,8 +105,8 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_is_vouched_for_only_by_more_members_than_may_lie() {
-        for (members, enough) in [(3, 2), (4, 2), (7, 3), (16, 6), (32, 11)] {
+    fn a_batch_is_vouched_for_only_by_a_quorum_of_members() {
+        for (members, enough) in [(3, 3), (4, 3), (7, 5), (16, 11), (32, 22)] {
             let ids = ids(members + 20);
             let (members, outsiders) = ids.split_at(members.into());
             let committee = Committee::new(members).unwrap();
@@ -144,7 +140,7 @@ mod tests {
             }
             assert_eq!(waiting(&vouchers, NOW), 0, "its origin has not vouched for it");
             vouchers.hear(ids[0], batch, NOW);
-            assert_eq!(waiting(&vouchers, NOW), 4);
+            assert_eq!(waiting(&vouchers, NOW), 2);
             assert_eq!(waiting(&vouchers, NOW + SILENT_AFTER), 0);
         }
     }

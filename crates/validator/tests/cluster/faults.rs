@@ -14,8 +14,8 @@ use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     Action, BlindedNote, BridgeSecret, ByteCount, Claims, Contact, Descriptor, Digest, Discover,
-    Epoch, Generation, NetworkId, Purpose, Receipt, Refusal, Role, Signed, Spend, Transaction,
-    ValidatorId, codec,
+    Epoch, Generation, NetworkId, Purpose, Receipt, Refusal, Role, SecretKey, Signed, Spend,
+    Transaction, ValidatorId, codec,
 };
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_validator::Hooks;
@@ -186,28 +186,18 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     rig.finish().await;
 }
 
-/// The liar's batch is valid, since claims may hold forged receipts. Each honest validator must find this one.
+/// The batch is valid, since claims may hold forged receipts. Two liars are one more than four validators allow.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_validator_that_vouches_for_a_forged_receipt_gets_it_saved_by_nobody() {
+async fn two_validators_that_vouch_for_a_forged_receipt_get_it_saved_by_nobody() {
     let rig = Rig::started(60_000).await;
     let channel = rig.open_channel().await;
     let good = rig.receipt(&channel, 100);
     let mut receipts = vec![good; 1000];
     receipts.push(Receipt { total: ByteCount(200), ..good });
     let claims = codec::encode(&rig.claims(&rig.relay, receipts));
-    let liar = rig.validator(0);
-    let status = liar.status();
-    let batch = Batch::new(status.id, status.height, &[claims]);
-    let digest = batch.digest;
-    for message in [
-        PeerMessage::Vouch(digest),
-        PeerMessage::Vouch(digest),
-        PeerMessage::Batch { eager: false, bytes: batch.bytes.into() },
-    ] {
-        liar.engine().send(&status.committee, message.encode());
-    }
+    send_vouched(&rig, &channel, claims, &[0, 0, 1]).await;
     for validator in 1..4 {
-        let saved = async || rig.saved(validator, &channel).await.filter(|saved| *saved > 0);
+        let saved = async || rig.saved(validator, &channel).await.filter(|saved| *saved > 50);
         assert_eq!(eventually("the batch", saved).await, 100);
         assert_eq!(rig.metric(validator, "vouched_batches_total").await, 0);
     }
@@ -215,26 +205,35 @@ async fn a_validator_that_vouches_for_a_forged_receipt_gets_it_saved_by_nobody()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn receipts_that_two_of_four_have_vouched_for_are_not_checked_again() {
+async fn receipts_that_a_quorum_has_vouched_for_are_not_checked_again() {
     let rig = Rig::started(60_000).await;
     let channel = rig.open_channel().await;
     let claims = codec::encode(&rig.claims(&rig.relay, vec![rig.receipt(&channel, 100); 1000]));
+    send_vouched(&rig, &channel, claims, &[0, 1, 2]).await;
+    let saved = async || rig.saved(3, &channel).await.filter(|saved| *saved == 100);
+    eventually("the batch", saved).await;
+    assert_eq!(rig.metric(3, "vouched_batches_total").await, 1);
+    rig.finish().await;
+}
+
+/// Has some validators vouch for a batch of these claims, and then has the first validator send it.
+async fn send_vouched(rig: &Rig, channel: &SecretKey, claims: Vec<u8>, vouchers: &[usize]) {
     let status = rig.validator(0).status();
     let batch = Batch::new(status.id, status.height, &[claims]);
-    for voucher in [0, 1] {
+    for voucher in vouchers {
         let vouch = PeerMessage::Vouch(batch.digest).encode();
-        rig.validator(voucher).engine().send(&status.committee, vouch);
+        rig.validator(*voucher).engine().send(&status.committee, vouch);
     }
-    // A round through the log gives both words time to arrive.
-    rig.save(&channel, 50).await;
-    let batch = PeerMessage::Batch { eager: false, bytes: batch.bytes.into() }.encode();
-    rig.validator(0).engine().send(&status.committee, batch);
-    for validator in [2, 3] {
-        let saved = async || rig.saved(validator, &channel).await.filter(|saved| *saved == 100);
-        eventually("the batch", saved).await;
-        assert_eq!(rig.metric(validator, "vouched_batches_total").await, 1);
+    // A voucher's messages arrive in order. So once its next batch is executed, its word has been heard.
+    for (voucher, total) in vouchers.iter().zip(48..) {
+        let claims = rig.claims(&rig.relay, vec![rig.receipt(channel, total)]);
+        eventually("a claim", async || rig.through(*voucher).submit(claims.clone()).await.ok())
+            .await;
     }
-    rig.finish().await;
+    eventually("the claims", async || rig.saved(3, channel).await.filter(|saved| *saved == 50))
+        .await;
+    let batch = PeerMessage::Batch { eager: false, bytes: batch.bytes.into() };
+    rig.validator(0).engine().send(&status.committee, batch.encode());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
