@@ -13,6 +13,8 @@ pub struct SealedBatch {
     pub admitted: Vec<Verified<Checked>>,
     pub offences: Vec<Offence>,
     pub demoted: Vec<Waiting>,
+    /// Those that came in a peer's batch while they were being checked, each with that batch.
+    pub overtaken: Vec<(Digest, Waiting)>,
 }
 
 /// A transaction with a forgery in it.
@@ -36,6 +38,7 @@ pub enum Verdict {
 }
 
 /// A `strict` validator expects unproven senders to be forged, and keeps them from spoiling the batch.
+/// `carrier` names the peer's batch that will bring a transaction into the log, if there is one.
 pub fn seal(
     network: &Network,
     origin: ValidatorId,
@@ -43,6 +46,7 @@ pub fn seal(
     class: Class,
     taken: Vec<Waiting>,
     strict: bool,
+    carrier: impl Fn(Digest) -> Option<Digest>,
 ) -> SealedBatch {
     let mut offences = Vec::new();
     let mut candidates = Vec::new();
@@ -59,11 +63,19 @@ pub fn seal(
     }
     let mut kept = Vec::new();
     let mut demoted = Vec::new();
+    let mut overtaken = Vec::new();
     let mut admitted = Vec::new();
     for (checked, waiting) in
         Transaction::check_all(network, transactions).into_iter().zip(candidates)
     {
         let offence = judge(&checked, &waiting, class, strict);
+        if offence.is_none()
+            && !waiting.was_parked
+            && let Some(batch) = carrier(waiting.digest)
+        {
+            overtaken.push((batch, Waiting { was_parked: true, ..waiting }));
+            continue;
+        }
         match offence.as_ref().map_or(Verdict::Admitted, |offence| offence.verdict) {
             Verdict::Admitted => {
                 kept.push(waiting.encoded);
@@ -74,7 +86,7 @@ pub fn seal(
         }
         offences.extend(offence);
     }
-    SealedBatch { batch: Batch::new(origin, height, &kept), admitted, offences, demoted }
+    SealedBatch { batch: Batch::new(origin, height, &kept), admitted, offences, demoted, overtaken }
 }
 
 /// Whether claims or reports were signed by the key that they name.
@@ -111,10 +123,30 @@ fn judge(checked: &Checked, waiting: &Waiting, class: Class, strict: bool) -> Op
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{ByteCount, Claims, NetworkId, Receipt, SecretKey, Signed, codec};
+    use tollgate_protocol::{
+        ByteCount, Claims, NetworkId, Query, Receipt, SecretKey, Signed, codec,
+    };
 
     use super::*;
     use crate::mempool::validity::check;
+
+    #[test]
+    fn what_a_peer_has_sealed_meanwhile_is_left_out_but_only_once() {
+        let authority = Authority::default();
+        let query = Transaction::query(Query::Accounts(Vec::new()));
+        let waiting =
+            Waiting::new(&query, codec::encode(&query), query.digest(), Sender::Validator);
+        let seal = |taken| {
+            let origin = ValidatorId([0; 32]);
+            seal(authority.network(), origin, 0, Class::Staked, taken, false, |_| {
+                Some(Digest::ZERO)
+            })
+        };
+        let first = seal(vec![waiting]);
+        assert!(first.batch.contents().is_empty() && first.admitted.is_empty());
+        let second = seal(first.overtaken.into_iter().map(|(_, waiting)| waiting).collect());
+        assert_eq!(second.batch.contents(), [query.digest()]);
+    }
 
     #[test]
     fn a_relay_is_blamed_for_forgeries_that_it_signed_and_not_for_those_in_its_name() {
@@ -141,7 +173,7 @@ mod tests {
             ];
             let passing = [taken[2].digest, taken[3].digest];
             let SealedBatch { batch, offences, .. } =
-                seal(network, ValidatorId([0; 32]), 0, Class::Penalised, taken, strict);
+                seal(network, ValidatorId([0; 32]), 0, Class::Penalised, taken, strict, |_| None);
             assert_eq!(batch.contents(), passing);
             assert_eq!(check(network, &batch).unwrap().len(), 2);
             let verdicts: Vec<_> = offences
@@ -152,7 +184,7 @@ mod tests {
         }
 
         let mixed = vec![waiting(network.id(), vec![forged, good])];
-        let sealed = seal(network, ValidatorId([0; 32]), 0, Class::Staked, mixed, false);
+        let sealed = seal(network, ValidatorId([0; 32]), 0, Class::Staked, mixed, false, |_| None);
         assert!(sealed.admitted.is_empty());
         assert_eq!(sealed.demoted.len(), 1);
 

@@ -317,8 +317,10 @@ impl Admission {
         let me = self.context.me;
         let height = self.context.tip().height;
         let strict = self.is_strict();
-        let seal = move || batcher::seal(&network, me, height, class, taken, strict);
-        let SealedBatch { batch, admitted, offences, demoted } =
+        let mempool = self.mempool.clone();
+        let carrier = move |transaction| mempool.carrier(transaction);
+        let seal = move || batcher::seal(&network, me, height, class, taken, strict, carrier);
+        let SealedBatch { batch, admitted, offences, demoted, overtaken } =
             self.context.host.compute(seal).await;
         if !admitted.is_empty() {
             self.mempool.publish(batch, admitted).await;
@@ -336,6 +338,9 @@ impl Admission {
             {
                 reply.send(Err(refusal)).ok();
             }
+        }
+        for (batch, waiting) in overtaken {
+            state.parked.entry(batch).or_default().push((class, waiting));
         }
         for waiting in demoted {
             let digest = waiting.digest;
