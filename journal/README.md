@@ -58,6 +58,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [stale-reads](stale-reads.md) | What does a validator answer when it cannot know that it is behind? |
 | [peak](peak.md) | What went wrong at the end of an epoch, at full size? |
 | [allocator](allocator.md) | Which allocator? |
+| [earlier-performance](earlier-performance.md) | What did earlier builds measure, run by run? |
 | [flood-cost](flood-cost.md) | Where does a receipt's cost go? |
 | [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
 

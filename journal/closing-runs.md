@@ -13,7 +13,7 @@ none broke a promise. "Xeon" is one machine of 32 cores, mostly shared with buil
 | `behind-walls:live` | 715de18 | 8 of the Xeon's cores | Every target met: first byte 3.1 s, recovery 6.7 s, relays behind NAT earning 0.973 |
 | `cheaters:live` | 8559c4d | 3, and 3 for the control | **Missed** `cheater_score_ratio`: `favor_probes` 3.15. Other attacks at most 1.10, and paid at most 1.003 |
 | `cheaters:full` | 1b737c7 | 5 | **Missed** the same: 3.10. Others at most 1.03; victims 0.974 |
-| `driftway:full` | 8559c4d | 24 of the Xeon's cores | **Missed** the wait's 99th percentile: 6.3 s against 5. [The rest](../docs/performance.md#driftways-day-in-the-full-form) was met |
+| `driftway:full` | 8559c4d | 24 of the Xeon's cores | **Missed** the wait's 99th percentile: 6.3 s against 5. [The rest](earlier-performance.md#driftways-day-in-the-full-form) was met |
 | The flood, four times | 48fc408, 172a880 | Xeon | 372,000-448,000 a second in 1.6 GiB. Its cost was **3.3**, 2.98, 3.0 and 2.9 times bare verification, against 3 |
 | Against shadowsocks-rust, eight times | 48fc408, 172a880 | Xeon | Speed 1.00-1.34x and CPU 0.74-0.99x. The first byte **missed** in four: 0.89-1.32x |
 | On a devnet: bytes moved, signed and paid; every page | 172a880 | Xeon | 24,003,000 moved and 24,003,903 paid; four roles' pages |
@@ -23,7 +23,7 @@ In that failure not every validator answered after the freeze. The shell that ha
 whichever of its descendants are stopped at that moment. The run's logs were not kept, so this is an inference. We had first suspected the new allowance for connections, since all of a devnet's nodes share
 one address, but eight devnets put through the same faults dropped none. Twenty-four more were stopped after a minute, once we had the cause.
 
-The flood and the first byte both looked like regressions, until we ran the older build in turns with the new: [it did no better](../docs/performance.md).
+The flood and the first byte both looked like regressions, until we ran the older build in turns with the new: [it did no better](earlier-performance.md).
 
 ## The runs before those
 
@@ -32,7 +32,7 @@ ours. They share their processors with other tenants: on the five that we sample
 machines of their own, and `tollgate-lab report` put the two together. Every run that we made is here.
 
 One change of behaviour came after that commit and is not covered: 80113a0, in which a relay claims just before each new try at a halted ledger.
-`bad-night` and `driftway` were run apart from these: see [final-check.md](final-check.md) and [docs/performance.md](../docs/performance.md).
+`bad-night` and `driftway` were run apart from these: see [final-check.md](final-check.md) and [earlier-performance.md](earlier-performance.md).
 
 | Run | Machines | Violations | Not run, or void | Targets |
 | --- | --- | --- | --- | --- |
@@ -158,7 +158,7 @@ At 6d5e753, which has every change of behaviour, unless it says otherwise. Every
 | Run | Result |
 | --- | --- |
 | `bad-night:live`, with its control, beside the test suite | Every target met and no violation: wait 6.4 s, catch-up 0.63, goodput in the partition 1.006. This does not undo [the run that lost a channel](final-check.md) |
-| `driftway:full`, at 290da0d | Every target met: [figures](../docs/performance.md#driftways-day-in-the-full-form) |
+| `driftway:full`, at 290da0d | Every target met: [figures](earlier-performance.md#driftways-day-in-the-full-form) |
 | The flood, three times | Met each time: 464,000-486,000 a second, 2.1-2.7 times bare verification, 1.5 GiB |
 | Against shadowsocks-rust, three times | Met each time, once with nothing to spare: speed 1.16-1.45x, CPU 0.72-0.83x, first byte 0.92-1.00x |
 | On a devnet at 982ac89: bytes moved, signed and paid; four crashes; every page | All right |
