@@ -8,6 +8,7 @@ use tollgate_protocol::{
 };
 use tollgate_runtime::Instant;
 
+use crate::frame_size::FrameSize;
 use crate::jitter::Jitter;
 use crate::liveness::Due;
 use crate::wire::{Attach, FromClient, FromRelay, Highest};
@@ -21,6 +22,7 @@ use crate::{Ending, Liveness, Payer, Rejection, Responsiveness};
 pub struct ClientSession {
     payer: Payer,
     liveness: Liveness,
+    frame_size: FrameSize,
     /// Known once a channel is attached.
     network: Option<Network>,
     offers: VecDeque<Offer>,
@@ -83,6 +85,7 @@ impl ClientSession {
         Self {
             payer: Payer::default(),
             liveness: Liveness::new(now),
+            frame_size: FrameSize::new(now),
             network: None,
             offers: VecDeque::new(),
             pings: VecDeque::new(),
@@ -135,10 +138,12 @@ impl ClientSession {
         self.liveness.handle_use(now);
     }
 
-    /// The application wrote these bytes to a stream.
-    pub fn handle_sent(&mut self, bytes: ByteCount, now: Instant) {
+    /// The application offers these bytes to a stream. Returns how many to send, as one frame.
+    pub fn handle_write(&mut self, offered: ByteCount, now: Instant) -> ByteCount {
+        let bytes = offered.min(self.frame_size.get(now));
         self.payer.handle_sent(bytes);
         self.liveness.handle_use(now);
+        bytes
     }
 
     /// The application took these bytes from a stream.
@@ -164,6 +169,7 @@ impl ClientSession {
                 self.payer.handle_forwarded(total, now)?;
                 if self.payer.backlog() < backlog {
                     self.liveness.handle_payload(now);
+                    self.frame_size.handle_forwarded(backlog - self.payer.backlog(), now);
                 }
             }
             FromRelay::CreditBlocked(is_credit_blocked) => {

@@ -15,6 +15,7 @@
 
 mod client;
 mod delivery;
+mod frame_size;
 mod jitter;
 mod liveness;
 pub mod paths;

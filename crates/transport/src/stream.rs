@@ -38,8 +38,6 @@ enum Receive {
 }
 
 impl Stream {
-    const LARGEST_WRITE: usize = 64 << 10;
-
     pub(crate) fn new(tunnel: Tunnel, answer: ResponseFuture, send: SendStream<Bytes>) -> Self {
         Self { tunnel, send, receive: Receive::Asked(answer), unread: Bytes::new(), shut: false }
     }
@@ -106,10 +104,12 @@ impl AsyncWrite for Stream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         ready!(poll_drained(&mut self.send, cx)).map_err(|error| self.tunnel.explain(error))?;
-        let bytes = Bytes::copy_from_slice(&bytes[..bytes.len().min(Self::LARGEST_WRITE)]);
-        let size = bytes.len();
+        let mut size = bytes.len();
         // Counted first, or the relay's acknowledgement could overtake the count.
-        self.tunnel.report(|session, now| session.handle_sent(ByteCount(size as u64), now));
+        self.tunnel.report(|session, now| {
+            size = session.handle_write(ByteCount(size as u64), now).0 as usize;
+        });
+        let bytes = Bytes::copy_from_slice(&bytes[..size]);
         self.send.send_data(bytes, false).map_err(|error| self.tunnel.explain(error))?;
         Poll::Ready(Ok(size))
     }

@@ -1,0 +1,61 @@
+//! How much of an upload goes into one frame.
+//!
+//! A relay can acknowledge only whole TLS records and HTTP/2 frames. Through a first hop that passes
+//! 2 kB/s, a full one would look like seconds of silence, and each resumption would begin it again.
+//! So a frame holds about 1/8 s of what the relay has lately passed on (dynamic record sizing).
+
+use tollgate_protocol::ByteCount;
+use tollgate_runtime::Instant;
+
+#[derive(Debug)]
+pub(crate) struct FrameSize {
+    /// Bytes a second, as a moving average over about a second.
+    rate: f64,
+    updated: Instant,
+}
+
+impl FrameSize {
+    /// Room for most requests, and for a TLS hello. Framing adds 2% to it.
+    const SMALLEST: u64 = 2 << 10;
+    const LARGEST: u64 = 64 << 10;
+    const FRAMES_A_SECOND: f64 = 8.0;
+
+    pub fn new(now: Instant) -> Self {
+        Self { rate: 0.0, updated: now }
+    }
+
+    pub fn handle_forwarded(&mut self, bytes: ByteCount, now: Instant) {
+        self.rate = self.rate(now) + bytes.0 as f64;
+        self.updated = now;
+    }
+
+    pub fn get(&self, now: Instant) -> ByteCount {
+        let bytes = (self.rate(now) / Self::FRAMES_A_SECOND) as u64;
+        ByteCount(bytes.clamp(Self::SMALLEST, Self::LARGEST))
+    }
+
+    fn rate(&self, now: Instant) -> f64 {
+        self.rate * (-now.saturating_duration_since(self.updated).as_secs_f64()).exp()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn frames_are_large_only_while_an_upload_is_fast() {
+        let mut now = Instant::now();
+        let mut size = FrameSize::new(now);
+        let mut run = |bytes_a_second: u64| {
+            for _ in 0..100 {
+                now += Duration::from_millis(100);
+                size.handle_forwarded(ByteCount(bytes_a_second / 10), now);
+            }
+            size.get(now).0
+        };
+        assert_eq!([2000, 1_000_000, 2000].map(&mut run), [2 << 10, 64 << 10, 2 << 10]);
+    }
+}
