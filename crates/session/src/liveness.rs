@@ -37,6 +37,8 @@ pub struct Liveness {
     /// Time since the last pong or payload. Other bytes do not restart it, or junk could hold a
     /// session open for ever.
     fruitless: Duration,
+    /// Time for which a ping has been outstanding since the last pong or new connection.
+    unanswered: Duration,
 }
 
 /// How promptly a relay answers.
@@ -48,11 +50,13 @@ pub struct Responsiveness {
     pub timeout: Duration,
     /// How many such timeouts in a row have passed in silence.
     pub missed: u32,
+    /// A pong is overdue by [`Liveness::CRAWL_TIMEOUT`], whether or not other bytes have come.
+    pub is_crawling: bool,
 }
 
 impl Default for Responsiveness {
     fn default() -> Self {
-        Self { round_trip: None, timeout: Liveness::MAX_TIMEOUT, missed: 0 }
+        Self { round_trip: None, timeout: Liveness::MAX_TIMEOUT, missed: 0, is_crawling: false }
     }
 }
 
@@ -73,6 +77,8 @@ impl Liveness {
     pub const KEEPALIVE: Duration = Duration::from_secs(25);
     /// A session ends when a ping has brought neither a pong nor payload for this long.
     pub const IDLE_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(8);
+    /// A relay keeps a download's queue to seconds, so a pong this late means that the way has slowed.
+    pub const CRAWL_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(3);
     const TICKS_PER_TIMEOUT: u32 = 2;
 
     /// The first ping is due at once, so that there is a sample before the session is needed.
@@ -87,6 +93,7 @@ impl Liveness {
             heard: 0,
             silent_ticks: 0,
             fruitless: Duration::ZERO,
+            unanswered: Duration::ZERO,
         }
     }
 
@@ -94,6 +101,7 @@ impl Liveness {
         Responsiveness {
             round_trip: self.round_trip.map(|estimate| estimate.smoothed),
             timeout: self.timeout(),
+            is_crawling: self.unanswered >= Self::CRAWL_TIMEOUT,
             missed: self.silent_ticks / Self::TICKS_PER_TIMEOUT,
         }
     }
@@ -120,6 +128,7 @@ impl Liveness {
     /// old one give no sample.
     pub(crate) fn handle_new_leg(&mut self, now: Instant) {
         self.silent_ticks = 0;
+        self.unanswered = Duration::ZERO;
         // The new connection gets a whole idle timeout, but a relay that only shakes hands gets no third.
         if self.stale_pings == 0 {
             self.fruitless = Duration::ZERO;
@@ -151,6 +160,7 @@ impl Liveness {
             None => self.round_trip = Some(RoundTrip::update(self.round_trip, sample)),
         }
         self.fruitless = Duration::ZERO;
+        self.unanswered = Duration::ZERO;
         if self.pings.is_empty() {
             self.jitter.redraw();
             let keepalive = self.jitter.shorten(Self::KEEPALIVE);
@@ -174,6 +184,7 @@ impl Liveness {
         self.silent_ticks = if heard == self.heard { self.silent_ticks + 1 } else { 0 };
         self.heard = heard;
         self.fruitless += self.tick();
+        self.unanswered += self.tick();
         self.deadline = now + self.tick();
         Some(if self.fruitless >= Self::IDLE_TIMEOUT { Due::IdleTimeout } else { Due::Tick })
     }
@@ -340,6 +351,9 @@ mod tests {
                 assert_eq!(bench.liveness.responsiveness().missed, 0);
             }
             assert_eq!(bench.now - asked, ms(if is_payload { 300_000 } else { 40_000 }));
+            assert!(bench.liveness.responsiveness().is_crawling);
+            bench.liveness.handle_new_leg(bench.now);
+            assert!(!bench.liveness.responsiveness().is_crawling);
         }
     }
 }

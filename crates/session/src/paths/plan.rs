@@ -493,7 +493,9 @@ impl Pool {
         let bars = |(&id, session): (&SessionId, &Session)| {
             session.relay == relay.candidate.id
                 && match session.connected {
-                    _ if !is_behind_first_hop && session.via.is_none() => true,
+                    _ if !is_behind_first_hop && session.via.is_none() => {
+                        !session.is_dead_dial(clock)
+                    }
                     // With two hops, a relay's part cannot change while it is playing it.
                     _ if self.settings.hops == Hops::Two
                         && is_behind_first_hop != session.via.is_some() =>

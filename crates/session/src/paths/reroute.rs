@@ -6,6 +6,8 @@
 //! mapping or an unlucky TCP connection. If that is late or fails, an exit is tried through each
 //! direct session that has money. New first hops are the planner's business.
 //!
+//! A session that still answers moves too, if its first hop crawls or is ending and there is another way.
+//!
 //! Closing a session ends its connections, so it takes evidence: every way must have failed. On a
 //! link that is known to be lossy a timeout is none, and the ways are tried in turn until the session's
 //! idle timeout.
@@ -30,7 +32,7 @@ impl Pool {
             let session = &self.sessions[&hop];
             session.is_broken() || session.status.responsiveness.missed >= session.grace()
         };
-        if session.connected.is_none() || !self.hops(id).any(is_cut) {
+        if session.connected.is_none() || !(self.hops(id).any(is_cut) || self.is_crawling(id)) {
             return;
         }
         if self.should_give_up(id, clock.now) {
@@ -85,6 +87,7 @@ impl Pool {
             session.last_trouble = Some(now);
             session.status.is_broken = false;
             session.status.responsiveness.missed = 0;
+            session.status.responsiveness.is_crawling = false;
         });
         self.actions.push_back(Action::Resume { session: id, attempt });
     }
@@ -107,22 +110,30 @@ impl Pool {
     }
 
     /// Whether a session is broken, has stayed silent through a first attempt to resume it, or is
-    /// behind a first hop that has run out of money or credit. An idle session would notice that only at its
+    /// behind a first hop that is ending. An idle session would notice that only at its
     /// next keepalive. A user with no path does not wait out a first hop's grace, since another first
     /// hop adds nothing to its load.
     pub(super) fn needs_another_way(&self, id: SessionId, is_urgent: bool) -> bool {
         let is_no_way = |first: &Session| {
-            first.is_out_of_credit() || is_urgent && first.status.responsiveness.missed > 1
+            first.is_ending() || is_urgent && first.status.responsiveness.missed > 1
         };
         let mut hops = self.hops(id).map(|hop| &self.sessions[&hop]);
         hops.any(|hop| hop.is_broken() || hop.status.responsiveness.missed > hop.grace())
             || self.hops(id).any(|hop| hop != id && is_no_way(&self.sessions[&hop]))
     }
 
-    /// Whether a session needs no other way: it answers, and any first hop has credit.
+    /// Whether a session needs no other way: it answers, and any first hop can go on.
     fn has_working_way(&self, id: SessionId) -> bool {
-        let has_credit = |via| self.is_open(via) && !self.sessions[&via].is_out_of_credit();
-        self.is_responsive(id) && self.sessions[&id].via.is_none_or(has_credit)
+        let is_lasting = |via| self.is_open(via) && !self.sessions[&via].is_ending();
+        self.is_responsive(id)
+            && !self.is_crawling(id)
+            && self.sessions[&id].via.is_none_or(is_lasting)
+    }
+
+    /// Whether bytes still come through a first hop, but so slowly that any other way is worth a try.
+    fn is_crawling(&self, id: SessionId) -> bool {
+        let session = &self.sessions[&id];
+        session.via.is_some() && session.status.responsiveness.is_crawling && self.is_responsive(id)
     }
 
     /// The ways by which a session could go on: directly, or through a first hop. Its own is first.
@@ -141,23 +152,36 @@ impl Pool {
     /// The next way to try, unless an attempt has only just begun.
     fn next_way(&self, id: SessionId, clock: &Clock) -> Option<Option<SessionId>> {
         let session = &self.sessions[&id];
-        let mut pending = Vec::new();
+        let is_crawling = self.is_crawling(id);
+        let mut pending = Vec::from_iter(is_crawling.then_some(session.via));
         for attempt in self.sessions.values().filter(|attempt| attempt.resumes == Some(id)) {
             if !clock.has_reached(attempt.since + self.usual_timeout) {
                 return None;
             }
-            pending.push(attempt.via);
+            if !attempt.is_dead_dial(clock) {
+                pending.push(attempt.via);
+            }
         }
         // One that has not been tried comes first, and then the one that failed longest ago.
         let failure = |way: &_| session.failed_ways.iter().position(|failed| failed == way);
         let way = self.ways(id).filter(|way| !pending.contains(way)).min_by_key(failure)?;
         let backoff = self.relay_of(id).backoff[usize::from(way.is_some())];
+        if is_crawling {
+            return backoff.is_over(clock, Liveness::CRAWL_TIMEOUT).then_some(way);
+        }
         (failure(&way).is_none() || backoff.is_over(clock, 2 * Liveness::MIN_TIMEOUT))
             .then_some(way)
     }
 }
 
 impl Session {
+    /// Whether it is a direct attempt that has outlasted a dial's timeout. Its connection was taken and
+    /// may since have died, with the client's address say, so another dial may start beside it.
+    pub(super) fn is_dead_dial(&self, clock: &Clock) -> bool {
+        let allowed = 2 * Liveness::MAX_TIMEOUT + Liveness::MIN_TIMEOUT;
+        self.connected.is_none() && self.via.is_none() && clock.has_reached(self.since + allowed)
+    }
+
     /// Whether its relay has lately said that it is overloaded, or come back from another silence.
     fn is_lossy(&self, now: Instant) -> bool {
         self.last_trouble.is_some_and(|at| now < at + 2 * Liveness::IDLE_TIMEOUT)
@@ -167,8 +191,9 @@ impl Session {
         self.status.responsiveness.missed >= LOST_AFTER
     }
 
-    fn is_out_of_credit(&self) -> bool {
-        self.status.remaining.0 == 0 || self.status.is_credit_blocked
+    /// Whether it is out of money or credit, or its relay is stopping.
+    fn is_ending(&self) -> bool {
+        self.status.remaining.0 == 0 || self.status.is_credit_blocked || self.status.is_draining
     }
 
     /// How many timeouts it may miss before another way is tried. It doubles with each recent redial,

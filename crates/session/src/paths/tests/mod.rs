@@ -383,6 +383,41 @@ fn a_download_outlives_the_blocking_of_an_exit_that_is_also_a_first_hop() {
 }
 
 #[test]
+fn a_redial_that_dies_in_its_handshake_does_not_keep_another_from_starting() {
+    let mut world = busy(Hops::One, &[exit(20.0)], 0);
+    world.download("video.example", 5 * MB);
+    world.run(SECOND);
+    world.relays[0].state = State::Blocked;
+    world.change_address();
+    world.run(5 * SECOND);
+    world.cut_handshakes();
+    world.relays[0].state = State::Up;
+    assert!(world.finish(12 * SECOND).is_some(), "{:?}", world.dials);
+}
+
+#[test]
+fn a_download_leaves_a_first_hop_that_crawls_for_another() {
+    let mut world = busy(Hops::Two, &[exit(20.0), volunteer(20.0), volunteer(20.0)], 0);
+    world.routes.clear();
+    world.download("video.example", 10 * MB);
+    world.run(SECOND);
+    let first = world.route()[0];
+    world.relays[first].mbps = 0.05;
+    assert!(world.finish(30 * SECOND).is_some() && world.routes.len() == 1);
+}
+
+#[test]
+fn an_exit_is_moved_off_a_first_hop_that_is_stopping() {
+    let mut world = busy(Hops::Two, &[exit(20.0), volunteer(20.0), volunteer(20.0)], 0);
+    world.download("video.example", 100 * MB);
+    world.run(SECOND);
+    let first = world.route()[0];
+    world.relays[first].is_draining = true;
+    world.run(3 * SECOND);
+    assert_ne!(world.route()[0], first);
+}
+
+#[test]
 fn a_client_whose_relays_are_all_blocked_dials_sparingly() {
     for (is_waiting, most) in [(false, 130), (true, 300)] {
         let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);

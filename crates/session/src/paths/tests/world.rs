@@ -32,6 +32,7 @@ pub struct Relay {
     pub port: u16,
     pub reaches_ledger: bool,
     pub is_overloaded: bool,
+    pub is_draining: bool,
 }
 
 pub fn exit(mbps: f64) -> Relay {
@@ -44,6 +45,7 @@ pub fn exit(mbps: f64) -> Relay {
         port: 443,
         reaches_ledger: true,
         is_overloaded: false,
+        is_draining: false,
     }
 }
 
@@ -145,6 +147,13 @@ impl World {
     pub fn change_address(&mut self) {
         for link in self.links.values_mut() {
             link.is_cut = link.via.is_none() && link.is_connected;
+        }
+    }
+
+    /// The direct attempts that are under way die in their handshakes.
+    pub fn cut_handshakes(&mut self) {
+        for link in self.links.values_mut() {
+            link.is_cut |= link.via.is_none() && !link.is_connected;
         }
     }
 
@@ -365,12 +374,14 @@ impl World {
         let passes = self.passes(session);
         let outcome = self.opening_outcome();
         let first_hop = self.links.get(&session).and_then(|link| self.links.get(&link.via?));
+        let is_crawling = first_hop.is_some_and(|first| self.relays[first.relay].mbps < 0.1);
         let is_stranded = first_hop.is_some_and(|first| !first.is_funded)
             && self.downloads.iter().all(|download| download.place.is_none());
         let Some(link) = self.links.get_mut(&session) else { return };
         let relay = id(link.relay);
         link.heard = if passes { now } else { link.heard };
-        let timeout = if link.is_connected { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
+        let timeout =
+            if link.is_connected || link.is_cut { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
         if self.relays[link.relay].state == State::Down || now >= link.heard + timeout {
             self.links.remove(&session);
             self.pool.handle_ended(session, EndCause::Failed, now);
@@ -411,10 +422,12 @@ impl World {
                 round_trip: Some(ROUND_TRIP),
                 timeout: SECOND,
                 missed,
+                is_crawling,
             },
             remaining: ByteCount(u64::from(link.is_funded)),
             received: ByteCount(link.received),
             is_overloaded: self.relays[link.relay].is_overloaded,
+            is_draining: self.relays[link.relay].is_draining,
             ..SessionStatus::default()
         };
         self.pool.handle_status(session, status, now);
