@@ -2,9 +2,13 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_protocol::{Action, Amount, Epoch, ProberId, Rate, Role, SecretKey};
+use tollgate_protocol::{
+    Action, Amount, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
+};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Wallet, WalletError};
 
@@ -137,11 +141,13 @@ impl ProberState {
         }
         self.status.set_problem(None);
         let mut next = Epoch(0);
+        let mut spread = Duration::ZERO;
         let mut backoff = Backoff::default();
         loop {
-            match self.follow(next).await {
-                Ok(epoch) => {
-                    next = epoch.next();
+            match self.follow(next, spread).await {
+                Ok(draw) => {
+                    next = draw.roster().epoch.next();
+                    spread = download_spread(self.uplink.network().params(), draw.roster());
                     backoff = Backoff::default();
                 }
                 Err(CallError::Unanswered(tollgate_protocol::rpc::RpcError::NotYet)) => {}
@@ -167,18 +173,37 @@ impl ProberState {
     }
 
     /// Waits for the draw of `next` or a later epoch, and sets to work on it.
-    async fn follow(self: &Arc<Self>, next: Epoch) -> Result<Epoch, CallError> {
-        let unsettled = self.uplink.tip().await?.settled.map_or(Epoch(0), Epoch::next);
-        let epoch = next.max(unsettled);
-        let proof = self.uplink.draw(epoch).await?;
+    async fn follow(
+        self: &Arc<Self>,
+        next: Epoch,
+        spread: Duration,
+    ) -> Result<Arc<Draw>, CallError> {
         let network = self.uplink.network().clone();
+        let unsettled = self.uplink.tip().await?.settled.map_or(Epoch(0), Epoch::next);
+        // A long wait is hedged to every validator, and each would send the whole draw.
+        if next > unsettled {
+            self.uplink.epoch(unsettled).await?;
+        }
+        // Relays are fetching their payouts now, and come first.
+        sleep(spread.mul_f32(tollgate_runtime::random_range(0.3..1.0))).await;
+        let hedge_delay = Duration::from_millis((network.params().epoch_ms / 60).max(1_500));
+        let proof = self.uplink.with_hedge_delay(hedge_delay).draw(next.max(unsettled)).await?;
         // With 40,000 relays this takes long enough to spoil the timing of a fetch.
         let draw = tollgate_runtime::spawn_blocking(move || proof.verify(&network)).await;
         let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;
-        self.spawn(epoch::work(self.clone(), Arc::new(draw)));
+        let draw = Arc::new(draw);
+        self.spawn(epoch::work(self.clone(), draw.clone()));
         if let Ok(account) = self.uplink.account(self.id.account()).await {
             self.status.set_account(account);
         }
-        Ok(epoch)
+        Ok(draw)
     }
+}
+
+/// Over how long probers spread their downloads of a draw like this one: 6.4 s for 40,000 relays and 400 probers.
+fn download_spread(params: &Params, roster: &Roster) -> Duration {
+    /// About 1.7 Gbps from all validators together.
+    const ROWS_PER_MS: u64 = 2_500;
+    let rows = roster.relays.len() as u64 * roster.probers.len() as u64;
+    Duration::from_millis((rows / ROWS_PER_MS).min(params.epoch_ms / 40))
 }
