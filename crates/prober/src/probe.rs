@@ -87,7 +87,30 @@ async fn measure<'a>(
     let Ok(room) = timeout_at(round.ends, selection.reserve(plan::room(&present))).await else {
         return reports;
     };
+    let ceiling = room.ceiling;
+    let lease = async {
+        if let Some(lease_ms) = probe.lease_ms {
+            sleep(Duration::from_millis(lease_ms)).await;
+            drop(room);
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        read = fetch(round, probe, targets, ceiling, selection.link()) => reports.extend(read),
+        () = lease => {}
+    }
+    reports
+}
 
+/// Makes the short probes and any pull. `ceiling` is how much of the `link` was free when they began.
+async fn fetch(
+    round: &ProbeRound,
+    probe: &PlannedProbe,
+    targets: &mut [ProbeTarget<'_>],
+    ceiling: Rate,
+    link: Rate,
+) -> Vec<Report> {
     let probing = watch::Sender::new(targets.len());
     let probes = targets.iter_mut().map(async |target| {
         let report = target.probe(round).await;
@@ -104,19 +127,20 @@ async fn measure<'a>(
         // One moment and one length for all, so that relays on one link cannot take turns with it.
         pulled = join_all(targets.iter_mut().map(|target| target.pull(round))).await;
     }
-    let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), room.ceiling);
-    if fills(pulled.iter().flatten().copied().sum(), selection.link()) {
+    let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), ceiling);
+    if fills(pulled.iter().flatten().copied().sum(), link) {
         // A low figure is then the prober's own rate. It would only outvote pulls by faster ones.
         for (ProbeTarget { relay, .. }, pull_bps) in targets.iter().zip(&mut pulled) {
             pull_bps.take_if(|rate| !relay.newcomer && *rate < relay.expected);
         }
     }
+    let mut reports = Vec::new();
     for (report, pull_bps) in probed.into_iter().zip(pulled) {
         let Some(mut report) = report else { continue };
         if was_full && report.status == ProbeStatus::Measured {
             report.status = ProbeStatus::ProberLimited;
         }
-        reports.push(Report { pull_bps, ..report });
+        reports.push(probe.report(Report { pull_bps, ..report }));
     }
     reports
 }

@@ -183,7 +183,7 @@ impl ModelProber {
         if let Some(used) = &channel {
             self.undisclosed.add(used.key.clone(), used.account.paid, delivery);
         }
-        let report = self.bend(round, index, listed, report);
+        let report = self.bend(round, index, listed, probe.report(report));
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(probe.linger_ms)).await;
         channel?.release(world);
