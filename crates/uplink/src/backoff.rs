@@ -7,6 +7,7 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Backoff {
     next: Duration,
+    longest: Duration,
 }
 
 impl Backoff {
@@ -15,14 +16,23 @@ impl Backoff {
 
     /// Waits out the next pause.
     pub async fn pause(&mut self) {
+        tokio::time::sleep(self.next_pause()).await;
+    }
+
+    /// Pauses that double between other bounds.
+    pub(crate) fn between(first: Duration, longest: Duration) -> Self {
+        Self { next: first, longest }
+    }
+
+    pub(crate) fn next_pause(&mut self) -> Duration {
         let pause = self.next.mul_f32(tollgate_runtime::random_range(0.5..1.0));
-        self.next = (self.next * 2).min(Self::LONGEST);
-        tokio::time::sleep(pause).await;
+        self.next = (self.next * 2).min(self.longest);
+        pause
     }
 }
 
 impl Default for Backoff {
     fn default() -> Self {
-        Self { next: Self::FIRST }
+        Self::between(Self::FIRST, Self::LONGEST)
     }
 }

@@ -4,6 +4,10 @@
 //! a flooder. So when a connection breaks, the request is sent once more, on a connection that
 //! offers to solve a [`Challenge`]. Every request may be repeated. Claims then get a connection of their
 //! own, in case the flooder is one of this relay's users.
+//!
+//! A validator that hangs up on that one too has no socket or time to spare. The route then dials no more for a
+//! while, whoever asks, and answers [`RpcError::Busy`] itself. This is gRPC's connection backoff. A validator
+//! that is down or cut off is not harmed by being dialled, so its return is noticed at once.
 
 use std::io;
 use std::net::IpAddr;
@@ -30,7 +34,7 @@ use tollgate_protocol::{Challenge, Endpoint, NetworkId};
 use tollgate_runtime::net::{self, TcpStream};
 use tower_service::Service;
 
-use crate::{Route, tls, work};
+use crate::{Backoff, Route, tls, work};
 
 /// One HTTP/2 connection to a validator, opened when needed.
 #[derive(Debug)]
@@ -39,6 +43,7 @@ pub struct Direct {
     client: Client<Connector, Full<Bytes>>,
     claims_client: Client<Connector, Full<Bytes>>,
     broken: Broken,
+    pushback: Pushback,
 }
 
 #[derive(Clone)]
@@ -47,7 +52,12 @@ struct Connector {
     source: Option<IpAddr>,
     tls: TlsConnector,
     broken: Broken,
+    pushback: Pushback,
 }
+
+/// Until when not to dial, and the pauses to come, while the validator is turning callers away.
+#[derive(Clone, Debug, Default)]
+struct Pushback(Arc<Mutex<Option<(Instant, Backoff)>>>);
 
 /// A TLS stream that hyper's pool accepts.
 struct Encrypted(TlsStream<TcpStream>);
@@ -66,8 +76,10 @@ impl Direct {
     pub fn new(network: NetworkId, validator: &Endpoint, source: Option<IpAddr>) -> Self {
         let broken = Broken::default();
         let tls = tls::connector(network, validator.id);
+        let pushback = Pushback::default();
+        let api = validator.api.as_str().into();
         let connector =
-            Connector { api: validator.api.as_str().into(), source, tls, broken: broken.clone() };
+            Connector { api, source, tls, broken: broken.clone(), pushback: pushback.clone() };
         let client = || {
             Client::builder(TokioExecutor::new())
                 .timer(TokioTimer::new())
@@ -82,6 +94,7 @@ impl Direct {
             client: client(),
             claims_client: client(),
             broken,
+            pushback,
         }
     }
 
@@ -110,8 +123,32 @@ impl Route for Direct {
         }
         reply.map_err(|error| {
             tracing::debug!(validator = self.url, %error, "no answer");
-            RpcError::Unreachable
+            if self.pushback.is_on() { RpcError::Busy } else { RpcError::Unreachable }
         })
+    }
+}
+
+impl Pushback {
+    const FIRST: Duration = Duration::from_millis(500);
+    /// After an outage, the ledger gives relays 10 s to find it again.
+    const LONGEST: Duration = Duration::from_secs(6);
+
+    fn record(&self) {
+        let now = Instant::now();
+        let mut state = self.0.lock();
+        let (until, backoff) =
+            state.get_or_insert((now, Backoff::between(Self::FIRST, Self::LONGEST)));
+        if *until <= now {
+            *until = now + backoff.next_pause();
+        }
+    }
+
+    fn clear(&self) {
+        *self.0.lock() = None;
+    }
+
+    fn is_on(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|(until, _)| Instant::now() < *until)
     }
 }
 
@@ -142,8 +179,11 @@ impl Service<Uri> for Connector {
     }
 
     fn call(&mut self, _: Uri) -> Self::Future {
-        let Self { api, source, tls, broken } = self.clone();
+        let Self { api, source, tls, broken, pushback } = self.clone();
         Box::pin(async move {
+            if pushback.is_on() {
+                return Err(RpcError::Busy.into());
+            }
             let mut stream =
                 timeout(Direct::IDLE_TIMEOUT, net::connect_to_host(&api, source)).await??;
             // On an overloaded relay this shares the link with users' connections, which use BBR and
@@ -151,10 +191,16 @@ impl Service<Uri> for Connector {
             // requests together.
             stream.set_congestion(&["bbr"]);
             if broken.lately() {
-                offer_work(&mut stream).await?;
+                offer_work(&mut stream).await.inspect_err(|error| {
+                    // A validator that is frozen keeps silent, and takes 5 s over each attempt as it is.
+                    if error.is::<io::Error>() {
+                        pushback.record();
+                    }
+                })?;
             }
             let handshake = timeout(Direct::IDLE_TIMEOUT, tls.connect(tls::server_name(), stream));
             let stream = handshake.await?.inspect_err(|_| broken.record())?;
+            pushback.clear();
             Ok(TokioIo::new(Encrypted(stream)))
         })
     }

@@ -1,6 +1,7 @@
 //! Uplinks whose routes lie, stall and fail, on virtual time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,17 +11,18 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, BlindSignature, BlindedNote, Certified, Challenge, Checkpoint, Denomination,
-    Digest, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params,
-    Query, Refusal, SecretKey, Timestamp, Transaction, TxResult, Version,
+    Digest, Endpoint, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome,
+    Params, Query, Refusal, SecretKey, Timestamp, Transaction, TxResult, Version,
 };
 
-use crate::{CallError, GatewayKeys, Route, Uplink};
+use crate::{CallError, Direct, GatewayKeys, Route, Uplink};
 
 #[derive(Clone, Copy)]
 enum Validator {
     Honest,
     Refusing,
     Down,
+    Busy,
     /// Says that there is no such thing.
     Denying,
     /// Down until then, and then honest.
@@ -39,6 +41,7 @@ impl Route for Validator {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let authority = match self {
             Self::Down => return Err(RpcError::Unreachable),
+            Self::Busy => return Err(RpcError::Busy),
             Self::Back(at) if Instant::now() < *at => return Err(RpcError::Unreachable),
             Self::Denying => return Ok(rpc::encode(&rpc::Reply::Err(RpcError::NotFound)).into()),
             Self::Silent => std::future::pending().await,
@@ -218,6 +221,66 @@ async fn a_silent_route_does_not_hold_up_a_denial_by_all_the_rest() {
         assert!(start.elapsed() <= Duration::from_secs(3));
         assert!(read(&uplink(&[Denying, Denying, Denying, Honest])).await.is_ok());
     }
+}
+
+/// Counts how often it is asked.
+struct Counted(Validator, Arc<AtomicUsize>);
+
+#[async_trait]
+impl Route for Counted {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.exchange(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_route_does_not_hasten_the_next_hedge_while_another_may_answer() {
+    use Validator::*;
+    let asked = Arc::new(AtomicUsize::new(0));
+    let route = |validator| Arc::new(Counted(validator, asked.clone())) as _;
+    let uplink = uplink(&[]);
+    uplink.set_ranked_routes([Busy, Silent, Busy, Busy, Busy, Honest].map(route).into());
+    assert!(tokio::time::timeout(Duration::from_secs(2), read(&uplink)).await.is_err());
+    assert_eq!(asked.load(Relaxed), 3);
+    assert!(read(&uplink).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_who_used_a_failed_validator_do_not_all_turn_to_the_same_one() {
+    use Validator::*;
+    let counts = [(); 4].map(|()| Arc::new(AtomicUsize::new(0)));
+    for _ in 0..600 {
+        let routes = [Down, Refusing, Refusing, Refusing].into_iter().zip(counts.clone());
+        let routes = routes.map(|(validator, count)| Arc::new(Counted(validator, count)) as _);
+        let uplink = Uplink::new(Authority::default().network().clone(), routes.collect());
+        uplink.ask(&Request::Submit(Transaction::query(Query::Notes(Vec::new()))), Some).await.ok();
+    }
+    // Each is due 200, where the one after the failed validator would get 300.
+    assert!(counts.iter().all(|count| count.load(Relaxed) < 260), "{counts:?}");
+}
+
+#[tokio::test]
+async fn a_validator_that_turns_callers_away_is_dialled_ever_less_often() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api = listener.local_addr().unwrap().to_string();
+    let dials = Arc::new(AtomicUsize::new(0));
+    let counted = dials.clone();
+    tokio::spawn(async move {
+        while listener.accept().await.is_ok() {
+            counted.fetch_add(1, Relaxed);
+        }
+    });
+    let validator = Endpoint { id: SecretKey::generate().id(), peers: String::new(), api };
+    let route = Direct::new(Authority::default().network().id(), &validator, None);
+    let began = Instant::now();
+    for _ in 0..100 {
+        assert!(route.exchange(Bytes::new()).await.is_err());
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // The first is tried again at once, and then pauses of at least a quarter of a second double.
+    let allowed = 2 + (1.0 + 4.0 * began.elapsed().as_secs_f64()).log2().ceil() as usize;
+    assert!((3..=allowed).contains(&dials.load(Relaxed)), "{dials:?}");
 }
 
 #[tokio::test(start_paused = true)]

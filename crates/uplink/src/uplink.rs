@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
@@ -51,7 +52,7 @@ impl Uplink {
     /// For routes that were not ready, while another keeps silent.
     const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-    /// An uplink over these routes. It starts with one at random, to spread the load.
+    /// An uplink over these routes.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
         Self::with_clock(network, routes, Arc::default())
     }
@@ -75,12 +76,12 @@ impl Uplink {
 
     /// Replaces the routes. Calls under way keep the old ones.
     pub fn set_routes(&self, routes: Vec<Arc<dyn Route>>) {
-        *self.inner.routes.lock() = routes.into();
+        *self.inner.routes.lock() = shuffled(routes);
     }
 
     /// Replaces the routes with some that are listed best first.
     pub fn set_ranked_routes(&self, routes: Vec<Arc<dyn Route>>) {
-        self.set_routes(routes);
+        *self.inner.routes.lock() = routes.into();
         self.inner.preferred.store(0, Relaxed);
     }
 
@@ -151,8 +152,12 @@ impl Uplink {
         let mut unready = Vec::new();
         let mut denials = 0;
         let mut deadline = None;
+        let mut is_pushed_back = false;
         loop {
-            asked.extend(untried.next().map(ask));
+            // Asking the next at once would spread one validator's overload to all.
+            if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
+                asked.extend(untried.next().map(ask));
+            }
             let (index, reply) = tokio::select! {
                 biased;
                 Some(next) = asked_again.next() => next,
@@ -173,6 +178,7 @@ impl Uplink {
                     continue;
                 }
             };
+            is_pushed_back = matches!(reply, Err(CallError::Unanswered(RpcError::Busy)));
             if reply.as_ref().is_err_and(is_transient) {
                 unready.push(index);
             }
@@ -251,8 +257,8 @@ impl Uplink {
         routes: Vec<Arc<dyn Route>>,
         clock: Arc<Mutex<Option<LedgerClock>>>,
     ) -> Self {
-        let preferred = AtomicUsize::new(tollgate_runtime::random::<u16>().into());
-        let routes = Mutex::new(routes.into());
+        let preferred = AtomicUsize::new(0);
+        let routes = Mutex::new(shuffled(routes));
         let inner = Inner { network, routes, preferred, clock };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY }
     }
@@ -266,10 +272,16 @@ impl Uplink {
     }
 }
 
+/// Each node has an order of its own. Otherwise all who used a failed validator would turn to the same next one.
+fn shuffled(mut routes: Vec<Arc<dyn Route>>) -> Arc<[Arc<dyn Route>]> {
+    routes.shuffle(&mut tollgate_runtime::rng());
+    routes.into()
+}
+
 /// Whether the same route may well answer a moment later.
 fn is_transient(error: &CallError) -> bool {
-    use RpcError::{CatchingUp, NotYet, Unreachable};
-    matches!(error, CallError::Unanswered(Unreachable | CatchingUp | NotYet))
+    use RpcError::{Busy, CatchingUp, NotYet, Unreachable};
+    matches!(error, CallError::Unanswered(Unreachable | Busy | CatchingUp | NotYet))
 }
 
 /// Whether a route has said no, which it cannot prove.
