@@ -48,6 +48,30 @@ struct Announcement {
     heard: Timestamp,
 }
 
+/// A descriptor that is newer than the one in the directory, and not yet verified.
+#[derive(Debug)]
+pub struct News {
+    descriptor: Signed<Descriptor>,
+    has_same_address: bool,
+}
+
+/// One that has been verified.
+#[derive(Debug)]
+pub struct VerifiedNews(Signed<Descriptor>);
+
+impl News {
+    /// Checks the signature, and for a new address the prefix's certificate, which takes a pairing.
+    pub fn verify(self, network: &Network) -> Result<VerifiedNews, RpcError> {
+        let verified = if self.has_same_address {
+            self.descriptor.verify(network.id()).map_err(|_| BadListing::Descriptor)
+        } else {
+            self.descriptor.verify_descriptor(network)
+        };
+        verified.map_err(|error| RpcError::Malformed(error.to_string()))?;
+        Ok(VerifiedNews(self.descriptor))
+    }
+}
+
 impl Directory {
     /// Relays announce at least once an epoch. Users are not sent to one that has missed two.
     const FRESH_EPOCHS: u64 = 2;
@@ -91,24 +115,33 @@ impl Directory {
         is_bonded: impl FnOnce(RelayId) -> bool,
         now: Timestamp,
     ) -> Result<(), RpcError> {
-        let relay = descriptor.signer();
-        let known = self.entries.get(&relay).map(|entry| entry.descriptor.unverified());
-        let new = descriptor.unverified();
-        if !is_bonded(relay) {
+        if !is_bonded(descriptor.signer()) {
             return Err(RpcError::Forbidden);
         }
-        match known {
-            // Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
-            Some(known) if known.serial >= new.serial => return Ok(()),
-            // Most announcements change nothing, and the prefix's certificate is the costly check.
-            Some(known) if known.contact == new.contact && known.prefix == new.prefix => {
-                descriptor.verify(self.network.id()).map_err(|_| BadListing::Descriptor)
-            }
-            _ => descriptor.verify_descriptor(&self.network),
+        if let Some(news) = self.news(descriptor) {
+            self.accept(news.verify(&self.network)?, now);
         }
-        .map_err(|error| RpcError::Malformed(error.to_string()))?;
-        self.insert(Announcement { descriptor, heard: now });
         Ok(())
+    }
+
+    /// The first step of [`Self::announce`], for a caller that verifies without holding the directory.
+    /// Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
+    pub fn news(&self, descriptor: Signed<Descriptor>) -> Option<News> {
+        let new = descriptor.unverified();
+        let has_same_address = match self.known_descriptor(descriptor.signer()) {
+            Some(known) if known.serial >= new.serial => return None,
+            Some(known) => known.contact == new.contact && known.prefix == new.prefix,
+            None => false,
+        };
+        Some(News { descriptor, has_same_address })
+    }
+
+    /// The last step. A newer descriptor may have come meanwhile, and then stays.
+    pub fn accept(&mut self, VerifiedNews(descriptor): VerifiedNews, now: Timestamp) {
+        let known = self.known_descriptor(descriptor.signer());
+        if known.is_none_or(|known| known.serial < descriptor.unverified().serial) {
+            self.insert(Announcement { descriptor, heard: now });
+        }
     }
 
     /// Takes the rows and the length of the newest settled epoch, and forgets relays that have left or
@@ -186,6 +219,10 @@ impl Directory {
     /// How many relays' addresses are known.
     pub fn known(&self) -> usize {
         self.entries.len()
+    }
+
+    fn known_descriptor(&self, relay: RelayId) -> Option<&Descriptor> {
+        self.entries.get(&relay).map(|entry| entry.descriptor.unverified())
     }
 
     fn dealer(&self) -> Result<&Dealer, RpcError> {

@@ -92,10 +92,17 @@ impl DirectoryService {
     }
 
     pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
-        let bonded = self.is_bonded(descriptor.signer()).await;
-        let now = self.context.tip().time;
-        let mut directory = self.directory.clone().write_owned().await;
-        self.context.host.compute(move || directory.announce(descriptor, |_| bonded, now)).await?;
+        if !self.is_bonded(descriptor.signer()).await {
+            return Err(RpcError::Forbidden);
+        }
+        let Some(news) = self.directory.read().await.news(descriptor) else { return Ok(()) };
+        // At a launch hundreds come each second, and their pairings would fill the lock's one core.
+        let verified = {
+            let _permit = self.listers.acquire().await;
+            let context = self.context.clone();
+            self.context.host.compute(move || news.verify(&context.network)).await?
+        };
+        self.directory.write().await.accept(verified, self.context.tip().time);
         self.unsaved.notify_one();
         Ok(())
     }
