@@ -62,6 +62,11 @@ impl ConnectionCap {
         Permit { table: self.table.clone(), prefix, number, evicted }
     }
 
+    /// How many connections it admits.
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// How many connections hold a permit.
     pub fn present(&self) -> usize {
         self.table.lock().present

@@ -4,6 +4,8 @@
 //! Connections, and the memory of requests and answers on their way, each come out of a [`Quota`].
 //! There may be far more relays than sockets, so open connections are only a cache: when there are too
 //! many, the least recently used is closed gracefully, and its node connects again when it needs to.
+//! Every relay announces itself to every validator, and asks only one or two for anything else. So once half
+//! the sockets are taken, a connection that has only announced is not kept.
 //!
 //! An answer is charged until its body has left. One with no body, or for which there was no room, gives
 //! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
@@ -14,6 +16,7 @@
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -62,6 +65,8 @@ const SHORT_ANSWER_BYTES: usize = 2048;
 const SLOW: Duration = Duration::from_secs(10);
 /// A connection that asks nothing for this long is closed. Relays announce themselves more often.
 const IDLE: Duration = Duration::from_secs(120);
+/// The longest pause within one round of a relay's announcing.
+const ANNOUNCING: Duration = Duration::from_secs(4);
 /// For a connection that is being closed to finish its requests. It is longer than any is held.
 const LINGER: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// What the directory's threads take for a signature.
@@ -74,6 +79,10 @@ struct Charged;
 /// Marks a request that came over TLS.
 #[derive(Clone)]
 struct Encrypted;
+
+/// Whether a connection has asked for anything but what relays ask of every validator.
+#[derive(Clone, Default)]
+struct IsRegular(Arc<AtomicBool>);
 
 /// Who is at the other end of a connection, and what is charged to it.
 struct Caller {
@@ -218,7 +227,7 @@ async fn converse(
 ) {
     let routes = TowerToHyperService::new(routes);
     let asked = Notify::new();
-
+    let is_regular = IsRegular::default();
     let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
@@ -226,6 +235,7 @@ async fn converse(
         request.extensions_mut().insert(prefix);
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(account.clone());
+        request.extensions_mut().insert(is_regular.clone());
         let is_head = request.method() == Method::HEAD;
         let unread = unread.clone();
         let account = account.clone();
@@ -253,7 +263,18 @@ async fn converse(
         }
         loop {
             // Each request gets a new permit, so the oldest permit is the least recently used connection.
-            match timeout(IDLE, kept.enter(address).during(asked.notified())).await {
+            let next_request = async {
+                if timeout(ANNOUNCING, asked.notified()).await.is_err() {
+                    // Three quarters of the sockets may be kept, so this is half of them.
+                    if !is_regular.0.load(Relaxed) && 3 * kept.present() > 2 * kept.capacity() {
+                        return None;
+                    }
+                    asked.notified().await;
+                }
+                Some(())
+            };
+            match timeout(IDLE, kept.enter(address).during(next_request)).await.map(Option::flatten)
+            {
                 Ok(Some(())) => {}
                 Ok(None) => return true,
                 Err(_) => return false,
@@ -292,6 +313,7 @@ async fn exchange(
     Extension(from): Extension<IpPrefix>,
     Extension(account): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
+    Extension(is_regular): Extension<IsRegular>,
     body: Body,
 ) -> Response {
     let reply = async {
@@ -300,6 +322,9 @@ async fn exchange(
         let request = timeout(SLOW, read(&api, from, body)).await;
         let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
+        if !matches!(request, Request::IpPrefix | Request::Announce(_) | Request::Validators) {
+            is_regular.0.store(true, Relaxed);
+        }
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }

@@ -179,6 +179,30 @@ async fn ten_times_as_many_nodes_as_sockets_are_all_answered_and_a_held_request_
     rig.finish().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn when_sockets_are_scarce_those_who_only_announce_give_way_first() {
+    let mut rig = Rig::new(600_000, 0);
+    rig.allow(RateLimits { connections: 40.try_into().unwrap(), ..RateLimits::default() });
+    for validator in 0..4 {
+        rig.start(validator);
+    }
+    eventually("a checkpoint", async || rig.through(1).tip().await.ok()).await;
+    let mut nodes = Vec::new();
+    for number in 0..28 {
+        let node =
+            Direct::new(rig.network.id(), &rig.endpoints[0], Some([127, 1, number, 1].into()));
+        let request = if number < 22 { Request::Tip } else { Request::Validators };
+        node.exchange(rpc::encode(&request).into()).await.unwrap();
+        nodes.push(node);
+    }
+    // The 22, and the one that asks for this figure.
+    eventually("the others' connections to close", async || {
+        (rig.metric(0, "connections").await == 23).then_some(())
+    })
+    .await;
+    rig.finish().await;
+}
+
 /// The engine remembers only so many signatures, and a large network has more prefixes than that.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_peer_that_lost_a_prefix_certificate_is_helped_to_that_one_and_no_other() {
