@@ -47,6 +47,18 @@ pub enum Breach {
 }
 
 impl Breach {
+    /// Whether a record with parts missing could show it falsely, as a lost receipt would an overpayment.
+    pub const fn needs_whole_record(self) -> bool {
+        !matches!(
+            self,
+            Self::Overdraft
+                | Self::OverCap
+                | Self::ChangedEpoch
+                | Self::ShortEpoch
+                | Self::UnconfirmedScore
+        )
+    }
+
     /// Which promise it breaks.
     pub const fn promise(self) -> &'static str {
         match self {

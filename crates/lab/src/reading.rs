@@ -71,6 +71,9 @@ pub fn recorded_uplink(network: &Network, endpoints: &[Endpoint], recorder: &Rec
 /// A settled epoch, once there is one.
 pub async fn fetch(uplink: &Uplink, epoch: Epoch) -> Result<Settled, CallError> {
     uplink.epoch(epoch).await?;
+    // The tables of a large network take seconds to send.
+    let hedge_ms = (uplink.network().params().epoch_ms / 30).max(1_500);
+    let uplink = uplink.with_hedge_delay(Duration::from_millis(hedge_ms));
     let ((payouts, summary), (measurements, _)) =
         tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))?;
     Ok(Settled { began: summary.start_ms, ended: summary.end_ms, summary, payouts, measurements })

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tollgate_prober::{Conduct, ProbeNotice};
@@ -43,11 +44,16 @@ impl CheatingProber {
             let known = self.draw.lock().as_ref().map(|draw| draw.roster().epoch);
             if let Ok(tip) = uplink.tip().await
                 && known != Some(tip.epoch)
-                && let Ok(proof) = uplink.draw(tip.epoch).await
+                && tip.settled == tip.epoch.previous()
             {
-                *self.draw.lock() = proof.verify(uplink.network()).ok();
+                // It is not needed before the reports, and the real prober is fetching its own copy.
+                let slack = Duration::from_millis(uplink.network().params().epoch_ms / 10);
+                tokio::time::sleep(slack.mul_f32(rand::random())).await;
+                if let Ok(proof) = uplink.with_hedge_delay(slack).draw(tip.epoch).await {
+                    *self.draw.lock() = proof.verify(uplink.network()).ok();
+                }
             }
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 

@@ -3,7 +3,7 @@
 //! A host that has only a validator may really crash or lose power. Started again with the same
 //! command, it finds the same run in its folder, and takes it up with whatever its disk has kept.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::address::Layout;
 use super::coordinator::Coordinator;
 use super::observation::Observations;
 use super::setup::{Plan, Spec};
-use super::{Observation, Setup, Testbed, Timetable, events};
+use super::{Observation, Setup, Testbed, Timetable, bulletin, events};
 use crate::libc_shim::{self, true_time};
 use crate::measures::quantile;
 use crate::population::Member;
@@ -36,6 +36,7 @@ pub fn act(
     out: &Path,
     hosts: Vec<SocketAddr>,
     here: usize,
+    one_quiet_epoch: bool,
 ) -> anyhow::Result<Option<Observations>> {
     let layout = Layout { hosts: hosts.len().max(1), here };
     let progress =
@@ -80,17 +81,19 @@ pub fn act(
         }
     });
     testbed.reach(testbed.setup.scenario.epochs as f64)?;
-    testbed.coordinator.agree("drained", || drain(&testbed))?;
+    testbed.coordinator.agree("drained", || drain(&testbed, one_quiet_epoch))?;
     if let Err(error) = read_saved(&testbed) {
         testbed
             .observe(Observation::NotRun(format!("reading what users' channels saved: {error:#}")));
     }
-    barrier(&testbed, "read", TIME_TO_FINISH)?;
     // The sweep of a large network takes minutes, and needs only the validators.
     let settled = testbed.observer.settled().clone();
     if here == 0 || testbed.machines().any(|machine| matches!(machine.member, Member::Validator(_)))
     {
+        barrier(&testbed, "read", TIME_TO_FINISH)?;
         testbed.coordinator.agree("swept", || testbed.observer.sweep())?;
+    } else {
+        testbed.coordinator.post(&reached("read", here), &())?;
     }
     let observations = testbed.end();
     testbed.progress.finish_and_clear();
@@ -108,14 +111,20 @@ pub fn act(
     for host in (1..layout.hosts).filter(|host| !lost.contains(host)) {
         collect(&testbed, host, &mut seen.observations)?;
     }
-    if !lost.is_empty() {
-        // With receipts missing from the record, honest pay would look like overpayment.
-        seen.observations
-            .push(Observation::NotRun(format!("the promise checker: hosts {lost:?} were lost")));
-        return Ok(Some(seen));
+    if layout.hosts > 1 {
+        // Checking a record of gigabytes can fail, and must not take the measures with it.
+        seen.observations.push(Observation::NotRun("the promise checker did not end".to_owned()));
+        std::fs::write(out.join(super::SEEN), serde_json::to_vec(&seen)?)?;
+        seen.observations.pop();
+        testbed.say("all the other hosts have ended".to_owned());
     }
-    let violations =
+    let mut violations =
         testbed.recorder.check(&testbed.setup.network).context("cannot read the record")?;
+    if !lost.is_empty() {
+        violations.retain(|violation| !violation.breach.needs_whole_record());
+        let what = format!("the checks that need the whole record: hosts {lost:?} were lost");
+        seen.observations.push(Observation::NotRun(what));
+    }
     testbed.say(format!("the checker saw {}", testbed.recorder.size()?));
     seen.observations
         .extend(violations.iter().map(|violation| Observation::Violation(violation.to_string())));
@@ -181,15 +190,19 @@ fn correct_drift(testbed: &Testbed) {
 
 /// Waits until every host has got this far, or none has for some time, and returns those that did not.
 fn barrier(testbed: &Testbed, point: &str, time: Duration) -> anyhow::Result<Vec<usize>> {
-    let name = |host| format!("{point} on host {host}");
+    let name = |host| reached(point, host);
     testbed.coordinator.post(&name(testbed.layout.here), &())?;
     testbed
         .coordinator
         .agree(point, || Ok(testbed.coordinator.missing_hosts(testbed.layout.hosts, name, time)))
 }
 
+fn reached(point: &str, host: usize) -> String {
+    format!("{point} on host {host}")
+}
+
 /// Waits for a quiet epoch to settle, and for a second if honest relays' pay is still held.
-fn drain(testbed: &Testbed) -> anyhow::Result<()> {
+fn drain(testbed: &Testbed, one_quiet_epoch: bool) -> anyhow::Result<()> {
     let Setup { scenario, all, .. } = &testbed.setup;
     let timetable = testbed.timetable();
     let last = scenario.epochs as f64;
@@ -201,7 +214,7 @@ fn drain(testbed: &Testbed) -> anyhow::Result<()> {
     loop {
         let drained = testbed.observer.settled().last().is_some_and(|epoch| {
             let quiet = timetable.epoch_at(epoch.ended) - last;
-            quiet > 1.5 || quiet > 0.5 && !epoch.payouts.iter().any(to_be_paid)
+            quiet > 1.5 || quiet > 0.5 && (one_quiet_epoch || !epoch.payouts.iter().any(to_be_paid))
         });
         // Relays get a moment to fetch their payouts.
         testbed.reach(timetable.now() + 1.0 / timetable.epoch_s)?;
@@ -241,6 +254,10 @@ fn watch(testbed: &Arc<Testbed>) -> anyhow::Result<()> {
             }
         }
         totals.take(testbed, epoch);
+        if testbed.layout.hosts > 1 {
+            let testbed = testbed.clone();
+            std::thread::spawn(move || bulletin::gather(&testbed, epoch));
+        }
         // Closed channels are forgotten in the end, so what they saved is read well before.
         let every = (testbed.setup.network.params().closed_epochs / 3).max(1);
         if (epoch as u64 + 1).is_multiple_of(every) {
@@ -262,9 +279,15 @@ fn describe(testbed: &Testbed, Settled { summary, payouts, measurements, .. }: &
     let held: ByteCount = payouts.iter().map(|row| row.held_bytes).sum();
     let epoch = summary.epoch;
     let relays = measurements.len();
+    let mut reasons = BTreeMap::<_, usize>::new();
+    for row in measurements.iter().filter(|row| row.capacity_bps.is_none()) {
+        *reasons.entry(row.reason).or_default() += 1;
+    }
+    let withheld =
+        if reasons.is_empty() { String::new() } else { format!("; withheld {reasons:?}") };
     format!(
         "epoch {epoch} settled: {scored} of {relays} relays scored, the median at {median:.2} of its \
-         link; {paid} paid, {held} held"
+         link; {paid} paid, {held} held{withheld}"
     )
 }
 

@@ -8,6 +8,7 @@
 
 mod active_transfers;
 pub mod address;
+mod bulletin;
 mod coordinator;
 mod counters;
 mod events;
@@ -64,6 +65,9 @@ pub struct Options {
     /// Make no control run, and so leave out the measures that need one.
     #[arg(long)]
     pub no_control: bool,
+    /// End after one quiet epoch, though pay is still held. That pay then counts as not paid.
+    #[arg(long)]
+    pub one_quiet_epoch: bool,
     /// Share the run among these hosts. Start the same command on each; the first writes the report.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "host_index")]
     hosts: Vec<String>,
@@ -131,7 +135,8 @@ pub fn run(
         controls.first().filter(|_| room).map(|&control| start_control(control)).transpose()?;
 
     let other_parts = if is_alone && parts > 1 { parts::start(parts)? } else { Vec::new() };
-    let seen = host::act(spec, out, hosts, options.host_index.unwrap_or(0))?;
+    let seen =
+        host::act(spec, out, hosts, options.host_index.unwrap_or(0), options.one_quiet_epoch)?;
     for mut part in other_parts {
         // All that it saw has been handed in, or is reported as lost.
         part.kill().and_then(|()| part.wait())?;

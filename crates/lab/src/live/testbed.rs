@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use nix::mount::{MsFlags, mount};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rayon::prelude::*;
 use tollgate_checker::Recorder;
 use tollgate_protocol::{Contact, RelayId, codec};
@@ -165,6 +165,11 @@ impl Testbed {
             }
             observation => self.observations.lock().push(observation),
         }
+    }
+
+    /// What this host has seen so far.
+    pub fn observations(&self) -> MutexGuard<'_, Vec<Observation>> {
+        self.observations.lock()
     }
 
     /// Tells whoever is watching.

@@ -4,6 +4,9 @@
 //! time waiting for others to the same host, and travels with the time at which it is due. The receiver
 //! holds it for whatever is left. So batching adds no delay, and the real network's own is hidden too.
 //!
+//! Overlay networks and NATs forget a path that is idle, and take seconds to find it again. So each host
+//! sends every other an empty datagram now and then.
+//!
 //! On the wire each packet follows its length (4 bytes) and its due time (8 bytes), little-endian.
 
 use std::collections::{BTreeSet, HashSet};
@@ -23,6 +26,7 @@ const TRANSIT_NS: Nanos = 3_000_000;
 /// With its headers, a datagram must fit UDP's 65,535 bytes.
 const DATAGRAM_BYTES: usize = 56 << 10;
 const HEADER_BYTES: usize = 12;
+const KEEPALIVE_NS: Nanos = 10_000_000_000;
 
 /// One thread's way to the other hosts.
 pub struct Tunnel {
@@ -30,6 +34,8 @@ pub struct Tunnel {
     hosts: Vec<SocketAddr>,
     known: HashSet<IpAddr>,
     outbox: Outbox,
+    /// When the next keepalive is due, and for which host. They go round evenly.
+    keepalive: (Nanos, usize),
 }
 
 /// The datagram that is being filled for each host. It has no sockets or clocks.
@@ -63,6 +69,7 @@ impl Tunnel {
             hosts: hosts.to_vec(),
             known: hosts.iter().map(SocketAddr::ip).collect(),
             outbox: Outbox::new(hosts.len()),
+            keepalive: (0, here),
         })
     }
 
@@ -77,6 +84,12 @@ impl Tunnel {
     pub fn flush(&mut self, now: Nanos) {
         while let Some((host, datagram)) = self.outbox.pop(now) {
             self.transmit(host, &datagram);
+        }
+        let (due, host) = self.keepalive;
+        if due <= now {
+            self.transmit(host, &[]);
+            let hosts = self.hosts.len();
+            self.keepalive = (now + KEEPALIVE_NS / hosts as Nanos, (host + 1) % hosts);
         }
     }
 
