@@ -31,6 +31,7 @@ pub(crate) struct Claimer {
 impl Claimer {
     pub async fn run(self) {
         let mut in_flight = FuturesUnordered::new();
+        let longest_pause = (self.uplink.network().params().epoch_ms / 300).clamp(250, 1_000);
         loop {
             let time = ledger_time(&self.uplink);
             let next_sweep = self.sessions.with(|sessions| {
@@ -43,7 +44,7 @@ impl Claimer {
                 pending.poll_timeout(time)
             });
             // News of the ledger's clock can come with any answer, so never sleep for long.
-            let pause = next_sweep.map_or(u64::MAX, |at| at.ms_since(time.now)).min(250);
+            let pause = next_sweep.map_or(u64::MAX, |at| at.ms_since(time.now)).min(longest_pause);
             tokio::select! {
                 Some(()) = in_flight.next() => {}
                 () = sleep(Duration::from_millis(pause)) => {}

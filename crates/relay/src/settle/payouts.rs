@@ -129,9 +129,13 @@ impl Payouts {
 
     /// Waits until the next epoch that the accounts lack has ended, and `pause` more if it has only just ended.
     async fn next_ended(&self, pause: Duration) -> Epoch {
+        const LEAST_NAP: Duration = Duration::from_millis(200);
+        /// News of the ledger's clock can come with any answer.
+        const LONGEST_NAP: Duration = Duration::from_secs(1);
         let mut first = None;
         let mut has_waited = false;
         loop {
+            let mut nap = LEAST_NAP;
             if self.status.borrow().has_heard_ledger {
                 let time = ledger_time(&self.uplink);
                 let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
@@ -144,8 +148,9 @@ impl Payouts {
                     return wanted;
                 }
                 has_waited = true;
+                nap = nap.max(Duration::from_millis(time.epoch_ends.ms_since(time.now) / 4));
             }
-            sleep(Duration::from_millis(200)).await;
+            sleep(nap.min(LONGEST_NAP)).await;
         }
     }
 
