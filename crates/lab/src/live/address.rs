@@ -106,6 +106,8 @@ impl Layout {
         match member {
             Member::Validator(index) => (index + 1) % self.hosts,
             Member::Relay(index) => dealt(all.relays[index].link),
+            // The fastest hosts come first.
+            Member::Prober(index) if self.is_large() => dealt(index),
             Member::Prober(index) => dealt(all.relays.len() + index),
             Member::User(index) => dealt(index),
         }
@@ -115,6 +117,11 @@ impl Layout {
     pub fn hosts_without_users(self, all: &Population) -> usize {
         let validators = all.validators.len();
         if self.hosts >= 2 * validators.max(2) { validators + 1 } else { 0 }
+    }
+
+    /// Whether there are so many hosts that the slowest of them would otherwise void the run.
+    pub fn is_large(self) -> bool {
+        self.hosts > 16
     }
 
     /// Whether this host acts a member out.

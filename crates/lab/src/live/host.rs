@@ -20,7 +20,7 @@ use super::address::Layout;
 use super::coordinator::Coordinator;
 use super::observation::Observations;
 use super::setup::{Plan, Spec};
-use super::{Observation, Setup, Testbed, Timetable, bulletin, events};
+use super::{Observation, Setup, Testbed, Timetable, bulletin, events, ranking};
 use crate::libc_shim::{self, true_time};
 use crate::measures::quantile;
 use crate::population::Member;
@@ -34,11 +34,11 @@ const TIME_TO_FINISH: Duration = Duration::from_secs(180);
 pub fn act(
     spec: Spec,
     out: &Path,
-    hosts: Vec<SocketAddr>,
+    mut hosts: Vec<SocketAddr>,
     here: usize,
     one_quiet_epoch: bool,
 ) -> anyhow::Result<Option<Observations>> {
-    let layout = Layout { hosts: hosts.len().max(1), here };
+    let mut layout = Layout { hosts: hosts.len().max(1), here };
     let progress =
         if spec.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
     let coordinator = Coordinator::open(&hosts, here)?;
@@ -55,8 +55,16 @@ pub fn act(
         super::clear(out);
         plan.save(out)?;
     }
-    let testbed =
-        Arc::new(Testbed::build(Setup::load(out)?, layout, hosts, coordinator, progress)?);
+    let setup = Setup::load(out)?;
+    if layout.is_large() {
+        let reserved = setup.all.validators.len() + 1;
+        let order = ranking::by_speed(&coordinator, layout, reserved, TIME_TO_START)?;
+        hosts = order.iter().map(|&place| hosts[place]).collect();
+        layout.here = order.iter().position(|&place| place == here).context("not ranked")?;
+        eprintln!("this is host {} by speed", layout.here);
+    }
+    let here = layout.here;
+    let testbed = Arc::new(Testbed::build(setup, layout, hosts, coordinator, progress)?);
     if here > 0 {
         testbed.say(format!("this host's clock is put on by {:.1} ms", behind_ns as f64 / 1e6));
     }

@@ -24,6 +24,7 @@ mod observer;
 pub mod origin;
 mod parts;
 mod process;
+mod ranking;
 mod reports;
 mod sandbox;
 mod setup;
@@ -113,7 +114,8 @@ pub fn run(
         hosts = parts::addresses(parts);
     }
     if let Some(part) = options.part {
-        return host::act(spec, out, hosts, part).map(|_| ExitCode::SUCCESS);
+        return host::act(spec, out, hosts, part, options.one_quiet_epoch)
+            .map(|_| ExitCode::SUCCESS);
     }
     let wanted = [
         (Control::Calm, "victim_score_share"),

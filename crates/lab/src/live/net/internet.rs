@@ -40,6 +40,7 @@ const TOLERATED_WORK: Duration = Duration::from_millis(950);
 const PACKETS_PER_TURN: usize = 64;
 /// On one of many hosts, rounds begin at least this far apart. Waking for each packet costs more than moving it.
 const TICK: Duration = Duration::from_millis(1);
+const TICK_IN_A_LARGE_RUN: Duration = Duration::from_millis(3);
 const TUNNEL: u64 = u64::MAX;
 
 /// This host's part of the internet.
@@ -271,6 +272,7 @@ impl Forwarder {
         }
         let mut events = [EpollEvent::empty(); 256];
         let mut buffer = vec![0; 1 << 17];
+        let tick = if internet.layout.is_large() { TICK_IN_A_LARGE_RUN } else { TICK };
         let mut second = Instant::now();
         let mut worked = Duration::ZERO;
         loop {
@@ -292,7 +294,7 @@ impl Forwarder {
             self.release(Now::read());
             if self.tunnel.is_some() && is_drained {
                 let busy = awake.elapsed();
-                std::thread::sleep(TICK.saturating_sub(busy));
+                std::thread::sleep(tick.saturating_sub(busy));
                 worked += busy;
             } else {
                 worked += awake.elapsed();

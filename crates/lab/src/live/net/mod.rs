@@ -65,6 +65,9 @@ impl Net {
 
         let build = |(wire, wiring): (Wire, Wiring)| {
             let (link, queues) = Link::build(&wiring)?;
+            if layout.is_large() {
+                link.machine.fill_packets()?;
+            }
             match (wire, &link.router) {
                 (Wire::Own(member @ Member::Relay(index), life), Some(namespace))
                     if wiring.translated =>

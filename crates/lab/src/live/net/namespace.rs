@@ -27,6 +27,12 @@ impl Namespace {
         })
     }
 
+    /// Has TCP put as many segments in a packet as the device takes. On a slow link it otherwise puts two.
+    pub fn fill_packets(&self) -> anyhow::Result<()> {
+        // Paths of under 2^24 microseconds then count as short. Kernels before 5.18 lack the setting.
+        self.run(|| Ok(std::fs::write("/proc/sys/net/ipv4/tcp_tso_rtt_log", "24").ok())).map(drop)
+    }
+
     /// Moves the calling thread in for good, and with it the threads and programs that it starts.
     pub fn enter(&self) -> anyhow::Result<()> {
         setns(&*self.0, CloneFlags::CLONE_NEWNET).context("cannot enter a network namespace")
