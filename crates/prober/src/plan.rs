@@ -114,7 +114,9 @@ impl Plan {
         } else {
             first_budget = first_budget.min(pulls_cost(true));
         }
-        pull_budget -= first_budget;
+        // Short probes do not pack tightly around pulls, and a quorum matters more than a better score.
+        let slack_budget = schedule.capacity().saturating_sub(probes_cost / 2 * 3).max(third);
+        pull_budget = (pull_budget - first_budget).min(slack_budget);
         let mut pulls: Vec<_> = assignments.iter().enumerate().collect();
         pulls.sort_by_key(|(_, assignment)| {
             (assignment.pull != Some(PullKind::Routine), !assignment.is_first_pull())
@@ -587,7 +589,8 @@ mod tests {
             let claim = Rate::mbps(MBPS[index as usize / 30 % 10]);
             let relay = RosterRelay::new(id, claim, AddressTag(index.to_be_bytes()));
             let newcomer = is_new(index);
-            let expected = claim.min(Rate::mbps(if newcomer { 50 } else { 12 }));
+            let believed = Rate::mbps(if newcomer { 50 } else { 13 });
+            let expected = if claim > Rate::mbps(50) { believed } else { claim };
             RosterRelay { expected, newcomer, pulls: 3, priority: (!newcomer).into(), ..relay }
         };
         let prober = |id| RosterProber::new(key(id).id(), Amount(1), Rate::mbps(150));
@@ -623,6 +626,14 @@ mod tests {
         let (_, plans) = launch(|index| index % 30 == 0);
         let pulls = newcomers_pulls(&plans);
         assert!(pulls.len() > 270 && pulls.iter().all(|pull| !pull.is_limited), "{}", pulls.len());
+    }
+
+    #[test]
+    fn when_every_relay_is_waiting_for_pulls_none_loses_its_quorum() {
+        let (_, plans) = launch(|_| false);
+        let pulls = plans.iter().flat_map(|plan| &plan.probes).filter(|probe| probe.pull.is_some());
+        assert!(pulls.count() > 1_000);
+        assert_eq!(plans.iter().map(|plan| plan.left_out).sum::<usize>(), 0);
     }
 
     #[test]
