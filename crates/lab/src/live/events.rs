@@ -27,7 +27,7 @@ const FOUNDERS_A_SECOND: f64 = 100.0;
 /// A new relay takes about 8 ms of each validator's time, so this keeps 2 or 3 cores busy.
 const RELAYS_A_SECOND: f64 = 300.0;
 /// The founding relays have all started this far into epoch 0, so that they are in the next draw.
-const RELAYS_STARTED_BY: f64 = 0.6;
+const RELAYS_STARTED_BY: f64 = 0.75;
 
 type Job = Box<dyn FnOnce(&Arc<Testbed>) -> anyhow::Result<()> + Send>;
 
@@ -395,10 +395,15 @@ impl Act<'_> {
 fn arrive(testbed: &Arc<Testbed>) -> anyhow::Result<()> {
     let scenario = &testbed.setup.scenario;
     let all = &testbed.setup.all;
-    let at_a_crowds_pace = scenario.size.users as f64 / FOUNDERS_A_SECOND / scenario.size.epoch_s;
-    let trickle = at_a_crowds_pace.min(0.75 * scenario.warmup_epochs as f64).max(0.25);
+    // A large run's validators may have no more processors than its steady load needs.
+    let epochs_for = |members: usize, a_second: f64| {
+        let at_a_crowds_pace = members as f64 / a_second / scenario.size.epoch_s;
+        if testbed.layout.is_large() { f64::MAX } else { at_a_crowds_pace }
+    };
+    let trickle = epochs_for(scenario.size.users, FOUNDERS_A_SECOND);
+    let trickle = trickle.min(0.75 * scenario.warmup_epochs as f64).max(0.25);
     let relays = scenario.size.relays as f64;
-    let ramp = (relays / RELAYS_A_SECOND / scenario.size.epoch_s).min(RELAYS_STARTED_BY);
+    let ramp = epochs_for(scenario.size.relays, RELAYS_A_SECOND).min(RELAYS_STARTED_BY);
     let when = |machine: &Machine| match (machine.member, all.traits(machine.member).arrives) {
         (Member::Validator(_), 0.0) => None,
         (Member::Relay(index), 0.0) => Some(ramp * index as f64 / relays),
