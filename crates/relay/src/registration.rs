@@ -48,11 +48,15 @@ pub(crate) async fn run(
         ingress: None,
     };
     let mut backoff = Backoff::default();
+    // Each try holds a request open at every validator, so a crowd that kept trying would never get in.
+    let patience = Backoff::between(pause / 64, pause / 2);
+    let mut unanswered = patience.clone();
     loop {
         let _ = status.wait_for(|status| status.drain_reason.is_none()).await;
         let claimed = *claim.borrow();
         let error = registrar.renew(claimed).await.err();
         let is_done = error.is_none();
+        let is_unanswered = matches!(error, Some(RegistrationError::NoLedger(_)));
         registrar.registration.send_modify(|registration| {
             if let Some(new) = error.as_ref().filter(|_| registration.error != error) {
                 tracing::warn!("{new} {}", new.remedy());
@@ -63,12 +67,14 @@ pub(crate) async fn run(
         match &mut registrar.ingress {
             Some(ingress) if is_done => {
                 backoff = Backoff::default();
+                unanswered = patience.clone();
                 tokio::select! {
                     () = sleep(pause.mul_f32(tollgate_runtime::random_range(0.7..1.0))) => {}
                     _ = claim.changed() => {}
                     () = ingress.closed() => {}
                 }
             }
+            _ if is_unanswered => unanswered.pause().await,
             _ => backoff.pause().await,
         }
     }

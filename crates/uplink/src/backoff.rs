@@ -20,7 +20,7 @@ impl Backoff {
     }
 
     /// Pauses that double between other bounds.
-    pub(crate) fn between(first: Duration, longest: Duration) -> Self {
+    pub fn between(first: Duration, longest: Duration) -> Self {
         Self { next: first, longest }
     }
 
