@@ -115,9 +115,9 @@ impl LinkEstimator {
         self.pace_at(self.gain)
     }
 
-    /// A rate at which the modem's queue empties.
-    pub fn draining_pace(&self) -> f64 {
-        self.pace_at(self.gain.min(DRAIN_GAIN))
+    /// A rate at which the modem's queue stays empty.
+    pub fn queueless_pace(&self) -> f64 {
+        self.pace_at(self.gain.min(1.0 - STEP / 2.0))
     }
 
     /// Whether the link was over its target in the last period.

@@ -35,6 +35,8 @@ const LONGEST_BURST: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_secs(2);
 /// What bursts leave to the round-robin.
 const RESERVED_SHARE: f64 = 1.0 / 20.0;
+/// A burst that has stopped growing under this share of the link is taken to be limited elsewhere.
+const SLOW_BURST_SHARE: f64 = 1.0 / 4.0;
 /// How long a connection waits for its next quantum, unless quanta would be under [`MIN_QUANTUM`].
 /// Several streams share those quanta.
 const ROUND: Duration = Duration::from_millis(80);
@@ -310,9 +312,8 @@ impl RoundRobin {
         let pace = self.link.pace().min(limit);
         let mut regular = pace;
         if self.active_burst(now).is_some() && burst_rate > reserved {
-            // The others keep the modem's queue empty, and leave the bursts room to grow.
-            let draining_pace = self.link.draining_pace().min(DRAIN_GAIN * limit);
-            regular = draining_pace - burst_rate / DRAIN_GAIN;
+            let kept = burst_rate + self.headroom(burst_rate, link, now);
+            regular = self.link.queueless_pace().min(limit) - kept;
         }
         if self.is_burst_starting(now) {
             // A slow start that meets a full queue ends early, and BBR then takes many seconds to grow.
@@ -324,9 +325,25 @@ impl RoundRobin {
         Rates { limit, link, pace, reserved, regular: regular.max(reserved) }
     }
 
-    /// Whether the winning burst began less than a [`PAUSE`] ago.
+    /// The part of the link that is left idle for bursts to grow into.
+    fn headroom(&self, burst_rate: f64, link: f64, now: Duration) -> f64 {
+        if self.claims.keys().any(|&id| self.is_active(id, now)) {
+            // A probe claims priority because it reads low, so the modem's queue is kept empty.
+            (1.0 - DRAIN_GAIN) * (link + burst_rate)
+        } else if self.burst_rate.is_growing(now) {
+            // A slow start doubles within a round trip.
+            burst_rate
+        } else {
+            (burst_rate - SLOW_BURST_SHARE * link).max(0.0)
+        }
+    }
+
+    /// Whether the newest burst has only just begun. Emptying the modem's queue and the others' sockets
+    /// takes about a round each. A probe that has read low gets its whole slow start.
     fn is_burst_starting(&self, now: Duration) -> bool {
-        self.bursts.last().is_some_and(|&(began, _)| now < began + PAUSE)
+        self.bursts.last().is_some_and(|&(began, id)| {
+            now < began + if self.claims.contains_key(&id) { PAUSE } else { 2 * ROUND }
+        })
     }
 
     /// The urgent flow of the highest rank, and how long it has to wait. Only the winner is not paced.
@@ -388,14 +405,28 @@ struct Rates {
 struct PeakRate {
     recent: f64,
     peak: f64,
+    /// The peak when it had last risen by [`Self::GROWTH`], and when that was.
+    milestone: (f64, Duration),
     updated: Duration,
 }
 
 impl PeakRate {
+    /// BBR's test of whether its slow start is still finding room.
+    const GROWTH: f64 = 1.25;
+
+    fn is_growing(&self, now: Duration) -> bool {
+        now < self.milestone.1 + Sampler::PERIOD
+    }
+
     fn add(&mut self, bytes: f64, now: Duration) {
         self.get(now);
-        self.recent += bytes / ROUND.as_secs_f64();
-        self.peak = self.peak.max(self.recent);
+        let step = bytes / ROUND.as_secs_f64();
+        // The average is a sawtooth, whose mean is half a step under its tips.
+        self.peak = self.peak.max(self.recent + step / 2.0);
+        self.recent += step;
+        if self.peak >= Self::GROWTH * self.milestone.0 {
+            self.milestone = (self.peak, now);
+        }
     }
 
     /// Keeps the peak from falling for the time since it was last read.
@@ -409,6 +440,7 @@ impl PeakRate {
         let age = now.saturating_sub(std::mem::replace(&mut self.updated, now));
         self.recent *= (-age.div_duration_f64(ROUND)).exp();
         self.peak *= (-age.div_duration_f64(Sampler::PERIOD)).exp();
+        self.milestone.0 = self.milestone.0.min(Self::GROWTH * self.peak);
         self.peak
     }
 }

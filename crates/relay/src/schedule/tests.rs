@@ -274,13 +274,11 @@ fn slow_probes_together_fill_a_link_that_has_never_been_full() {
 }
 
 #[test]
-fn a_slow_burst_leaves_most_of_the_link_in_use() {
+fn a_slow_burst_leaves_the_link_full() {
     let mut world = busy(200, 50.0, 40, 8);
     probe(&mut world, User { mbps: 10.0, ..USER }, 10.0);
-    // Every burst has the link to itself for its slow start.
-    world.run(2.0);
     let outcome = world.run(10.0);
-    assert!(outcome.link_use > 0.75, "{outcome:?}");
+    assert!(outcome.link_use > 0.93, "{outcome:?}");
 }
 
 #[test]
