@@ -315,7 +315,7 @@ impl RoundRobin {
             let kept = burst_rate + self.headroom(burst_rate, link, now);
             regular = self.link.queueless_pace().min(limit) - kept;
         }
-        if self.is_burst_starting(now) {
+        if self.is_burst_starting(link, now) {
             // A slow start that meets a full queue ends early, and BBR then takes many seconds to grow.
             regular = reserved;
         }
@@ -327,8 +327,7 @@ impl RoundRobin {
 
     /// The part of the link that is left idle for bursts to grow into.
     fn headroom(&self, burst_rate: f64, link: f64, now: Duration) -> f64 {
-        if self.claims.keys().any(|&id| self.is_active(id, now)) {
-            // A probe claims priority because it reads low, so the modem's queue is kept empty.
+        if self.is_contended(link, now) {
             (1.0 - DRAIN_GAIN) * (link + burst_rate)
         } else if self.burst_rate.is_growing(now) {
             // A slow start doubles within a round trip.
@@ -338,12 +337,18 @@ impl RoundRobin {
         }
     }
 
-    /// Whether the newest burst has only just begun. Emptying the modem's queue and the others' sockets
-    /// takes about a round each. A probe that has read low gets its whole slow start.
-    fn is_burst_starting(&self, now: Duration) -> bool {
-        self.bursts.last().is_some_and(|&(began, id)| {
-            now < began + if self.claims.contains_key(&id) { PAUSE } else { 2 * ROUND }
-        })
+    /// Whether the newest burst has only just begun. The modem's queue and the others' sockets take
+    /// about a round each to empty. On a contended link a burst gets its whole slow start.
+    fn is_burst_starting(&self, link: f64, now: Duration) -> bool {
+        let start = if self.is_contended(link, now) { PAUSE } else { 2 * ROUND };
+        self.bursts.last().is_some_and(|&(began, _)| now < began + start)
+    }
+
+    /// Whether a slow burst is likely to be the link's doing: a probe has claimed priority because it
+    /// reads low, or more flows are waiting than fit in a round.
+    fn is_contended(&self, link: f64, now: Duration) -> bool {
+        self.claims.keys().any(|&id| self.is_active(id, now))
+            || self.waiting.len() as f64 * EFFICIENT_QUANTUM > link * ROUND.as_secs_f64()
     }
 
     /// The urgent flow of the highest rank, and how long it has to wait. Only the winner is not paced.
