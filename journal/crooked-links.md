@@ -19,8 +19,23 @@ had only short probes. Figures are a group's score over its links, in its worst 
 - `hold_back` looked broken in the first column. On slow, idle links it matches the 2.87 that outsiders got. We think that a faster relay's probe
   outgrew one credit window, and so came in several lumps with the waits between them inside the timing.
 - `burst_link` claims only what suits a long pull, so the first two columns understate what it could have got there. Its gain is `1 + bucket / pull` less
-  headers, so 3 s against pulls of 5 s stands for 20 s in ten-minute epochs. The scenario now has 1.5 s, which stands for 10.
+  headers, so 3 s against pulls of 5 s stands for 20 s in ten-minute epochs. [That is a miss](#the-bucket-of-3-s-is-a-miss).
 - We did not build the variant that withholds single TCP segments before the link. Outsiders got 1.39 from it, against 2.87 from the forwarder.
+
+## The bucket of 3 s is a miss
+
+When the bucket read 1.48, against a target of 1.35, we halved it. That hid the miss, so the scenario has its bucket of 3 s again, and fails that one target.
+
+| One run each | Bucket over pull | Score over link | What the false score earned |
+| --- | ---: | ---: | ---: |
+| The scenario, with pulls of 5 s | 0.6 | **1.44** | 1.00 times the truthful twin's pay |
+| `--set live.epoch_s=90 --epochs 5`, with pulls of 7.5 s | 0.4 | **1.352** | |
+
+No way of reading a pull can mend it. For `T` seconds, a link of rate `r` with a bucket of `b` seconds can send exactly what an honest link of `r (1 + b / T)` sends, and the honest one must get its score.
+Only a longer pull tells them apart. The second row is the longest that the scenario's epochs allow, an eighth, and it still misses. In ten-minute epochs a bucket of 20 s needs pulls of about 52 s in place of 34.
+That is half as much again for every pull, when far probers are already [over the budget](sustained-scores.md#what-it-reads-now), and a deeper bucket would miss as before. So we left the pulls alone.
+
+`--tune params.pull_ms=7500` reads 0.95, and proves nothing: the attacker still chooses its claim for 5 s.
 
 ## The truthful control
 
