@@ -20,6 +20,8 @@ The guess described a real gap all the same: with the allowance spent there was 
 | One beyond the allowance in each epoch | A timer, which a restart resets. |
 | **4 more channels in the allowance, for spares alone, once 4 MiB have lately been downloaded** | Chosen. It is computed from the wallet, as the rest is. It can add 0.6 MB a day to a week's fees. |
 
+Each of the two changes has a test in the pool's model that fails without it. With both, 36 runs of 36 passed, and the longest stall was 0.1 s.
+
 ## A first batch of downloads got 40 Mbps from three relays of 20
 
 A client that is not busy has two paths, and a connection cannot change its exit. So the third path came too late for downloads that began together.
@@ -31,6 +33,8 @@ A client that is not busy has two paths, and a connection cannot change its exit
 | **Defer only the missing paths' share, for at most 2 s, once an epoch, and only while a path is being built** | Chosen. |
 
 The price is paid by a web page, which looks the same when it begins. If the client has no third path, a third of the page's new sites wait for one: a dial if it is prepaid, and an opening if not.
+
+On a devnet, a client with two channels fetched 20 MB from each of six sites at **59.8 Mbps**, in each of four runs. Far from the validators the wait is over a second, which a batch of less than about 6 s cannot make up.
 
 ## A light user's fees under churn
 
