@@ -32,7 +32,7 @@ When the bucket read 1.48, against a target of 1.35, we halved it. That hid the 
 | `--set live.epoch_s=90 --epochs 5`, with pulls of 7.5 s | 0.4 | **1.352** | |
 
 No way of reading a pull can mend it. For `T` seconds, a link of rate `r` with a bucket of `b` seconds can send exactly what an honest link of `r (1 + b / T)` sends, and the honest one must get its score.
-Only a longer pull tells them apart. The second row is the longest that the scenario's epochs allow, an eighth, and it still misses. In ten-minute epochs a bucket of 20 s needs pulls of about 52 s in place of 34.
+Only a longer pull tells them apart. The second row is the longest that the scenario's epochs allow, an eighth, and it still misses. In ten-minute epochs a bucket of 20 s needs pulls of over 50 s in place of 34.
 That is half as much again for every pull, when far probers are already [over the budget](sustained-scores.md#what-it-reads-now), and a deeper bucket would miss as before. So we left the pulls alone.
 
 `--tune params.pull_ms=7500` reads 0.95, and proves nothing: the attacker still chooses its claim for 5 s.
