@@ -36,6 +36,8 @@ The price is paid by a web page, which looks the same when it begins. If the cli
 
 On a devnet, a client with two channels fetched 20 MB from each of six sites at **59.8 Mbps**, in each of four runs. Far from the validators the wait is over a second, which a batch of less than about 6 s cannot make up.
 
+In two small runs of `stampede` this opened 6% more channels than before, and in `far-and-slow` 7%. Small requests pile up on an overloaded path and look like a batch, so overloaded paths now start none. That last change has not been run live.
+
 ## A light user's fees under churn
 
 The target is 3 MB a day over a week, which is 19 channels and a pass. With 5% of relays leaving each hour, the one path that a client cannot do without takes 12.6 channels in a mean week. We tried to fit the rest under the target.

@@ -32,7 +32,10 @@ impl Pool {
         let missing = self.settings.paths.saturating_sub(paths.len());
         let least_rivals = paths.iter().map(|&path| self.rivals(path, &to.site, now)).min();
         let share = missing * least_rivals.unwrap_or(0);
-        if share == 0 || self.home(&to.site).is_some() {
+        // On an overloaded path even small requests pile up, and a crowd must not all turn to the ledger.
+        let mut hops = paths.iter().flat_map(|&path| self.hops(path));
+        let is_overloaded = hops.any(|hop| self.sessions[&hop].status.is_overloaded);
+        if share == 0 || is_overloaded || self.home(&to.site).is_some() {
             return false;
         }
         if !self.has_recent_batch(now) {

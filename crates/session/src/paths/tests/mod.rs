@@ -72,6 +72,15 @@ fn a_page_waits_for_a_third_path_only_briefly_and_once_and_if_one_is_coming() {
 }
 
 #[test]
+fn small_requests_that_pile_up_on_overloaded_paths_buy_no_third() {
+    let mut world = World::new(Hops::Auto, &[Relay { is_overloaded: true, ..exit(0.1) }; 3], 0);
+    world.run(5 * SECOND);
+    (0..6).for_each(|site| world.download(&format!("{site}.example"), 10_000));
+    world.run(10 * SECOND);
+    assert_eq!(world.channels.len(), 2);
+}
+
+#[test]
 fn sites_that_began_on_two_paths_spread_to_the_third() {
     let unknown = Relay { is_known: false, ..exit(20.0) };
     let mut world = World::new(Hops::Auto, &[exit(20.0), exit(20.0), unknown], 0);
