@@ -282,6 +282,17 @@ fn a_slow_burst_leaves_the_link_full() {
 }
 
 #[test]
+fn a_slow_probe_that_claims_priority_leaves_most_of_the_link_in_use() {
+    let mut world = busy(200, 50.0, 40, 8);
+    let probe = probe(&mut world, User { mbps: 10.0, ..USER }, 10.0);
+    world.claim(probe, 51.0);
+    // It has the link to itself for its slow start.
+    world.run(2.0);
+    let outcome = world.run(10.0);
+    assert!(outcome.link_use > 0.75, "{outcome:?}");
+}
+
+#[test]
 fn a_newcomers_first_page_comes_at_once_on_a_crowded_link() {
     let mut world = busy(20, 5.0, 400, 40);
     let newcomer = world.connect(USER, true);
