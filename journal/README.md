@@ -69,6 +69,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [scheduler](scheduler.md) | How does a busy relay share its link, and still get its score? **Partly superseded:** its estimator by [crowded-links](crowded-links.md). |
 | [overload](overload.md) | Why did funded channels go silent on an overloaded relay? **Superseded:** the relay's part by [scheduler](scheduler.md) and [crowded-links](crowded-links.md), and the client's by [paths](paths.md). |
 | [crowded-links](crowded-links.md) | Why did a small, popular relay drop half of its packets? |
+| [full-links](full-links.md) | How much of a link does a burst need, and what fills the third of an overloaded link that is not payload? |
 | [stalls](stalls.md) | Why did users give up on relays that were not overloaded? **Partly superseded:** its rules for leaving a relay by [paths](paths.md). |
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |

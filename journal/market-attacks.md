@@ -85,6 +85,8 @@ We took that because a ring with a tenth of the names could otherwise watch near
 
 The full run, and those below, were made just before one last change, by which untimed paths are no longer drawn at random. A full run on two hosts of 5 cores was void.
 So was one on a single host of 8 cores, whose open files rose from 16,000 to the limit of 20,000 as downloads piled up. No single host with enough cores was tried.
+The lab now shares such a run among processes. On one host of 8 cores, two processes took the main run to its end with no violation, but on processors that were 92% busy, and users got only 0.8 of what they asked for.
+At `--scale 0.55 --epochs 7`, also in two processes, they got all of it, with a 95th percentile of 5.8 s and `ring_traffic_ratio` 0.94. Neither had its controls.
 
 **One run says little.** Relays of one size differ in earnings by about 40%, by the luck of which users they are dealt. With ten cheats of a kind, a gain is
 good to about a fifth. The model expects 1.17, so we expect perhaps one run in three to miss 1.25.

@@ -64,8 +64,8 @@ A fault test may be replaced only by one as strict. We read each change since 04
 | --- | --- | --- |
 | Validator, `a_tenth_of_the_relays_cannot_keep_the_cutoff_moving_however_they_time_themselves` | The colluders used to be alone, and were held to 1 s, or 7 s for the cleverest. Now 9,000 honest relays claim in the same instant, and the bound is 1.6 s. | The fence is drawn over the relays that claim, not over the roster. By our reading, colluders who are over a quarter of those, as in a quiet epoch, can trickle until the grace's limit. It costs time, and no money. |
 | Validator, `more_nodes_than_sockets_are_all_answered_and_a_held_request_is_not_lost` | It had 400 nodes for 40 sockets, with no pause. It has 56, in waves of 28 that are 5.1 s apart, and no longer counts the sockets. | A crowd that comes at once, which is now refused [by design](forty-thousand.md), and the limit on sockets in this test. |
-| Relay, `a_slow_burst_leaves_most_of_the_link_in_use` | The bound fell from 0.93 to 0.82 and then 0.75, and the first 2 s were left out, each time with a change to the scheduler. | A slow burst may idle a quarter of the link. |
-| `scenarios/crooked-links.toml` | The bucket was cut from 3 s to 1.5 s after 3 s had scored 1.48, against a target of 1.35. | A bucket that stands for 20 s. The scaling is right (1.5/5 is about 10/34), and the README gives the miss, but no scenario shows it. |
+| Relay, `a_slow_burst_leaves_most_of_the_link_in_use` | The bound fell from 0.93 to 0.82 and then 0.75, and the first 2 s were left out, each time with a change to the scheduler. | A slow burst may idle a quarter of the link. [Since restored](full-links.md#a-slow-burst). |
+| `scenarios/crooked-links.toml` | The bucket was cut from 3 s to 1.5 s after 3 s had scored 1.48, against a target of 1.35. | A bucket that stands for 20 s. The scaling is right (1.5/5 is about 10/34), and the README gives the miss, but no scenario shows it. [Since restored](crooked-links.md#the-bucket-of-3-s-is-a-miss). |
 | Client, `an_empty_wallet_is_named_by_both_proxies_and_the_status` | It reads the status where it read `/health`. | That `/health` names an empty wallet. |
 
 **More lenient, and rightly.** The old test asked for something that is not promised.
