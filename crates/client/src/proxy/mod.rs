@@ -5,6 +5,7 @@ pub(crate) mod framing;
 pub(crate) mod http;
 mod pipe;
 pub(crate) mod socks;
+mod socks4;
 pub(crate) mod udp;
 
 use std::io;

@@ -1,4 +1,4 @@
-//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with no authentication.
+//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with no authentication. The same port takes [SOCKS4](socks4).
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::address::{encode_address, read_address, read_counted};
-use super::{Accepted, REQUEST_TIMEOUT, udp};
+use super::{Accepted, REQUEST_TIMEOUT, socks4, udp};
 use crate::dial::Dialer;
 use crate::error::ConnectError;
 
@@ -25,6 +25,8 @@ const LONGEST_REQUEST: usize = 512;
 enum Request {
     Connect(Target),
     Associate,
+    /// With its destination, if it is a `CONNECT`.
+    Socks4(Option<Target>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,25 +44,29 @@ enum Reply {
 
 pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
-    let accepted = match timeout(REQUEST_TIMEOUT, read_request(&mut application)).await?? {
-        Ok(Request::Associate) => return associate(application.into_inner(), dialer).await,
-        Ok(Request::Connect(target)) => {
-            Accepted::new(&dialer, target).await.map_err(|error| Reply::to(&error))
-        }
-        Err(reply) => Err(reply),
-    };
-    let accepted = match accepted {
+    let (target, is_socks4) =
+        match timeout(REQUEST_TIMEOUT, read_request(&mut application)).await?? {
+            Ok(Request::Associate) => return associate(application.into_inner(), dialer).await,
+            Ok(Request::Connect(target)) => (target, false),
+            Ok(Request::Socks4(Some(target))) => (target, true),
+            Ok(Request::Socks4(None)) => return application.write_all(&socks4::REJECTED).await,
+            Err(refusal) => return application.write_all(&refusal.encode()).await,
+        };
+    let accepted = match Accepted::new(&dialer, target).await {
         Ok(accepted) => accepted,
-        Err(refusal) => return application.write_all(&refusal.encode()).await,
+        Err(_) if is_socks4 => return application.write_all(&socks4::REJECTED).await,
+        Err(error) => return application.write_all(&Reply::to(&error).encode()).await,
     };
+    let granted: &[u8] = if is_socks4 { &socks4::GRANTED } else { &Reply::Succeeded.encode() };
     let early = application.buffer().to_vec();
-    accepted.carry(&dialer, application.into_inner(), &early, &Reply::Succeeded.encode()).await
+    accepted.carry(&dialer, application.into_inner(), &early, granted).await
 }
 
-/// Where a SOCKS5 request wants to go, if it is one that the proxy would act on.
+/// Where a SOCKS request wants to go, if it is one that the proxy would act on.
 pub async fn socks_target(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Target> {
     match read_request(stream).await.ok()?.ok()? {
         Request::Connect(target) => Some(target),
+        Request::Socks4(target) => target,
         Request::Associate => None,
     }
 }
@@ -68,8 +74,10 @@ pub async fn socks_target(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) ->
 async fn read_request(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<Result<Request, Reply>> {
-    if stream.read_u8().await? != VERSION {
-        return Err(io::ErrorKind::InvalidData.into());
+    match stream.read_u8().await? {
+        VERSION => {}
+        socks4::VERSION => return Ok(Ok(Request::Socks4(socks4::read_request(stream).await?))),
+        _ => return Err(io::ErrorKind::InvalidData.into()),
     }
     if !read_counted(stream).await?.contains(&NO_AUTHENTICATION) {
         stream.write_all(&[VERSION, NO_ACCEPTABLE_METHOD]).await?;

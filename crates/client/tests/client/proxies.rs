@@ -50,8 +50,14 @@ async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_p
             exchange(client.addresses().http, &[request.as_bytes(), &size.to_be_bytes()].concat())
                 .await;
         assert!(answer.strip_prefix(b"HTTP/1.1 200 OK\r\n\r\n") == Some(&content(size)));
+
+        for destination in [&b"\x7f\0\0\x01user\0"[..], b"\0\0\0\x01\0localhost\0"] {
+            let socks4 = [&[4, 1], &port.to_be_bytes(), destination, &size.to_be_bytes()].concat();
+            let answer = exchange(client.addresses().socks, &socks4).await;
+            assert!(answer.strip_prefix(&[0, 90, 0, 0, 0, 0, 0, 0]) == Some(&content(size)));
+        }
         client.stop().await.unwrap();
-        assert_eq!(signed(&client, None), 2 * (size + 8));
+        assert_eq!(signed(&client, None), 4 * (size + 8));
     }
 }
 
