@@ -55,7 +55,7 @@ impl Home {
             key: Option<PathBuf>,
             network: Option<PathBuf>,
         }
-        if self.dir.is_some() || self.config.is_some() {
+        if self.is_named() {
             return Ok(None);
         }
         for role in ["relay", "prober"] {
@@ -70,6 +70,11 @@ impl Home {
             }
         }
         Ok(None)
+    }
+
+    /// Whether a flag says where the client's files are.
+    pub fn is_named(&self) -> bool {
+        self.dir.is_some() || self.config.is_some()
     }
 
     /// The configuration, ready for use.

@@ -6,6 +6,7 @@ pub mod client;
 mod folder;
 pub mod output;
 mod site;
+pub mod status;
 pub mod sweep;
 pub mod wallet;
 

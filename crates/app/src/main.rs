@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use tollgate_app::{client, wallet};
+use tollgate_app::{client, status, wallet};
 
 /// Get around blocking through volunteers' relays. With no arguments, it opens its page.
 #[derive(Parser)]
@@ -23,12 +23,16 @@ enum Command {
     /// The same as no command, so that the guides work with either program.
     Client(client::Arguments),
     Wallet(wallet::Arguments),
+    Status(status::Arguments),
 }
 
 fn main() -> ExitCode {
     let Arguments { command, client, json } = Arguments::parse();
     tollgate_app::run_command(json, |output| match command.unwrap_or(Command::Client(client)) {
         Command::Client(arguments) => client::run(arguments, output),
+        Command::Status(arguments) => {
+            tokio::runtime::Runtime::new()?.block_on(status::of_client(arguments, output))
+        }
         Command::Wallet(arguments) => wallet::run(arguments, output),
     })
 }

@@ -1,6 +1,7 @@
 //! `tollgate wallet`: an account's money. All but `restore` can run beside the client that uses it.
 
 mod account_tx;
+pub(crate) mod history;
 mod list;
 mod recipient;
 
@@ -19,6 +20,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Balance, Gift, Invitation, Link, Wallet, WalletError, key_of, phrase_of};
 
+use self::history::Event;
 use self::recipient::Recipient;
 use crate::folder::Home;
 use crate::output::{Output, spinner};
@@ -46,6 +48,8 @@ pub struct Arguments {
 enum Command {
     /// Show the account and where its credit is.
     Balance,
+    /// Show what this machine has sent, given, redeemed and paid to relays.
+    History,
     /// Send credit to an account. Anyone can see the transfer.
     Send {
         /// The account, as its owner's `wallet balance` shows it, or in hexadecimal.
@@ -182,6 +186,7 @@ pub(crate) async fn fund(
     let amount = gift.amount();
     files::append(&record, format!("{gift} {amount}\n").as_bytes())?;
     account_tx::submit(uplink, key, Action::Transfer { to: gift.account(), amount }).await?;
+    history::record(key_file, Event::Gave { amount });
     Ok(record)
 }
 
@@ -215,6 +220,12 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let owner = async || Owner::of(&config, output).await;
     match command {
         Command::Balance => owner().await?.balance(is_clients.then_some(&config.data)).await,
+        Command::History => {
+            let owner = owner().await?;
+            retry("Reading the ledger's time", || owner.uplink().tip()).await?;
+            let data = is_clients.then_some(config.data.as_path());
+            history::show(&config.key, data, owner.uplink(), output)
+        }
         Command::Send { to, amount } => owner().await?.send(to, amount).await,
         Command::SendList { file } => owner().await?.send_list(&file).await,
         Command::Gift { amount, invite, count } => {
@@ -255,6 +266,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 /// A key, and its way to the ledger.
 struct Owner {
     key: SecretKey,
+    key_file: PathBuf,
     access: Access,
     output: Output,
 }
@@ -262,7 +274,12 @@ struct Owner {
 impl Owner {
     async fn of(config: &Config, output: Output) -> anyhow::Result<Self> {
         let key = read_key(config)?;
-        Ok(Self { key, access: Access::find(config, None, None).await?, output })
+        Ok(Self {
+            key,
+            key_file: config.key.clone(),
+            access: Access::find(config, None, None).await?,
+            output,
+        })
     }
 
     /// `data` is the client's folder, whose book has the notes and channels.
@@ -288,7 +305,7 @@ impl Owner {
                 lines.push(format!("{amount:>10}  {place}"));
             }
         }
-        lines.extend(describe_bonds(&account));
+        lines.extend(describe_bonds(&account, self.uplink()));
         let value = json!({ "account": id, "total": balance.total(), "where": balance, "bonds": account.bonds });
         self.output.show(&value, lines.join("\n"))
     }
@@ -298,6 +315,7 @@ impl Owner {
         let left = account_tx::submit(self.uplink(), &self.key, Action::Transfer { to, amount })
             .await?
             .balance;
+        history::record(&self.key_file, Event::Sent { amount, to });
         let text = format!(
             "Sent {amount} to {}. After any fee, the account has {left} left.",
             to.to_bech32m()
@@ -373,6 +391,7 @@ impl Owner {
             Action::Transfer { to: self.key.id(), amount },
         )
         .await?;
+        history::record(&self.key_file, Event::Redeemed { amount });
         self.output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
     }
 
@@ -431,7 +450,8 @@ impl Owner {
     }
 
     fn show_bonds(&self, account: &AccountState) -> anyhow::Result<()> {
-        self.output.show(account, describe_bonds(account).collect::<Vec<_>>().join("\n"))
+        self.output
+            .show(account, describe_bonds(account, self.uplink()).collect::<Vec<_>>().join("\n"))
     }
 
     fn uplink(&self) -> &Uplink {
@@ -475,10 +495,11 @@ fn read_key(config: &Config) -> anyhow::Result<SecretKey> {
     }
 }
 
-fn describe_bonds(account: &AccountState) -> impl Iterator<Item = String> {
+fn describe_bonds(account: &AccountState, uplink: &Uplink) -> impl Iterator<Item = String> {
     account.bonds.iter().map(|bond| {
         let role = format!("{:?}", bond.role).to_lowercase();
-        let returns = bond.returns.map(|epoch| format!(", and returning in epoch {epoch}"));
+        let returns = bond.returns.and_then(|epoch| uplink.start_of(epoch));
+        let returns = returns.map(|time| format!(", and returning at about {}", time.utc()));
         let staked =
             format!("{:>10}  staked as a {role}{}", bond.stake, returns.unwrap_or_default());
         match bond.earned {

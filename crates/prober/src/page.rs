@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
-use tollgate_protocol::{Amount, Bond, ProbeStatus, Role, Urgency};
+use tollgate_protocol::{Amount, Bond, Epoch, ProbeStatus, Role, Urgency};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
 
@@ -43,8 +43,8 @@ async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
         (summary(&prober, &view))
         (schedule(&prober, &view))
         (measurers(&prober))
-        (reports(&view))
-        (epochs(&view))
+        (reports(&prober, &view))
+        (epochs(&prober, &view))
     };
     page::page("prober", prober.uplink.network(), status, body)
 }
@@ -87,7 +87,7 @@ fn summary(prober: &ProberState, view: &View) -> Markup {
     let wallet = prober.wallet.balance();
     let earned = bond(view).map_or(Amount::ZERO, |bond| bond.earned);
     let stake_remark = match bond(view).and_then(|bond| bond.returns) {
-        Some(epoch) => html! { "returns in epoch " (epoch) },
+        Some(epoch) => html! { "returns on " (start(prober, epoch)) },
         None => html! { "prober " (page::id(prober.id)) },
     };
     let probed = now.measured + now.failed;
@@ -95,7 +95,7 @@ fn summary(prober: &ProberState, view: &View) -> Markup {
         (
             "Probed",
             html! { (count("probed", probed)) " of " (count("planned", now.planned)) },
-            html! { "relays in epoch " (now.epoch) },
+            text("relays in this epoch"),
         ),
         (
             "Link",
@@ -133,7 +133,7 @@ fn measurers(prober: &ProberState) -> Markup {
     )
 }
 
-fn reports(view: &View) -> Markup {
+fn reports(prober: &ProberState, view: &View) -> Markup {
     let rows = view.reports.iter().map(|report| {
         let status = match report.status {
             ProbeStatus::Measured => badge(Tone::Good, "measured"),
@@ -148,35 +148,48 @@ fn reports(view: &View) -> Markup {
         let pull = report.pull_bps.map(text).unwrap_or_default();
         let expected = text(report.expected_bps);
         let found = text(report.bps);
-        [text(report.epoch), page::id(report.relay), expected, found, pull, status]
+        [start(prober, report.epoch), page::id(report.relay), expected, found, pull, status]
     });
     section(
         "Reports",
         "The newest first. A prober is paid the same whatever it reports.",
         table(
-            ["Epoch", "Relay", "Expected", "Short probe", "Long pull", "Status"],
+            ["Epoch began", "Relay", "Expected", "Short probe", "Long pull", "Status"],
             rows,
             "No probe has ended yet.",
         ),
     )
 }
 
-fn epochs(view: &View) -> Markup {
+fn epochs(prober: &ProberState, view: &View) -> Markup {
     let row = |counts: &EpochView| {
         let accepted = count(&format!("accepted-{}", counts.epoch), counts.acknowledged);
         let [planned, pulls, left_out, failed] =
             [counts.planned, counts.pulls, counts.left_out, counts.failed].map(text);
-        [text(counts.epoch), planned, pulls, left_out, failed, accepted, text(counts.fetched_bytes)]
+        [
+            start(prober, counts.epoch),
+            text(counts.epoch),
+            planned,
+            pulls,
+            left_out,
+            failed,
+            accepted,
+            text(counts.fetched_bytes),
+        ]
     };
     section(
         "Epochs",
         "Reports go to the ledger in the last fifth of their epoch, and each one accepted is paid.",
         table(
-            ["Epoch", "Planned", "Long pulls", "No room", "Failed", "Accepted", "Fetched"],
+            ["Began", "Epoch", "Planned", "Long pulls", "No room", "Failed", "Accepted", "Fetched"],
             view.epochs.iter().rev().map(row),
             "This prober has not been in a draw yet.",
         ),
     )
+}
+
+fn start(prober: &ProberState, epoch: Epoch) -> Markup {
+    prober.uplink.start_of(epoch).map(page::time).unwrap_or_default()
 }
 
 fn count(name: &str, count: usize) -> Markup {

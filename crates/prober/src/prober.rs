@@ -38,11 +38,6 @@ pub fn start(
     let mut host = None;
     if rate(config.measurer.link_mbps) > Rate::ZERO || listener.is_some() {
         let Hooks { origin, signed, .. } = hooks;
-        if origin.is_none() && config.measurer.files.is_empty() {
-            tracing::warn!(
-                "relays can tell this prober by where it fetches from: set measurer.files"
-            );
-        }
         let local =
             Arc::new(Local::new(network, &hosts_key, &config.measurer, listening, origin, signed)?);
         host = listener
@@ -128,6 +123,18 @@ impl Prober {
     }
 }
 
+/// Why a prober has not joined.
+#[derive(Debug, thiserror::Error)]
+enum BondError {
+    #[error(
+        "The prober needs a stake of {needed}, and has {available}. Send the difference to its \
+         account; it then joins by itself."
+    )]
+    NoStake { needed: Amount, available: Amount },
+    #[error("The prober cannot bond its stake yet: {0}. It keeps trying.")]
+    Ledger(#[from] CallError),
+}
+
 struct Plain;
 
 impl Conduct for Plain {}
@@ -136,7 +143,7 @@ impl ProberState {
     async fn run(self: Arc<Self>, stake: Amount) {
         let mut backoff = Backoff::default();
         while let Err(error) = self.bond(stake).await {
-            self.status.set_problem(Some(format!("cannot bond: {error}")));
+            self.status.set_problem(Some(error.to_string()));
             backoff.pause().await;
         }
         self.status.set_problem(None);
@@ -160,12 +167,16 @@ impl ProberState {
     }
 
     /// Bonds, and declares the link. A prober that its owner is unbonding is left to leave.
-    async fn bond(&self, stake: Amount) -> Result<(), CallError> {
+    async fn bond(&self, stake: Amount) -> Result<(), BondError> {
         let account = self.uplink.account(self.id.account()).await?;
         let bond = account.bonds.iter().find(|bond| bond.role == Role::Prober);
         if bond.is_none_or(|bond| bond.returns.is_none()) {
             let least = self.uplink.network().params().prober_stake;
             let stake = stake.max(least).max(bond.map_or(least, |bond| bond.stake));
+            let available = account.balance + bond.map_or(Amount::ZERO, |bond| bond.stake);
+            if available < stake {
+                return Err(BondError::NoStake { needed: stake, available });
+            }
             let action = Action::Prober { stake, link: self.pool.link() };
             self.uplink.submit(self.uplink.sign_order(&self.key, action).await?).await?;
         }

@@ -271,17 +271,17 @@ impl Measurement {
     pub fn remedy(&self) -> &'static str {
         match self.reason {
             _ if self.is_held_down_by_probers() => {
-                "Nothing at your end: the score rises when faster probers are drawn."
+                "There is nothing to do at your end: the score rises when faster probers are drawn."
             }
             Reason::Sustained => "If you expected more, check your upload speed and rate limit.",
             Reason::Burst => {
-                "Nothing: many providers allow bursts. If the link has been upgraded, the score follows."
+                "There is nothing to do: many providers allow bursts. If the link has been upgraded, the score follows."
             }
             Reason::Claim => "If your link is faster, raise your claim, or your monthly quota.",
             Reason::Majority | Reason::Unreliable => ProbeStatus::Stalled.remedy(),
             Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
             Reason::NoCommittee | Reason::NoQuorum | Reason::NoPulls => {
-                "Nothing: your pay is held, not lost, until the next score."
+                "There is nothing to do: your pay is held, not lost, until the next score."
             }
             Reason::OpenProbeChannels => {
                 "Let the relay run and reach the validators: it closes them itself."

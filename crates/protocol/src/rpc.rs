@@ -106,13 +106,13 @@ message! {
         NotYet,
         #[error("there is no such thing")]
         NotFound,
-        #[error("the asker is not entitled to that")]
+        #[error("that is not allowed for this key")]
         Forbidden,
         #[error("no validator could be reached")]
         Unreachable,
         #[error("bad request: {0}")]
         Malformed(String),
-        #[error("kept out of the log: {0}")]
+        #[error("a validator turned it down: {0}")]
         NotAdmitted(Refusal),
         #[error("nothing more is free just now; send it again with a proof of work")]
         WorkRequired(Challenge),

@@ -145,11 +145,15 @@ impl Epoch {
 impl Timestamp {
     /// For people, to the minute: `2027-01-05 09:30 UTC`.
     pub fn utc(self) -> String {
+        let text = self.rfc3339();
+        format!("{} {} UTC", &text[..10], &text[11..16])
+    }
+
+    /// For programs, to the second: `2027-01-05T09:30:00Z`.
+    pub fn rfc3339(self) -> String {
         const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_000;
         let since_1970 = std::time::Duration::from_millis(self.0.min(END_OF_YEAR_9999_MS));
-        let text =
-            humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + since_1970).to_string();
-        format!("{} {} UTC", &text[..10], &text[11..16])
+        humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + since_1970).to_string()
     }
 
     /// So many milliseconds later.

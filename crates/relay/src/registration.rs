@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Contact, Descriptor, IpPrefix, Rate, Refusal, Role,
-    Signed, TxResult,
+    AccountState, Action, AddressTag, Amount, Contact, Descriptor, IpPrefix, Rate, Role, Signed,
+    TxResult,
 };
 use tollgate_uplink::{Backoff, CallError};
 
@@ -121,12 +122,27 @@ impl Registrar {
         let exit = config.exit.published();
         let serial = ledger_time(uplink).now.0;
         let descriptor = Descriptor { contact, exit, prefix: certificate, serial };
-        uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
-        Ok(())
+        match uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await {
+            Ok(_) => Ok(()),
+            Err(error @ CallError::Unanswered(RpcError::Forbidden)) => {
+                Err(self.departure().await?.unwrap_or(error.into()))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Whether its owner has taken the stake back while it ran.
+    async fn departure(&self) -> Result<Option<RegistrationError>, CallError> {
+        let Host { uplink, key, .. } = &self.host;
+        let account = uplink.account(key.id()).await?;
+        let bond = account.bonds.iter().find(|bond| bond.role == Role::Relay).copied();
+        self.registration.send_modify(|registration| registration.account = Some(account));
+        let Some(bond) = bond else { return Ok(Some(RegistrationError::Left)) };
+        Ok(bond.returns.and_then(|epoch| uplink.start_of(epoch)).map(RegistrationError::Leaving))
     }
 
     /// Repeating this does no harm: the transaction names the whole bond, not an addition to it.
-    async fn register(&self, claim: Rate, tag: AddressTag) -> Result<(), CallError> {
+    async fn register(&self, claim: Rate, tag: AddressTag) -> Result<(), RegistrationError> {
         let Host { uplink, key, .. } = &self.host;
         let account = uplink.account(key.id()).await?;
         let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
@@ -135,7 +151,7 @@ impl Registrar {
         let available = bonded + account.balance;
         self.registration.send_modify(|registration| registration.account = Some(account));
         if available < stake {
-            return Err(Refusal::InsufficientFunds { needed: stake, available }.into());
+            return Err(RegistrationError::NoStake { account: key.id(), needed: stake, available });
         }
         let transaction = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
         if let TxResult::Accounts(mut accounts) = uplink.submit(transaction).await?.result {

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use tollgate_protocol::{Amount, Refusal};
+use tollgate_protocol::{AccountId, Amount, Refusal, Timestamp};
 use tollgate_uplink::CallError;
 
 /// What keeps a relay from being listed, and so from being found by users.
@@ -10,8 +10,12 @@ use tollgate_uplink::CallError;
 pub(crate) enum RegistrationError {
     #[error("No validator has answered: {0}.")]
     NoLedger(String),
-    #[error("The relay's stake is {needed}, and its account has {available}.")]
-    NoStake { needed: Amount, available: Amount },
+    #[error("The relay needs a stake of {needed}, and has {available}. Its account is {}.", .account.to_bech32m())]
+    NoStake { account: AccountId, needed: Amount, available: Amount },
+    #[error("The relay has left the network. Its stake returns to its account at about {}.", .0.utc())]
+    Leaving(Timestamp),
+    #[error("The relay has left the network, and its stake is back in its account.")]
+    Left,
     #[error("The ledger would not register the relay: {0}.")]
     Refused(Refusal),
     #[error("`public_address` does not lead to {0}, where the validators see this machine.")]
@@ -30,8 +34,9 @@ impl RegistrationError {
                  the firewall, and set `public_address`."
             }
             Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
-            Self::NoStake { .. } => {
-                "Send the difference to the relay's account; it then joins by itself."
+            Self::NoStake { .. } => "Send the difference there; the relay then joins by itself.",
+            Self::Leaving(_) | Self::Left => {
+                "You can stop it. Starting it again would bond the stake again."
             }
             Self::Refused(_) => {
                 "It keeps trying. If this lasts, check that the program is up to date."
@@ -43,9 +48,6 @@ impl RegistrationError {
 impl From<CallError> for RegistrationError {
     fn from(error: CallError) -> Self {
         match error {
-            CallError::Refused(Refusal::InsufficientFunds { needed, available }) => {
-                Self::NoStake { needed, available }
-            }
             CallError::Refused(refusal) => Self::Refused(refusal),
             unanswered => Self::NoLedger(unanswered.to_string()),
         }

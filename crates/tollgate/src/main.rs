@@ -6,6 +6,7 @@ mod devnet;
 mod found;
 mod prober;
 mod relay;
+mod status;
 #[cfg(feature = "validator")]
 mod validator;
 mod verify;
@@ -36,6 +37,7 @@ const EXAMPLES: &str = "\
 Examples:
   tollgate devnet                          Run a whole network on this machine
   tollgate client --invite LINK            Join one, and get a local proxy
+  tollgate status                          See how it is doing
   tollgate relay init --help               Lend it your connection
   tollgate verify --network network.toml   Check its payouts, trusting no validator
 
@@ -45,6 +47,7 @@ Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
 enum Command {
     Client(client::Arguments),
     Wallet(wallet::Arguments),
+    Status(tollgate_app::status::Arguments),
     Relay(relay::Arguments),
     Prober(prober::Arguments),
     #[cfg(feature = "validator")]
@@ -72,6 +75,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Client(arguments) => client::run(arguments, output),
         Command::Wallet(arguments) => wallet::run(arguments, output),
+        Command::Status(arguments) => runtime()?.block_on(status::run(arguments, output)),
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
         #[cfg(feature = "validator")]

@@ -2,7 +2,7 @@
 
 mod cover;
 mod init;
-mod report;
+pub mod report;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    Checkpoint, Endpoint, Network, Sealed, Timestamp, Transaction, UpgradeNotice, Version,
+    Checkpoint, Endpoint, Epoch, Network, Sealed, Timestamp, Transaction, UpgradeNotice, Version,
 };
 
 use crate::clock::LedgerClock;
@@ -93,6 +93,11 @@ impl Uplink {
     /// The newest checkpoint that any call has seen.
     pub fn latest(&self) -> Option<Checkpoint> {
         self.inner.clock.lock().map(|clock| clock.latest)
+    }
+
+    /// About when an epoch starts, once any call has seen a checkpoint.
+    pub fn start_of(&self, epoch: Epoch) -> Option<Timestamp> {
+        Some(self.latest()?.start_of(epoch, self.network().params()))
     }
 
     /// Whether the newest checkpoint shows this program to be out of date.

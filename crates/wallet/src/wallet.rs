@@ -125,6 +125,11 @@ impl Wallet {
         Ok(record.balance())
     }
 
+    /// The [channels](Self::channels) in a wallet's folder, even while that wallet is open elsewhere.
+    pub fn saved_channels(folder: &Path) -> Result<Vec<ChannelRecord>, WalletError> {
+        Ok(Store::read(folder)?.as_ref().map(channels_of).unwrap_or_default())
+    }
+
     /// Keeps notes in stock for this many channels of one size, so that opening one does not follow
     /// a withdrawal. A pass costs [`Self::pass_size`].
     pub fn expect(&self, size: ChannelSize, count: usize) {
@@ -281,19 +286,7 @@ impl Wallet {
 
     /// Every channel, spent ones too, oldest first.
     pub fn channels(&self) -> Vec<ChannelRecord> {
-        let state = self.core.state.lock();
-        let mut channels: Vec<_> = state.record.channels.values().collect();
-        channels
-            .sort_by_key(|channel| (channel.terms.expires, channel.terms.deposit, channel.slot));
-        let describe = |channel: &record::Channel| ChannelRecord {
-            id: channel.terms.id,
-            relay: channel.terms.relay,
-            deposit_bytes: channel.terms.deposit,
-            signed_bytes: channel.signed,
-            expires: channel.terms.expires,
-            open: matches!(channel.stage, ChannelStage::Open(_)),
-        };
-        channels.into_iter().map(describe).collect()
+        channels_of(&self.core.state.lock().record)
     }
 
     /// Whether there is less than 100 MB left, or less than was spent in the recent epochs.
@@ -347,4 +340,18 @@ impl Wallet {
         self.core.stop.cancel();
         self.core.save().await
     }
+}
+
+fn channels_of(record: &record::WalletRecord) -> Vec<ChannelRecord> {
+    let mut channels: Vec<_> = record.channels.values().collect();
+    channels.sort_by_key(|channel| (channel.terms.expires, channel.terms.deposit, channel.slot));
+    let describe = |channel: &record::Channel| ChannelRecord {
+        id: channel.terms.id,
+        relay: channel.terms.relay,
+        deposit_bytes: channel.terms.deposit,
+        signed_bytes: channel.signed,
+        expires: channel.terms.expires,
+        open: matches!(channel.stage, ChannelStage::Open(_)),
+    };
+    channels.into_iter().map(describe).collect()
 }

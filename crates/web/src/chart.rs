@@ -4,6 +4,9 @@
 //! stay readable on a phone.
 
 use maud::{Markup, html};
+use tollgate_protocol::Timestamp;
+
+use crate::page;
 
 /// One run of values, under one name and colour. `None` leaves a gap.
 #[derive(Clone, Debug)]
@@ -31,6 +34,22 @@ impl Series {
 
 /// Draws up to five series over columns named by `labels`. `unit` writes a value for people.
 pub fn chart(labels: &[String], series: &[Series], unit: impl Fn(u64) -> String) -> Markup {
+    draw(labels, |column| page::text(&labels[column]), series, unit)
+}
+
+/// The same, over columns that are moments.
+pub fn time_chart(times: &[Timestamp], series: &[Series], unit: impl Fn(u64) -> String) -> Markup {
+    let labels: Vec<_> = times.iter().map(|time| time.utc()).collect();
+    draw(&labels, |column| page::time(times[column]), series, unit)
+}
+
+/// `caption` names the first and the last column under the chart.
+fn draw(
+    labels: &[String],
+    caption: impl Fn(usize) -> Markup,
+    series: &[Series],
+    unit: impl Fn(u64) -> String,
+) -> Markup {
     // A few columns stretched across the page would look like a wall.
     const LEAST_COLUMNS: usize = 12;
     let columns = labels.len().max(LEAST_COLUMNS);
@@ -40,14 +59,17 @@ pub fn chart(labels: &[String], series: &[Series], unit: impl Fn(u64) -> String)
     };
     let singles = series.iter().flat_map(|series| series.values.iter().flatten().copied());
     let stacks = (0..labels.len()).map(|column| stacked(series, column));
-    let top = round_up(singles.chain(stacks).max().unwrap_or(0));
+    let highest = singles.chain(stacks).max().unwrap_or(0);
+    let top = round_up(highest);
+    // A chart of nothing has no scale worth naming.
+    let mark = |value| if highest == 0 { String::new() } else { unit(value) };
     let height = |value: u64| 100.0 * value as f64 / top as f64;
     // The newest column is always at the right edge.
     let left = |column: usize| (columns - labels.len() + column) as f64;
     let names: Vec<_> = series.iter().map(|series| series.name.as_str()).collect();
     html! {
         figure.chart dir="ltr" {
-            div.scale { span { (unit(top)) } span { (unit(top / 2)) } span { "0" } }
+            div.scale { span { (mark(top)) } span { (mark(top / 2)) } span { "0" } }
             svg viewBox=(format!("0 0 {columns} 100")) preserveAspectRatio="none"
                 role="img" aria-label=(names.join(", ")) {
                 path.grid d=(format!("M0 0H{columns}M0 50H{columns}M0 100H{columns}")) {}
@@ -75,8 +97,8 @@ pub fn chart(labels: &[String], series: &[Series], unit: impl Fn(u64) -> String)
                 @for (index, name) in names.iter().enumerate() {
                     span class=(format!("key series{index}")) { (name) }
                 }
-                @if let (Some(first), Some(last)) = (labels.first(), labels.last()) {
-                    span.range { (first) " – " (last) }
+                @if let Some(last) = labels.len().checked_sub(1) {
+                    span.range { (caption(0)) " – " (caption(last)) }
                 }
             }
         }

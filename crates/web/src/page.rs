@@ -8,7 +8,7 @@ use std::fmt::Display;
 use axum::response::Html;
 use maud::DOCTYPE;
 pub use maud::{Markup, html};
-use tollgate_protocol::{Network, UpgradeNotice, Urgency};
+use tollgate_protocol::{Network, Timestamp, UpgradeNotice, Urgency};
 
 /// How something is going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,6 +157,11 @@ pub fn id(id: impl Display) -> Markup {
 /// An account, whole and with its checksum, to be copied.
 pub fn account(account: tollgate_protocol::AccountId) -> Markup {
     html! { code { (account.to_bech32m()) } }
+}
+
+/// A moment, which the page's script puts in the reader's time zone.
+pub fn time(time: Timestamp) -> Markup {
+    html! { time datetime=(time.rfc3339()) { (time.utc()) } }
 }
 
 /// Plain text.

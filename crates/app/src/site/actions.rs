@@ -19,7 +19,7 @@ use tollgate_web::page::{self, Markup, Tone, html, section};
 use super::failure::{self, BadAmount};
 use super::state::{Join, Running, Site};
 use super::visitor::{Owner, Visitor};
-use crate::wallet;
+use crate::wallet::{self, history};
 
 type Page = Html<String>;
 
@@ -82,11 +82,12 @@ pub async fn redeem_form(Owner(visitor): Owner, Running(client): Running) -> Pag
 }
 
 pub async fn redeem(
+    State(site): State<Arc<Site>>,
     Owner(visitor): Owner,
     Running(client): Running,
     Form(fields): Form<Fields>,
 ) -> Page {
-    match finish(take(client.clone(), fields.link.clone())).await {
+    match finish(take(site, client.clone(), fields.link.clone())).await {
         Ok(()) => {
             let done =
                 visitor.format("redeem-done", &[("amount", &client.wallet().balance().total())]);
@@ -152,13 +153,14 @@ async fn finish(
     tokio::spawn(work).await?
 }
 
-async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
+async fn take(site: Arc<Site>, client: Arc<Client>, text: String) -> anyhow::Result<()> {
     let link: Link = text.parse()?;
     if let Link::Invitation(invitation) = &link {
         client.introduce(invitation)?;
     }
     if let Some(gift) = link.gift() {
         client.wallet().redeem(gift).await?;
+        history::record(&site.wallet_key, history::Event::Redeemed { amount: gift.amount() });
     }
     Ok(())
 }

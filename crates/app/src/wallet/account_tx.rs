@@ -1,6 +1,7 @@
 //! Putting an account transaction through the log exactly once, beside a client that uses the same account.
 
 use anyhow::bail;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{AccountState, Action, Refusal, SecretKey, TxResult};
 use tollgate_uplink::{CallError, Uplink};
 
@@ -26,6 +27,10 @@ pub(super) async fn submit(
             _ => bail!(CallError::Forged),
         },
         Err(error @ CallError::Refused(_)) => bail!("{error}; nothing was changed"),
+        // Nothing certifies this, so it cannot be promised that nothing was changed.
+        Err(CallError::Unanswered(RpcError::NotAdmitted(refusal))) => {
+            bail!("the validators turned it down: {refusal}; check the balance before trying again")
+        }
         Err(error) => {
             bail!("{error}; it may still take effect, so check the balance before trying again")
         }
@@ -39,7 +44,7 @@ mod tests {
     use async_trait::async_trait;
     use bytes::Bytes;
     use tollgate_ledger::{Block, Ledger};
-    use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+    use tollgate_protocol::rpc::{self, Reply, Request, Response};
     use tollgate_protocol::testing::Authority;
     use tollgate_protocol::{
         AccountId, AccountTx, Allocation, Amount, Params, Signed, Timestamp, Transaction,

@@ -1,8 +1,8 @@
 //! The relay's page.
 
 use axum::response::Html;
-use tollgate_protocol::{Amount, ByteCount, Measurement, Payout, ProbeStatus, Rate};
-use tollgate_web::chart::{Series, chart};
+use tollgate_protocol::{Amount, ByteCount, Measurement, Payout, ProbeStatus, Rate, Timestamp};
+use tollgate_web::chart::{Series, chart, time_chart};
 use tollgate_web::page::{self, Markup, Tone, html};
 
 use crate::overview::Sources;
@@ -27,7 +27,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
         }
     };
     let measured =
-        epochs.iter().rev().find_map(|record| Some((record.epoch, record.measurement.as_ref()?)));
+        epochs.iter().rev().find_map(|record| Some((record, record.measurement.as_ref()?)));
     let body = html! {
         div {
             @for notice in &overview.notices {
@@ -36,12 +36,15 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
             }
         }
         (tiles(&overview))
-        (page::section("Traffic", "Payload in both directions, over the last two minutes.", traffic(&overview)))
+        (page::section("Traffic", "Payload in both directions over the last two minutes, with probes, which earn nothing.", traffic(&overview)))
         (page::section("Earnings", "What was paid in each epoch, before the network's fee. Probes earn nothing.", earnings(&epochs)))
         (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))
-        @if let Some((epoch, measurement)) = measured {
+        @if let Some((record, measurement)) = measured {
             @let explanation = format!("{} {} {}", measurement.explanation(), measurement.remedy(), measurement.pull_summary());
-            (page::section(&format!("The committee of epoch {epoch}"), &explanation, reports(measurement)))
+            (page::section("The last measurement", &explanation, html! {
+                p.hint { "Epoch " (record.epoch) ", which ended on " (page::time(record.end_ms)) "." }
+                (reports(measurement))
+            }))
         }
         (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", statement(&overview.statement)))
         (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
@@ -67,7 +70,7 @@ fn tiles(overview: &Overview) -> Markup {
         (
             "Carrying",
             page::text(speed),
-            html! { (overview.clients) " connected, " (overview.streams) " streams" },
+            html! { "users: " (overview.clients) ", streams: " (overview.streams) },
         ),
         ("Score", score, html! { "of " (overview.claim_bps) " claimed" }),
         ("This month", page::text(overview.month_bytes), html! { (overview.stake) " at stake" }),
@@ -87,7 +90,7 @@ fn earnings(epochs: &[EpochRecord]) -> Markup {
     };
     let held = Series::line("held", bytes(|row| row.held_bytes).map(Some));
     let series = [Series::bars("paid", bytes(|row| row.paid_bytes)), held];
-    chart(&labels(epochs), &series, |value| Amount(value).to_string())
+    time_chart(&ends(epochs), &series, |value| Amount(value).to_string())
 }
 
 fn scores(epochs: &[EpochRecord]) -> Markup {
@@ -96,11 +99,11 @@ fn scores(epochs: &[EpochRecord]) -> Markup {
         .map(|record| record.payout.and_then(|row| row.capacity_bps).unwrap_or_default().0);
     let claims = epochs.iter().map(|record| Some(record.measurement.as_ref()?.claim_bps.0));
     let series = [Series::bars("score", scores), Series::line("claim", claims)];
-    chart(&labels(epochs), &series, |value| Rate(value).to_string())
+    time_chart(&ends(epochs), &series, |value| Rate(value).to_string())
 }
 
-fn labels(epochs: &[EpochRecord]) -> Vec<String> {
-    epochs.iter().map(|record| format!("epoch {}", record.epoch)).collect()
+fn ends(epochs: &[EpochRecord]) -> Vec<Timestamp> {
+    epochs.iter().map(|record| record.end_ms).collect()
 }
 
 fn reports(measurement: &Measurement) -> Markup {
@@ -134,12 +137,13 @@ fn recent(epochs: &[EpochRecord]) -> Markup {
     let rows = epochs
         .iter()
         .rev()
-        .filter_map(|record| Some((record.epoch, record.payout?)))
+        .filter_map(|record| Some((record.epoch, record.end_ms, record.payout?)))
         .take(LISTED_EPOCHS);
-    let rows = rows.map(|(epoch, row)| {
+    let rows = rows.map(|(epoch, end, row)| {
         let bytes =
             |name, bytes: ByteCount| page::figure(&format!("{name}:{epoch}"), bytes, bytes.0);
         [
+            page::time(end),
             page::text(epoch),
             row.capacity_bps.map_or(page::text("withheld"), page::text),
             bytes("signed_bytes", row.signed_bytes),
@@ -149,6 +153,6 @@ fn recent(epochs: &[EpochRecord]) -> Markup {
             bytes("amount", row.amount.buys()),
         ]
     });
-    let headings = ["Epoch", "Score", "Signed", "Probes", "Paid", "Held", "Earned"];
+    let headings = ["Ended", "Epoch", "Score", "Signed", "Probes", "Paid", "Held", "Earned"];
     page::table(headings, rows, "No epoch has settled with this relay in it yet.")
 }

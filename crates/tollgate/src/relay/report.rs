@@ -3,12 +3,10 @@
 use std::fmt::Write;
 
 use anyhow::Context;
-use http_body_util::{BodyExt, Empty};
-use hyper_util::client::legacy::Client;
-use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tollgate_app::output::{self, Output};
+use tollgate_app::status;
 use tollgate_protocol::{ByteCount, Rate};
 use tollgate_relay::{Config, EpochRecord, Overview};
 
@@ -22,7 +20,7 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
          account   {}\n\
          state     {state}{}\n\
          reached   {}\n\
-         carrying  {speed} for {clients} connected, on {streams} streams; {month_bytes} this month\n\
+         carrying  {speed} (users: {clients}, streams: {streams}); {month_bytes} this month\n\
          score     {} of {claim_bps} claimed\n\
          earned    {}, and {} held for later\n\
          stake     {stake}",
@@ -76,16 +74,17 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
     let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
     let wanted =
         epochs.iter().rev().filter(|record| epoch.is_none_or(|epoch| record.epoch.0 == epoch));
-    let mut measured =
-        wanted.filter_map(|record| Some((record.epoch, record.measurement.as_ref()?)));
-    let (epoch, measurement) = measured.next().context(
+    let mut measured = wanted
+        .filter_map(|record| Some((record.epoch, record.end_ms, record.measurement.as_ref()?)));
+    let (epoch, end, measurement) = measured.next().context(
         "the relay has no such measurement: it keeps the last 24, and gets its first when a whole \
          epoch has passed since it registered",
     )?;
     let explanation = measurement.explanation();
     let remedy = measurement.remedy();
     let mut text = format!(
-        "Epoch {epoch}: the score is {}, of {} claimed.\n{explanation}\n{remedy}\n",
+        "In epoch {epoch}, which ended at {}, the score is {}, of {} claimed.\n{explanation}\n{remedy}\n",
+        end.utc(),
         score(measurement.capacity_bps),
         measurement.claim_bps,
     );
@@ -118,13 +117,7 @@ fn score(score: Option<Rate>) -> String {
 
 async fn ask<T: DeserializeOwned>(config: &Config, path: &str) -> anyhow::Result<T> {
     let api = config.api.context("this relay serves no API; set `api` in its configuration")?;
-    let client = Client::builder(TokioExecutor::new()).build_http::<Empty<bytes::Bytes>>();
-    let fetch = async {
-        let response = client.get(format!("http://{api}{path}").parse()?).await?;
-        anyhow::Ok(serde_json::from_slice(&response.into_body().collect().await?.to_bytes())?)
-    };
-    let fetched = tokio::time::timeout(std::time::Duration::from_secs(5), fetch).await;
-    let fetched = fetched.map_err(anyhow::Error::from).flatten();
-    fetched
+    status::ask(api, path)
+        .await
         .with_context(|| format!("no relay answers at {api}; start it with `tollgate relay run`"))
 }

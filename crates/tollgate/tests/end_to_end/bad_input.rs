@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::devnet::{Devnet, tollgate};
+use crate::devnet::{Devnet, tollgate, wait};
 use crate::origin::{Origin, Proxy};
 use crate::promises::{self, earned};
 
@@ -67,4 +67,19 @@ fn garbage_and_a_port_in_use_are_refused_and_users_carry_on() {
 
     let moved = origin.download(&client, Proxy::Socks, 1_000_000);
     assert!(earned(&promises::hold_through(&net, net.settle(2))) >= moved);
+}
+
+#[test]
+fn a_relay_whose_stake_is_taken_back_says_that_it_has_left() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let relay = net.all("relay").remove(0);
+    let key = relay.data.with_file_name("relay.key");
+    let network = net.path("network.toml");
+    let files = ["--key", key.to_str().unwrap(), "--network", network.to_str().unwrap()];
+    let unstaked = tollgate(&[&["wallet", "unstake", "relay"], &files[..]].concat());
+    assert!(String::from_utf8_lossy(&unstaked.stdout).contains("returning at about 20"));
+    wait("the relay to notice", || {
+        let notices = relay.get("/v1/status")?["notices"].to_string();
+        notices.contains("has left the network. Its stake returns").then_some(())
+    });
 }

@@ -169,6 +169,9 @@ fn every_snippet_in_the_guides_runs() {
         3
     );
     assert!(reader.run("relay", "wallet balance").contains("staked as a relay"));
+    assert_eq!(reader.run("relay", "wallet history").matches("made into a gift").count(), 3);
+    assert!(reader.run("relay", "status").contains("as an exit"));
+    assert!(reader.run("v1", "status").contains("protocol   version 1"));
 
     let origin = address();
     let host = address();
@@ -178,7 +181,6 @@ fn every_snippet_in_the_guides_runs() {
         &format!("prober init --network ../network.toml --link-mbps 500 --origin {origin}"),
     );
     assert_examples_are_sound::<tollgate_prober::Config>(&reader.path("prober/prober.toml"));
-    fund(&reader, "prober/prober.key", "1TB");
     reader.paste("prober/prober.toml", &take("prober.toml").replace("203.0.113.6:8444", &host));
     let settings = take("host.toml").replace("203.0.113.6:8444", &host);
     reader.paste("prober/host.toml", &settings.replace("0.0.0.0:8444", &host));
@@ -186,7 +188,11 @@ fn every_snippet_in_the_guides_runs() {
     reader.start("prober", "prober host --config host.toml");
     reader.until("the prober's host", || TcpStream::connect(&host).is_ok());
     reader.start("prober", &format!("prober run --config prober.toml --api {api}"));
-    reader.until("the prober", || get(&api, "/v1/status").is_some());
+    reader.until("the prober to ask for its stake", || {
+        let problem = get(&api, "/v1/status").map(|status| status["problem"].to_string());
+        problem.is_some_and(|problem| problem.contains("needs a stake of 200"))
+    });
+    fund(&reader, "prober/prober.key", "1TB");
     wait("the prober's bond", || is_bonded(&reader, "prober/prober.key").then_some(()));
 
     let socks = address();
@@ -203,6 +209,7 @@ fn every_snippet_in_the_guides_runs() {
         let health = Command::new("curl").args(["--silent", "--noproxy", "*", &url]).output();
         String::from_utf8_lossy(&health.unwrap().stdout).contains("empty wallet")
     });
+    assert!(reader.run(".", &format!("status --api {api}")).contains("not connected"));
 
     assert_eq!(Vec::from_iter(snippets.keys()), Vec::<&String>::new(), "these were not run");
 }

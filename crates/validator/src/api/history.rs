@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tollgate_protocol::{Amount, ByteCount, Epoch, Payout, Rate};
+use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Timestamp};
 
+use crate::storage::epoch::Settled;
 use crate::validator::Validator;
 
 /// Four hours of Driftway's.
@@ -14,9 +15,10 @@ const EPOCHS: u64 = 24;
 #[derive(Clone, Default)]
 pub struct RecentTotals(Arc<Mutex<BTreeMap<Epoch, Totals>>>);
 
-/// The sums of an epoch's payout rows.
+/// The sums of an epoch's payout rows, and when it ended.
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
+    pub end: Timestamp,
     pub relays: usize,
     pub scored: usize,
     pub capacity: Rate,
@@ -41,7 +43,7 @@ impl RecentTotals {
                     if !shared.lock().contains_key(&epoch)
                         && let Ok(settled) = archive.get(epoch).await
                     {
-                        shared.lock().insert(epoch, Totals::of(settled.payouts.rows()));
+                        shared.lock().insert(epoch, Totals::of(&settled));
                     }
                 }
                 shared.lock().retain(|epoch, _| *epoch >= oldest);
@@ -58,8 +60,10 @@ impl RecentTotals {
 }
 
 impl Totals {
-    pub fn of(rows: &[Payout]) -> Self {
-        rows.iter().fold(Self::default(), |sum, row| Self {
+    pub fn of(settled: &Settled) -> Self {
+        let end = settled.summary.unverified().end_ms;
+        settled.payouts.rows().iter().fold(Self { end, ..Self::default() }, |sum, row| Self {
+            end,
             relays: sum.relays + 1,
             scored: sum.scored + usize::from(row.capacity_bps.is_some()),
             capacity: sum.capacity.saturating_add(row.capacity_bps.unwrap_or_default()),

@@ -34,13 +34,15 @@ pub async fn relay(api: State<ApiState>, Path((epoch, relay)): Path<(Epoch, Rela
     let is_newest = validator.archive.newest() == Some(epoch);
     let body = settled.and_then(|settled| {
         let id = relay.to_string();
-let paid = settled.payouts.search(&id).first();
-let probed = settled.probes.search(&id).first();
-if paid.is_none() && probed.is_none() { return Err(RpcError::NotFound); }
+        let paid = settled.payouts.search(&id).first();
+        let probed = settled.probes.search(&id).first();
+        if paid.is_none() && probed.is_none() {
+            return Err(RpcError::NotFound);
+        }
         Ok(html! {
             section {
                 h2 { "Relay " (page::id(relay)) " in " a href=(format!("/epochs/{epoch}")) { "epoch " (epoch) } }
-                p.hint { code { (relay) } }
+                p.hint { "It ended on " (page::time(settled.summary.unverified().end_ms)) "." br; code { (relay) } }
                 (neighbours(epoch, is_newest, &format!("/relays/{relay}")))
             }
             @if let Some(payout) = paid { (statement(payout)) }
@@ -52,12 +54,12 @@ if paid.is_none() && probed.is_none() { return Err(RpcError::NotFound); }
 
 fn heading(settled: &Settled, is_newest: bool) -> Markup {
     let summary = settled.summary.unverified();
-    let totals = Totals::of(settled.payouts.rows());
+    let totals = Totals::of(settled);
     html! {
         section {
             h2 { "Epoch " (summary.epoch) }
             p.hint {
-                "It lasted " (summary.end_ms.ms_since(summary.start_ms) / 1000) " s, and is final. "
+                "It ended on " (page::time(summary.end_ms)) " after " (summary.end_ms.ms_since(summary.start_ms) / 1000) " s, and is final. "
                 code { "tollgate verify" } " checks its root, " (page::id(summary.root()))
                 ", without trusting this page."
             }

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::response::Html;
 use tollgate_ledger::{Ledger, Membership};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
-use tollgate_web::chart::{Series, chart};
+use tollgate_web::chart::{Series, time_chart};
 use tollgate_web::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
 
 use super::{bytes, frame, money, speed};
@@ -43,7 +43,7 @@ pub async fn show(api: State<ApiState>) -> Html<String> {
 fn summary(status: &Status, channels: usize, last: Option<&(Epoch, Totals)>) -> Markup {
     let totals = last.map(|(_, totals)| *totals).unwrap_or_default();
     let when = html! {
-        @if let Some((epoch, _)) = last { "in epoch " (epoch) } @else { "nothing has settled yet" }
+        @if let Some((_, totals)) = last { "in the epoch to " (page::time(totals.end)) } @else { "nothing has settled yet" }
     };
     let left_s = status.epoch_ends_ms.ms_since(status.time_ms) / 1000;
     tiles([
@@ -59,7 +59,7 @@ fn summary(status: &Status, channels: usize, last: Option<&(Epoch, Totals)>) -> 
 }
 
 fn charts(epochs: &[(Epoch, Totals)]) -> Markup {
-    let labels: Vec<_> = epochs.iter().map(|(epoch, _)| format!("epoch {epoch}")).collect();
+    let ends: Vec<_> = epochs.iter().map(|(_, totals)| totals.end).collect();
     let each = |part: fn(&Totals) -> u64| epochs.iter().map(move |(_, totals)| part(totals));
     let traffic = [
         Series::bars("paid", each(|totals| totals.paid.0)),
@@ -68,8 +68,8 @@ fn charts(epochs: &[(Epoch, Totals)]) -> Markup {
     ];
     let capacity = [Series::line("sum of scores", each(|totals| totals.capacity.0).map(Some))];
     let body = html! {
-        (chart(&labels, &traffic, |count| ByteCount(count).to_string()))
-        (chart(&labels, &capacity, |rate| Rate(rate).to_string()))
+        (time_chart(&ends, &traffic, |count| ByteCount(count).to_string()))
+        (time_chart(&ends, &capacity, |rate| Rate(rate).to_string()))
     };
     let hint = "Relays are paid for what users signed, up to their measured capacity. The rest is \
                 held for later epochs. Probes earn nothing.";
@@ -80,6 +80,7 @@ fn recent(epochs: &[(Epoch, Totals)]) -> Markup {
     let row = |(epoch, totals): &(Epoch, Totals)| {
         [
             html! { a href=(format!("/epochs/{epoch}")) { "Epoch " (epoch) } },
+            page::time(totals.end),
             exact("relays", totals.relays as u64),
             bytes("signed_bytes", totals.signed),
             bytes("probe_bytes", totals.probes),
@@ -88,7 +89,7 @@ fn recent(epochs: &[(Epoch, Totals)]) -> Markup {
             money("fee", totals.fees),
         ]
     };
-    let headings = ["Settled", "Relays", "Signed", "Probes", "Paid", "Held", "Fees"];
+    let headings = ["Settled", "Ended", "Relays", "Signed", "Probes", "Paid", "Held", "Fees"];
     let rows = table(headings, epochs.iter().rev().take(10).map(row), "None has settled yet.");
     section("Epochs", "Open one to find a relay, or to go further back.", rows)
 }
@@ -105,8 +106,9 @@ fn supply(issued: Amount, supply: Supply) -> Markup {
         ("burned", "Burned", burned),
         ("issued", "Issued", issued),
     ];
-    let rows =
-        parts.map(|(name, label, amount)| [text(label), text(amount), exact(name, amount.0)]);
+    let rows = parts.map(|(name, label, amount)| {
+        [text(label), html! { data value=(amount.0) { (amount) } }, exact(name, amount.0)]
+    });
     let hint = "One unit buys one byte. The parts add up to what was issued, after every block.";
     section("Supply", hint, table(["Where", "Credit", "Units"], rows, ""))
 }

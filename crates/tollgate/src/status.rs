@@ -1,0 +1,107 @@
+//! `tollgate status`, for whichever node is set up in the current folder.
+
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::Deserialize;
+use serde_json::Value;
+use tollgate_app::output::Output;
+use tollgate_app::status::{self, Arguments};
+use tollgate_protocol::{AccountState, Epoch, Role, UpgradeNotice, ValidatorId, Version};
+
+use crate::relay::report;
+
+/// What is shown of a prober's `/v1/status`.
+#[derive(Deserialize)]
+struct ProberStatus {
+    problem: Option<String>,
+    account: Option<AccountState>,
+}
+
+/// What is shown of a validator's.
+#[derive(Deserialize)]
+struct ValidatorStatus {
+    id: ValidatorId,
+    caught_up: bool,
+    stalled: bool,
+    voting: bool,
+    height: u64,
+    epoch: Epoch,
+    committee: Vec<ValidatorId>,
+    reachable: Vec<ValidatorId>,
+    version: Version,
+    known_version: Version,
+    upgrade_at: Option<Epoch>,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let is_here = |file: &str| !arguments.names_client() && Path::new(file).exists();
+    if is_here("relay.toml") {
+        report::status(&tollgate_relay::Config::load(Path::new("relay.toml"))?, output).await
+    } else if is_here("prober.toml") {
+        show("prober", describe_prober, output).await
+    } else if is_here("validator.toml") {
+        show("validator", describe_validator, output).await
+    } else {
+        status::of_client(arguments, output).await
+    }
+}
+
+async fn show<Status: for<'de> Deserialize<'de>>(
+    role: &str,
+    describe: fn(Status) -> String,
+    output: Output,
+) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Settings {
+        api: Option<SocketAddr>,
+    }
+    let Settings { api } = tollgate_config::load(Path::new(&format!("{role}.toml")))?;
+    let api =
+        api.with_context(|| format!("this {role} serves no API; set `api` in {role}.toml"))?;
+    let absent = || format!("no {role} answers at {api}; start it with `tollgate {role} run`");
+    let value: Value = status::ask(api, "/v1/status").await.with_context(absent)?;
+    let mut text = describe(Status::deserialize(&value).with_context(absent)?);
+    if let Ok(notice) = UpgradeNotice::deserialize(&value["upgrade"]) {
+        write!(text, "\n\n{notice}")?;
+    }
+    output.show(&value, text)
+}
+
+fn describe_prober(ProberStatus { problem, account }: ProberStatus) -> String {
+    let mut bonds = account.iter().flat_map(|account| &account.bonds);
+    match (problem, bonds.find(|bond| bond.role == Role::Prober)) {
+        (Some(problem), _) => format!("state   not measuring\n\n{problem}"),
+        (None, None) => "state   waiting for its first draw".into(),
+        (None, Some(bond)) => format!(
+            "state   {}\nstake   {}\nearned  {}, which counts as stake until collected",
+            if bond.returns.is_some() { "leaving" } else { "measuring" },
+            bond.stake,
+            bond.earned,
+        ),
+    }
+}
+
+fn describe_validator(status: ValidatorStatus) -> String {
+    let ValidatorStatus { id, height, epoch, version, known_version, .. } = status;
+    let state = match status {
+        ValidatorStatus { caught_up: false, .. } => "catching up",
+        ValidatorStatus { stalled: true, .. } => "no block has come lately: is there a quorum?",
+        ValidatorStatus { voting: false, .. } => "following",
+        _ => "voting",
+    };
+    let is_in_touch = |member: &&ValidatorId| **member == id || status.reachable.contains(member);
+    let announced = status.upgrade_at.map(|epoch| format!("; the next is due in epoch {epoch}"));
+    format!(
+        "validator  {id}\n\
+         state      {state}\n\
+         ledger     block {height}, in epoch {epoch}\n\
+         committee  {} of {} in touch\n\
+         protocol   version {version}, and it knows up to {known_version}{}",
+        status.committee.iter().filter(is_in_touch).count(),
+        status.committee.len(),
+        announced.unwrap_or_default(),
+    )
+}
