@@ -59,6 +59,22 @@ The price is that a struct can never gain a field: it takes a new variant, and t
 We first meant validators to answer "you are too old". That would be one peer's word, and a fine way to send users looking for a download. The checkpoint carries the
 version instead. Every node already verifies checkpoints, and their encoding is now frozen by a test.
 
+## Trying it
+
+`scripts/try-upgrade` rolls a devnet from this tree to a patched one, which halves the fee, adds to the snapshot, and has a new query and a new control message. One run, with 15 s epochs
+and four clients downloading throughout:
+
+| | |
+| --- | --- |
+| Downloads of 2 MB | 990 whole. None failed, except on a client while it was itself being restarted, which is not counted. |
+| Bytes signed, and bytes credited to relays | Both 1,984,041,311 |
+| The fee, under versions 1 and 2 | 2.00% and 1.00% |
+| Old and new clients through old and new relays, after the switch | All four pairs carried bytes |
+| The validator that was left behind | Warned three epochs ahead, stopped at the switch, and caught up once upgraded. The log then ran on its vote. |
+
+Two earlier runs had four relays and one site. Both credited every byte that they checked, but one failed because a restarted relay got no more traffic: a client uses three relays, and keeps a site on one exit.
+The script's first build also took the tree's libraries for the patched copy's, since Cargo names both alike. The copy now has a version of its own.
+
 ## Limits
 
 - A client learns of a switch when it next asks the ledger anything. One that is off through two switches gets no warning, only the sentence that it is too old.
