@@ -380,6 +380,18 @@ mod tests {
     }
 
     #[test]
+    fn a_sender_has_room_for_one_stale_submission_which_holds_nothing_open() {
+        let mut backlog = closing();
+        let stale = Submission { standing: Standing::Stale, quota: 0, ..claims(1, 100) };
+        assert!(backlog.has_room(stale));
+        backlog.arrive(stale, true, ms(100));
+        assert!(!backlog.has_room(stale) && !backlog.has_room(stale.proven()));
+        assert_eq!(backlog.drained(1, ms(1000)), Some(EPOCH));
+        backlog.arrive(claims(1, 50), true, ms(1000));
+        assert!(backlog.has_room(claims(1, 50)));
+    }
+
+    #[test]
     fn one_validator_delays_an_epoch_briefly_and_two_for_as_long_as_they_say() {
         let drained_at = |peers: u8, now| {
             let mut backlog = closing();
