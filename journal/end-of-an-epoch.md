@@ -47,7 +47,7 @@ We had guessed that the rule was at fault. Most of the wait was the validators' 
 Not built: a fence over each validator's own arrivals, since attackers can send to all `n` and honest relays send to one; and a budget that each new relay adds to, since attackers can spend what the honest earned.
 
 The whole of `surge`, on four validators of 4 cores and a generator of 8, gave 4.92 s at the 99th percentile, and **125 s at worst, which is still a miss**.
-Of 26,600 payouts 15 came an epoch late, all in flooded epochs. All 15 were of relays on the first of the lab's 200 shared connections, which its observer uses too. We did not find why.
+Of 26,600 payouts 15 came an epoch late, all in flooded epochs. All 15 were of relays on the first of the lab's 200 shared connections, which its observer uses too. [That was the lab's fault](graces-and-views.md#surge).
 
     tollgate-lab run scenarios/surge.toml --form full --validators-at A,B,C,D --secret PHRASE --out /tmp/surge
 

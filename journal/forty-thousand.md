@@ -46,7 +46,7 @@ We had guessed that queueing callers was kinder than refusing them. With evictio
 more validators, whose new connections push out the ones that were about to be useful. The losers are "validator: with no socket free, leave callers in the
 kernel's queue" and "validator: evict no connection before its first request". "validator: evict only connections that are idle, and refuse callers when
 none is" removes them. **In overload the winner is no better than the old rule.** What it adds is that every idle connection gives way at once to a claim.
-The live run below met its target with it; we had no budget to repeat that run with the old rule.
+The live run below met its target with it; we had no budget to repeat that run with the old rule. The 5 s were [later removed](graces-and-views.md#sockets).
 
 Two smaller things. A restarted validator got prefix certificates only from its peers' memory of the last 16,384 signatures, so with more relays than that most
 of its answers would have waited 10 s and failed. Peers now sign again a prefix that they have certified. We found this by reading, and did not measure it. And probers were
