@@ -145,13 +145,22 @@ impl Pool {
         }
         tally.is_urgent = is_wanted && tally.working == 0;
         tally.has_sole_first_hop = goal.to.is_none() && self.has_sole_first_hop(without);
+        // A client that is cut off may have dialled several first hops to reach the ledger. Those that
+        // are still asking for a channel must not keep one that has money from being given an exit.
+        let is_bare =
+            |id| self.sessions[&id].via.is_none() && !self.is_exit(id) && !self.leads_to_exit(id);
+        let lacks_only_an_exit =
+            tally.open == 0 && self.direct_sessions().any(|id| is_bare(id) && self.is_open(id));
         for id in building {
             if self.hops(id).any(|hop| self.sessions[&hop].is_silent()) {
                 continue;
             }
             let is_prompt = !self.is_overdue(id, tally.is_urgent, clock);
-            let awaits_ledger =
-                self.hops(id).any(|hop| self.sessions[&hop].opening != Opening::None);
+            let awaits_ledger = self.hops(id).any(|hop| match self.sessions[&hop].opening {
+                Opening::None => false,
+                Opening::Asked(_) => !(lacks_only_an_exit && is_bare(hop)),
+                Opening::Granted => true,
+            });
             // A mere attempt is no reason to refuse a channel to a relay that has answered.
             let counts = without.is_none() || self.sessions[&id].connected.is_some();
             tally.prompt += usize::from(is_prompt);

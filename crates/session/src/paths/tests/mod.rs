@@ -495,6 +495,25 @@ fn with_two_hops_a_newcomer_whose_only_first_hop_cannot_reach_the_ledger_dials_a
 }
 
 #[test]
+fn with_two_hops_first_hops_that_were_dialled_to_reach_the_ledger_do_not_stand_in_for_an_exit() {
+    for seed in 0..20 {
+        let mut world = World::new(Hops::Two, &[exit(20.0); 6], seed);
+        world.prepay(0);
+        world.mark_dialled(&[0]);
+        world.relays.iter_mut().for_each(|relay| relay.reaches_ledger = false);
+        world.download("news.example", MB);
+        world.run(120 * SECOND);
+        let exits: Vec<_> = (0..6).filter(|&relay| !world.is_dialled(relay)).collect();
+        for state in [State::Down, State::Up] {
+            exits.iter().for_each(|&exit| world.relays[exit].state = state);
+            world.run(SECOND);
+        }
+        world.relays.iter_mut().for_each(|relay| relay.reaches_ledger = true);
+        assert!(world.finish(40 * SECOND).is_some(), "seed {seed}: {:?}", world.dials);
+    }
+}
+
+#[test]
 fn with_two_hops_an_exit_whose_dial_went_unanswered_counts_as_dialled() {
     let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
     world.relays.push(Relay { state: State::Blocked, ..exit(20.0) });

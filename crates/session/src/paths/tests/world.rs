@@ -232,6 +232,15 @@ impl World {
         self.pool.view().iter().filter(|path| path.health == Health::Good).count()
     }
 
+    /// An earlier run of the client has dialled these relays.
+    pub fn mark_dialled(&mut self, relays: &[usize]) {
+        let mut known: Vec<_> = self.known().collect();
+        for (candidate, history) in &mut known {
+            history.is_dialled |= relays.iter().any(|&relay| id(relay) == candidate.id);
+        }
+        self.pool.set_relays(known);
+    }
+
     pub fn is_dialled(&self, relay: usize) -> bool {
         self.pool.history(id(relay)).is_some_and(|history| history.is_dialled)
     }
