@@ -22,8 +22,9 @@ use crate::tasks::Tasks;
 
 /// How long a connection waits for there to be a path: a dial that times out, and then another.
 const PATH_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(4);
-/// How long it may take in all, on however many paths: that wait, and a session's idle timeout.
-const CONNECT_TIMEOUT: Duration = PATH_TIMEOUT.saturating_add(Liveness::IDLE_TIMEOUT);
+/// How long it may take in all, on however many paths: that wait, and as long again. Its session may
+/// then go silent for an idle timeout, and the application has heard nothing all the while.
+const CONNECT_TIMEOUT: Duration = PATH_TIMEOUT.saturating_mul(2);
 /// How many of its timeouts a path gets to reach a destination, when there is another to try: one
 /// each for the relay, the name and the destination.
 const ANSWER_TIMEOUTS: u32 = 3;
