@@ -20,7 +20,7 @@ The guess described a real gap all the same: with the allowance spent there was 
 | One beyond the allowance in each epoch | A timer, which a restart resets. |
 | **4 more channels in the allowance, for spares alone, once 4 MiB have lately been downloaded** | Chosen. It is computed from the wallet, as the rest is. It can add 0.6 MB a day to a week's fees. |
 
-Each of the two changes has a test in the pool's model that fails without it. With both, 36 runs of 36 passed, and the longest stall was 0.1 s.
+Each of the two changes has a test in the pool's model that fails without it. With both, 36 runs of 36 passed, and so did 30 of 30 on a later build. The longest stall was 0.1 s.
 
 ## A first batch of downloads got 40 Mbps from three relays of 20
 
