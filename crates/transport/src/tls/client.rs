@@ -2,27 +2,25 @@
 
 use std::io;
 use std::net::Ipv4Addr;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::AsyncWriteExt;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{Connect, TlsConnector};
 use tollgate_protocol::{BridgeSecret, Digest, Disguise};
 use tollgate_session::wire::Binding;
 
 use super::flight::FlightKey;
-use super::hello::{CHANGE_CIPHER_SPEC, ClientHello, ServerHello, read_record};
+use super::hello::{ClientHello, HANDSHAKE, SERVER_HELLO, ServerHello};
 use super::identity::ServerInfo;
+use super::records::{Records, read_hello};
 use super::{binding, browser, inner};
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::padding::Padded;
 
 /// The client's end of a connection.
-pub type ClientStream<T> = Padded<TlsStream<Prefixed<T>>>;
+pub type ClientStream<T> = Padded<TlsStream<Records<T>>>;
 
 /// Shakes hands with a server. It succeeds only with one that has both the pinned key and the bridge
 /// secret, so no ordinary web site passes for a relay, whatever key is pinned.
@@ -31,6 +29,13 @@ pub async fn connect<T: Transport>(
     server: ServerInfo,
 ) -> Result<(ClientStream<T>, Binding), TunnelError> {
     handshake(transport, server).await.map_err(|error| TunnelError::Handshake(error.to_string()))
+}
+
+/// Seeds the generator of keys, if that has not been done. It takes AWS-LC tens of milliseconds, and a
+/// browser leaves no such gap between connecting and its hello.
+pub(crate) fn seed_keys() {
+    // A failure shows when a key is made.
+    let _ = rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
 }
 
 /// A hello like any other in this disguise, whose proof no server accepts.
@@ -45,18 +50,16 @@ async fn handshake<T: Transport>(
     server: ServerInfo,
 ) -> io::Result<(ClientStream<T>, Binding)> {
     let (mut connecting, hello) = begin(transport, server)?;
-    let Prefixed { prefix, transport } = connecting.get_mut().ok_or_else(unexpected)?;
+    let Records { set_aside, transport, .. } = connecting.get_mut().ok_or_else(unexpected)?;
     let sent = hello.encode();
     transport.write_all(&sent).await?;
     transport.flush().await?;
 
-    let received = read_record(transport).await?;
+    let received = read_hello(transport, HANDSHAKE, SERVER_HELLO).await?;
     let answer = ServerHello::decode(&received).ok_or_else(unexpected)?;
-    if read_record(transport).await? != CHANGE_CIPHER_SPEC {
-        return Err(unexpected());
-    }
     let flight = FlightKey::new(server.bridge_secret, &sent, &received).open(transport).await?;
-    *prefix = [inner::server_hello(answer, hello.random).encode(), flight.records].concat().into();
+    *set_aside =
+        [inner::server_hello(answer, hello.random).encode(), flight.records].concat().into();
 
     let stream = connecting.await?;
     let binding = binding::export(stream.get_ref().1)?;
@@ -67,11 +70,11 @@ async fn handshake<T: Transport>(
 fn begin<T: Transport>(
     transport: T,
     server: ServerInfo,
-) -> io::Result<(Connect<Prefixed<T>>, ClientHello)> {
+) -> io::Result<(Connect<Records<T>>, ClientHello)> {
     let provider = inner::client_provider(browser::reuses_x25519_key(server.disguise.browser));
     let mut config = tollgate_tls::client_config(provider, server);
     config.cert_decompressors.clear();
-    let transport = Prefixed { prefix: Bytes::new(), transport };
+    let transport = Records::new(transport);
     let mut written = Vec::new();
     let connecting = inner::with_fresh_random(|| {
         let connector = TlsConnector::from(Arc::new(config));
@@ -88,45 +91,4 @@ fn begin<T: Transport>(
 
 fn unexpected() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the answer is not a relay's")
-}
-
-/// A transport that first gives its reader some bytes that never crossed it.
-pub struct Prefixed<T> {
-    prefix: Bytes,
-    transport: T,
-}
-
-impl<T: Transport> AsyncRead for Prefixed<T> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.prefix.is_empty() {
-            return Pin::new(&mut self.transport).poll_read(cx, buffer);
-        }
-        let size = self.prefix.len().min(buffer.remaining());
-        buffer.put_slice(&self.prefix.split_to(size));
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<T: Transport> AsyncWrite for Prefixed<T> {
-    crate::write_through_vectored!();
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.transport).poll_write_vectored(cx, slices)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.transport).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.transport).poll_shutdown(cx)
-    }
 }

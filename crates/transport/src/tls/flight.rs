@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The mask and the tag are keyed with the bridge secret and both hellos as they were on the wire.
-//! So a change to any byte of the handshake ends it, as in any TLS: a connection that survived a
+//! So a change to any message of the handshake ends it, as in any TLS: a connection that survived a
 //! flipped bit in its filler would give itself away. Secrecy and the server's identity do not depend
 //! on this layer, since the contents are rustls's own encrypted records.
 
@@ -15,7 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::AsyncRead;
 use tollgate_protocol::{BridgeSecret, Digest, codec};
 
-use super::hello::{APPLICATION_DATA, HEADER_BYTES, counted, read_record};
+use super::hello::counted;
+use super::records::{APPLICATION_DATA, HEADER_BYTES, read_encrypted};
 use crate::mask::{is_equal, mask};
 use crate::padding::Padding;
 
@@ -72,7 +73,7 @@ impl FlightKey {
         let mut sizes = Vec::new();
         let mut joined = Vec::new();
         loop {
-            let record = read_record(from).await?;
+            let record = read_encrypted(from).await?;
             let payload = &record[HEADER_BYTES..];
             if !record.starts_with(&APPLICATION_DATA) || payload.len() < SHORTEST_RECORD {
                 return Err(foreign());

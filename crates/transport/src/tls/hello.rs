@@ -1,19 +1,12 @@
-//! Reads and writes TLS's two plaintext messages, and the records around them (RFC 8446, 4.1 and 5.1).
+//! Reads and writes TLS's two plaintext messages (RFC 8446, section 4.1).
 
-use std::io;
+use super::records::HEADER_BYTES;
 
-use tokio::io::{AsyncRead, AsyncReadExt};
-
-pub const HEADER_BYTES: usize = 5;
-/// The longest payload of an encrypted record.
-pub const LONGEST_RECORD: usize = (16 << 10) + 256;
-pub const APPLICATION_DATA: [u8; 3] = [23, 3, 3];
-pub const CHANGE_CIPHER_SPEC: [u8; 6] = [20, 3, 3, 0, 1, 1];
 /// The first record from a client claims to be of TLS 1.0.
 pub const FIRST_RECORD: [u8; 3] = [22, 3, 1];
-const HANDSHAKE: [u8; 3] = [22, 3, 3];
-const CLIENT_HELLO: u8 = 1;
-const SERVER_HELLO: u8 = 2;
+pub const HANDSHAKE: [u8; 3] = [22, 3, 3];
+pub const CLIENT_HELLO: u8 = 1;
+pub const SERVER_HELLO: u8 = 2;
 
 pub const SUPPORTED_VERSIONS: u16 = 0x2b;
 pub const KEY_SHARE: u16 = 0x33;
@@ -99,23 +92,6 @@ impl ServerHello {
         Some(Self { random, session_id, suite, share, has_version_first })
             .filter(|hello| hello.encode() == record)
     }
-}
-
-/// The length of the record that these bytes begin with, header included, once that is known.
-pub fn record_length(bytes: &[u8]) -> Option<usize> {
-    Some(HEADER_BYTES + usize::from(take_u16(&mut bytes.get(3..)?)?))
-}
-
-/// Reads one record with its header, and no byte more.
-pub async fn read_record(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    let mut record = vec![0; HEADER_BYTES];
-    from.read_exact(&mut record).await?;
-    let length = record_length(&record)
-        .filter(|length| record[1] == 3 && *length <= HEADER_BYTES + LONGEST_RECORD)
-        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the peer does not speak TLS"))?;
-    record.resize(length, 0);
-    from.read_exact(&mut record[HEADER_BYTES..]).await?;
-    Ok(record)
 }
 
 /// The bytes after their length in 16 bits.

@@ -15,7 +15,8 @@
 //!  Finished ────────────────────────────────────────────────────────▶
 //! ```
 //!
-//! TLS's transcript covers the inner hellos. The proof and the flight's tag cover those on the wire.
+//! TLS's transcript covers the inner hellos. The proof and the flight's tag cover those on the wire,
+//! but not the records around them, which TLS leaves open to change.
 
 mod binding;
 mod browser;
@@ -24,9 +25,11 @@ mod flight;
 mod hello;
 mod identity;
 mod inner;
+mod records;
 mod server;
 mod shape;
 
+pub(crate) use client::seed_keys;
 pub use client::{ClientStream, connect};
 pub use identity::{ServerInfo, TlsIdentity};
 pub use server::{ProvedHello, Recognition, ServerStream};

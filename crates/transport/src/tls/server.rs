@@ -3,16 +3,17 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tollgate_session::wire::Binding;
 
 use super::flight::{Contents, FlightKey, SHORTEST_RECORD};
-use super::hello::{
-    CHANGE_CIPHER_SPEC, ClientHello, FIRST_RECORD, ServerHello, read_record, record_length,
-};
+use super::hello::{CLIENT_HELLO, ClientHello, FIRST_RECORD, ServerHello};
 use super::identity::TlsIdentity;
+use super::records::{
+    CHANGE_CIPHER_SPEC, Joined, Records, join, read_encrypted, read_hello, record_length,
+};
 use super::shape::Shape;
 use super::{binding, inner};
 use crate::io::Transport;
@@ -20,7 +21,7 @@ use crate::mask::is_equal;
 use crate::padding::{Padded, Padding};
 
 /// The server's end of a connection.
-pub type ServerStream<T> = Padded<TlsStream<T>>;
+pub type ServerStream<T> = Padded<TlsStream<Records<T>>>;
 
 /// Whose a connection is, by its first bytes.
 #[derive(Debug)]
@@ -35,29 +36,30 @@ pub enum Recognition {
 
 /// A hello whose proof has been checked.
 #[derive(Debug)]
-pub struct ProvedHello(ClientHello);
+pub struct ProvedHello {
+    hello: ClientHello,
+    /// Bytes that came with it, such as a `ChangeCipherSpec` that was added on the way.
+    following: Vec<u8>,
+}
 
 impl ProvedHello {
     /// Equal only for a replay.
     pub fn id(&self) -> u64 {
-        u64::from_le_bytes(std::array::from_fn(|at| self.0.session_id[at]))
+        u64::from_le_bytes(std::array::from_fn(|at| self.hello.session_id[at]))
     }
 }
 
 impl TlsIdentity {
-    /// Twice the longest hello of any browser that clients imitate.
-    pub const LONGEST_HELLO: usize = 4096;
-
     /// Judges all that a peer has sent so far.
     pub fn recognize(&self, bytes: &[u8]) -> Recognition {
-        let length = record_length(bytes).unwrap_or(Self::LONGEST_HELLO);
-        let begins_well = bytes.iter().zip(FIRST_RECORD).all(|(byte, wanted)| *byte == wanted);
-        if begins_well && bytes.len() < length && length <= Self::LONGEST_HELLO {
-            return Recognition::Incomplete;
-        }
-        match ClientHello::decode(bytes) {
+        let (hello, following) = match join(bytes, FIRST_RECORD, CLIENT_HELLO) {
+            Joined::Incomplete => return Recognition::Incomplete,
+            Joined::Malformed => return Recognition::Foreign,
+            Joined::Hello(hello, following) => (hello, following),
+        };
+        match ClientHello::decode(&hello) {
             Some(hello) if is_equal(&self.info.proof(&hello), &hello.session_id) => {
-                Recognition::Proved(ProvedHello(hello))
+                Recognition::Proved(ProvedHello { hello, following: following.to_vec() })
             }
             _ => Recognition::Foreign,
         }
@@ -67,7 +69,7 @@ impl TlsIdentity {
     pub async fn accept<T: Transport>(
         &self,
         transport: T,
-        ProvedHello(hello): ProvedHello,
+        ProvedHello { hello, following }: ProvedHello,
         shape: &Shape,
         padding: Padding,
     ) -> io::Result<(ServerStream<T>, Binding)> {
@@ -76,7 +78,7 @@ impl TlsIdentity {
         let provider = inner::server_provider(shape.suite, shape.group).ok_or_else(unfit)?;
         let mut written = Ok(Vec::new());
         let mut accepting = TlsAcceptor::from(Arc::new(self.config(provider)))
-            .accept_with(transport, |tls| written = first_flight(tls, &rebuilt));
+            .accept_with(Records::new(transport), |tls| written = first_flight(tls, &rebuilt));
         let mut written = written?;
         let records = written.split_off(record_length(&written).ok_or_else(unfit)?);
         let answer = ServerHello {
@@ -89,9 +91,10 @@ impl TlsIdentity {
         let key = FlightKey::new(self.info.bridge_secret, &hello.encode(), &flight);
         flight.extend(CHANGE_CIPHER_SPEC);
         flight.extend(key.seal(&Contents { padding, records }, &shape.flight));
-        let transport = accepting.get_mut().ok_or_else(unfit)?;
+        let Records { set_aside, transport, .. } = accepting.get_mut().ok_or_else(unfit)?;
         transport.write_all(&flight).await?;
         transport.flush().await?;
+        *set_aside = read_encrypted(&mut following.as_slice().chain(transport)).await?.into();
 
         let stream = accepting.await?;
         let binding = binding::export(stream.get_ref().1)?;
@@ -107,7 +110,8 @@ impl TlsIdentity {
         &self,
         mut transport: T,
     ) -> io::Result<ServerStream<T>> {
-        let Recognition::Proved(hello) = self.recognize(&read_record(&mut transport).await?) else {
+        let hello = read_hello(&mut transport, FIRST_RECORD, CLIENT_HELLO).await?;
+        let Recognition::Proved(hello) = self.recognize(&hello) else {
             return Err(io::ErrorKind::PermissionDenied.into());
         };
         let shape = Shape::made_up(self.info.bridge_secret);

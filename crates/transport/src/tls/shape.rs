@@ -7,17 +7,16 @@ use std::time::Duration;
 use rustls::ClientConnection;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{BridgeSecret, Digest, Disguise};
 use tollgate_tls::CertificateCheck;
 
 use super::client::sample_hello;
 use super::flight::{MOST_BYTES, SHORTEST_RECORD};
-use super::hello::{
-    APPLICATION_DATA, CHANGE_CIPHER_SPEC, HEADER_BYTES, ServerHello, X25519_MLKEM768, read_record,
-};
+use super::hello::{ServerHello, X25519_MLKEM768};
 use super::inner;
+use super::records::{APPLICATION_DATA, CHANGE_CIPHER_SPEC, HEADER_BYTES, read_record};
 use crate::io::Transport;
 
 /// One handshake of a server, as seen on the wire.
@@ -98,6 +97,19 @@ impl Shape {
         site.write_all(&preface).await?;
         afterwards.extend(Self::read_sizes(&mut site).await?);
         Ok(Self { suite, group, has_version_first, flight, afterwards, delay })
+    }
+
+    /// How long a site waits for the `Finished` that should follow its flight, up to `longest`.
+    pub async fn measure_handshake_timeout(
+        mut site: impl Transport,
+        disguise: Disguise,
+        longest: Duration,
+    ) -> io::Result<Duration> {
+        let began = Instant::now();
+        site.write_all(&sample_hello(disguise)?).await?;
+        // A reset ends the wait as well as a close does.
+        let _ = timeout(longest, copy(&mut site, &mut sink())).await;
+        Ok(began.elapsed())
     }
 
     async fn read_sizes(site: &mut impl Transport) -> Result<Vec<u16>, UnfitSite> {

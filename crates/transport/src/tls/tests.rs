@@ -1,13 +1,17 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex};
 use tollgate_protocol::{BrowserId, Digest, Disguise, SecretKey};
 use tollgate_session::wire::Binding;
 
-use super::hello::{ClientHello, ServerHello, X25519, X25519_MLKEM768, read_record};
+use super::hello::{ClientHello, ServerHello, X25519, X25519_MLKEM768, counted};
+use super::records::{CHANGE_CIPHER_SPEC, HEADER_BYTES, read_record};
 use super::*;
 use crate::padding::Padding;
+
+const FLIGHT: [u16; 4] = [32, 500, 96, 53];
+const MINOR_VERSION_AT: usize = 2;
 
 fn identity(browser: BrowserId) -> TlsIdentity {
     let disguise = Disguise { site: "example.org".parse().ok(), browser };
@@ -26,53 +30,77 @@ fn shape(suite: u16, group: u16, flight: &[u16]) -> Shape {
 }
 
 async fn serve(identity: &TlsIdentity, shape: &Shape, mut wire: DuplexStream) -> Option<Binding> {
-    let hello = read_record(&mut wire).await.ok()?;
-    let Recognition::Proved(hello) = identity.recognize(&hello) else { return None };
+    let mut received = Vec::new();
+    let hello = loop {
+        match identity.recognize(&received) {
+            Recognition::Proved(hello) => break hello,
+            Recognition::Incomplete if wire.read_buf(&mut received).await.ok()? > 0 => {}
+            _ => return None,
+        }
+    };
     let (mut stream, binding) =
         identity.accept(wire, hello, shape, Padding::default()).await.ok()?;
     stream.write_u8(7).await.ok()?;
     stream.flush().await.ok().map(|()| binding)
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sender {
+    Client,
+    Server,
+}
+
+/// Changes a record on its way, given who sent it and how many went before.
+type Middlebox<'a> = &'a dyn Fn(Sender, usize, &mut Vec<u8>);
+const UNCHANGED: Middlebox<'static> = &|_, _, _| ();
+
 /// Shakes hands and takes one byte. It returns the binding if that worked, and the server's records.
-/// A bit is flipped in the server's byte number `flipped`.
 async fn meet(
     identity: &TlsIdentity,
     expected: ServerInfo,
     shape: &Shape,
-    flipped: usize,
+    middlebox: Middlebox<'_>,
 ) -> (Option<Binding>, Vec<Vec<u8>>) {
     let (client_wire, near) = duplex(1 << 17);
     let (server_wire, far) = duplex(1 << 17);
-    let (mut from_client, mut to_client) = tokio::io::split(near);
-    let (mut from_server, mut to_server) = tokio::io::split(far);
+    let (from_client, to_client) = tokio::io::split(near);
+    let (from_server, to_server) = tokio::io::split(far);
     let client = async {
         let (mut stream, binding) = connect(client_wire, expected).await.ok()?;
         assert_eq!(stream.read_u8().await.ok()?, 7);
         Some(binding)
     };
     let client = tokio::time::timeout(Duration::from_secs(60), client).map(|done| done.ok()?);
-    let upstream = async {
-        tokio::io::copy(&mut from_client, &mut to_server).await.ok();
-        to_server.shutdown().await.ok();
-    };
-    let downstream = async {
+    let forward = async |sender, mut from: ReadHalf<_>, mut to: WriteHalf<DuplexStream>| {
         let mut records = Vec::new();
-        let mut offset = 0;
-        while let Ok(mut record) = read_record(&mut from_server).await {
-            if let Some(byte) = flipped.checked_sub(offset).and_then(|at| record.get_mut(at)) {
-                *byte ^= 1;
-            }
-            offset += record.len();
-            to_client.write_all(&record).await.ok();
+        while let Ok(mut record) = read_record(&mut from).await {
+            middlebox(sender, records.len(), &mut record);
+            to.write_all(&record).await.ok();
             records.push(record);
         }
+        to.shutdown().await.ok();
         records
     };
-    let (ours, theirs, (), records) =
-        tokio::join!(client, serve(identity, shape, server_wire), upstream, downstream);
+    let (ours, theirs, _, records) = tokio::join!(
+        client,
+        serve(identity, shape, server_wire),
+        forward(Sender::Client, from_client, to_server),
+        forward(Sender::Server, from_server, to_client),
+    );
     assert!(ours.is_none() || ours == theirs);
     (ours, records)
+}
+
+/// Whether a connection works though one of its records is changed.
+async fn survives(sender: Sender, number: usize, change: impl Fn(&mut Vec<u8>)) -> bool {
+    let identity = identity(BrowserId::CHROMIUM);
+    let shape = shape(0x1301, X25519, &FLIGHT);
+    let middlebox = |seen_sender, seen_number, record: &mut Vec<u8>| {
+        if (seen_sender, seen_number) == (sender, number) {
+            change(record);
+        }
+    };
+    meet(&identity, identity.info, &shape, &middlebox).await.0.is_some()
 }
 
 #[tokio::test(start_paused = true)]
@@ -86,7 +114,7 @@ async fn the_handshake_has_the_sites_choices_and_sizes_with_either_browser() {
     for browser in [BrowserId::CHROMIUM, BrowserId::FIREFOX, BrowserId(200)] {
         for shape in &shapes {
             let identity = identity(browser);
-            let (binding, records) = meet(&identity, identity.info, shape, usize::MAX).await;
+            let (binding, records) = meet(&identity, identity.info, shape, UNCHANGED).await;
             assert!(!bindings.contains(&binding.unwrap()));
             bindings.extend(binding);
             let hello = ServerHello::decode(&records[0]).unwrap();
@@ -103,7 +131,7 @@ async fn the_handshake_has_the_sites_choices_and_sizes_with_either_browser() {
 async fn a_flight_too_short_for_the_certificate_grows() {
     let identity = identity(BrowserId::CHROMIUM);
     let shape = shape(0x1301, X25519, &[23, 53]);
-    assert!(meet(&identity, identity.info, &shape, usize::MAX).await.0.is_some());
+    assert!(meet(&identity, identity.info, &shape, UNCHANGED).await.0.is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,16 +139,60 @@ async fn a_server_with_the_secret_but_another_key_is_refused() {
     let impostor = identity(BrowserId::CHROMIUM);
     let expected = ServerInfo { pin: Digest::ZERO, ..impostor.info };
     let shape = Shape::made_up(expected.bridge_secret);
-    assert_eq!(meet(&impostor, expected, &shape, usize::MAX).await.0, None);
+    assert_eq!(meet(&impostor, expected, &shape, UNCHANGED).await.0, None);
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_connection_survives_a_flipped_bit_anywhere_in_the_servers_flight() {
-    let identity = identity(BrowserId::CHROMIUM);
-    let shape = shape(0x1301, X25519, &[32, 500, 96, 53]);
-    let (_, records) = meet(&identity, identity.info, &shape, usize::MAX).await;
-    for flipped in 0..records[..6].concat().len() {
-        assert_eq!(meet(&identity, identity.info, &shape, flipped).await.0, None, "{flipped}");
+async fn no_flipped_bit_in_the_servers_flight_is_survived_but_in_the_version_that_browsers_ignore()
+{
+    for (number, length) in [122, 1].into_iter().chain(FLIGHT).enumerate() {
+        for at in 0..HEADER_BYTES + usize::from(length) {
+            let has_survived = survives(Sender::Server, number, |record| record[at] ^= 1).await;
+            assert_eq!(has_survived, (number, at) == (0, MINOR_VERSION_AT), "{number}, {at}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_survives_the_changes_to_its_records_that_a_browsers_does() {
+    let cut = |record: &mut Vec<u8>, size| {
+        let pieces = record[HEADER_BYTES..].chunks(size);
+        *record = pieces.flat_map(|piece| [&record[..3], &counted(piece)].concat()).collect();
+    };
+    let add_change_cipher_specs =
+        |record: &mut Vec<u8>| record.extend(CHANGE_CIPHER_SPEC.repeat(8));
+    for sender in [Sender::Client, Sender::Server] {
+        assert!(survives(sender, 0, |hello| hello[MINOR_VERSION_AT] = 2).await);
+        assert!(survives(sender, 0, |hello| cut(hello, 100)).await);
+        assert!(survives(sender, 0, |hello| cut(hello, 1)).await);
+        assert!(survives(sender, 0, |hello| drop(hello.splice(..0, [22, 3, 1, 0, 0]))).await);
+        assert!(survives(sender, 0, add_change_cipher_specs).await);
+        assert!(survives(sender, 1, add_change_cipher_specs).await);
+        assert!(survives(sender, 1, Vec::clear).await);
+    }
+    assert!(survives(Sender::Server, 3, add_change_cipher_specs).await);
+    let warning = [21, 3, 3, 0, 2, 1, 112];
+    assert!(survives(Sender::Server, 0, |hello| drop(hello.splice(..0, warning))).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_the_hellos_a_record_of_another_version_ends_a_connection() {
+    for (sender, records) in [(Sender::Client, 1..3), (Sender::Server, 1..9)] {
+        for number in records {
+            let has_survived = survives(sender, number, |record| record[MINOR_VERSION_AT] = 1);
+            assert!(!has_survived.await, "{sender:?}, {number}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sites_handshake_timeout_is_measured_up_to_a_limit() {
+    for (actual, measured) in [(60, 60), (600, 120)] {
+        let (near, far) = duplex(1 << 16);
+        tokio::spawn(tokio::time::sleep(Duration::from_secs(actual)).map(|()| drop(far)));
+        let longest = Duration::from_secs(120);
+        let timeout = Shape::measure_handshake_timeout(near, Disguise::default(), longest);
+        assert_eq!(timeout.await.unwrap().as_secs(), measured);
     }
 }
 
@@ -139,9 +211,11 @@ async fn only_the_whole_unchanged_hello_proves_the_secret() {
         assert!(matches!(identity.recognize(&hello[..at]), Recognition::Incomplete));
         let mut changed = hello.clone();
         changed[at] ^= 1;
-        assert!(!matches!(identity.recognize(&changed), Recognition::Proved(_)), "{at}");
+        let is_proved = matches!(identity.recognize(&changed), Recognition::Proved(_));
+        assert_eq!(is_proved, at == MINOR_VERSION_AT, "{at}");
     }
-    assert!(matches!(identity.recognize(&[&hello[..], &[0]].concat()), Recognition::Foreign));
+    let empty_records = [22, 3, 1, 0, 0].repeat(33);
+    assert!(matches!(identity.recognize(&empty_records), Recognition::Foreign));
     assert!(matches!(identity.recognize(b"G"), Recognition::Foreign));
 }
 

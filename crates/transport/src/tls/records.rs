@@ -1,0 +1,200 @@
+//! TLS's records (RFC 8446, section 5), read no more and no less strictly than a browser reads them.
+//!
+//! Until there are keys, nothing authenticates a record's header. Anyone on the path can change its
+//! version, cut a hello in two, or add and drop `ChangeCipherSpec`s, and real connections go on. If ours
+//! did not, a censor could do that to everyone, and so block Tollgate alone.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+
+use super::hello::counted;
+use crate::io::Transport;
+
+pub const HEADER_BYTES: usize = 5;
+pub const APPLICATION_DATA: [u8; 3] = [23, 3, 3];
+pub const CHANGE_CIPHER_SPEC: [u8; 6] = [20, 3, 3, 0, 1, 1];
+/// Twice the longest hello of any browser that clients imitate.
+const LONGEST_HELLO: usize = 4096;
+const HANDSHAKE: u8 = 22;
+const MAJOR_VERSION: u8 = 3;
+/// The longest payload of an encrypted record.
+const LONGEST_RECORD: usize = (16 << 10) + 256;
+/// How many records may say nothing, as in BoringSSL and OpenSSL.
+const MOST_IGNORED: usize = 32;
+
+/// What the bytes at the start of a connection amount to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Joined<'a> {
+    /// They may yet become a hello.
+    Incomplete,
+    /// They are not a hello.
+    Malformed,
+    /// The hello, in one record with the usual header, and the bytes that follow it.
+    Hello(Vec<u8>, &'a [u8]),
+}
+
+/// Joins the records of a hello, whatever their number and their minor version.
+pub fn join(mut bytes: &[u8], header: [u8; 3], kind: u8) -> Joined<'_> {
+    let mut message = Vec::new();
+    let mut empty_records = 0;
+    while !bytes.is_empty() {
+        let begins_well =
+            bytes.iter().zip([HANDSHAKE, MAJOR_VERSION]).all(|(byte, wanted)| *byte == wanted);
+        let length = record_length(bytes).unwrap_or(LONGEST_HELLO);
+        empty_records += usize::from(length == HEADER_BYTES);
+        if !begins_well || length > LONGEST_HELLO || empty_records > MOST_IGNORED {
+            return Joined::Malformed;
+        }
+        let Some(record) = bytes.split_off(..length) else { break };
+        message.extend(&record[HEADER_BYTES..]);
+        let whole = match message[..] {
+            [first, ..] if first != kind => return Joined::Malformed,
+            [_, a, b, c, ..] => 4 + u32::from_be_bytes([0, a, b, c]) as usize,
+            _ => continue,
+        };
+        if message.len() > whole || whole > LONGEST_HELLO {
+            return Joined::Malformed;
+        }
+        if message.len() == whole {
+            return Joined::Hello([&header[..], &counted(&message)].concat(), bytes);
+        }
+    }
+    Joined::Incomplete
+}
+
+/// Reads records until they [`join`] into a hello. Like Chromium, it passes over warnings.
+pub async fn read_hello(
+    from: &mut (impl AsyncRead + Unpin),
+    header: [u8; 3],
+    kind: u8,
+) -> io::Result<Vec<u8>> {
+    // Alert 0 is `close_notify`.
+    let is_warning = |record: &[u8]| matches!(record, [21, _, _, 0, 2, 1, 1..=255]);
+    let mut bytes = Vec::new();
+    loop {
+        bytes.extend(read_ignoring(from, is_warning).await?);
+        match join(&bytes, header, kind) {
+            Joined::Incomplete => {}
+            Joined::Malformed => return Err(not_tls()),
+            Joined::Hello(hello, _) => return Ok(hello),
+        }
+    }
+}
+
+/// Reads the next record that is not a `ChangeCipherSpec`.
+pub async fn read_encrypted(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    read_ignoring(from, |record| record == CHANGE_CIPHER_SPEC).await
+}
+
+/// Reads one record with its header, and no byte more.
+pub async fn read_record(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut record = vec![0; HEADER_BYTES];
+    from.read_exact(&mut record).await?;
+    let length = record_length(&record)
+        .filter(|length| record[1] == MAJOR_VERSION && *length <= HEADER_BYTES + LONGEST_RECORD)
+        .ok_or_else(not_tls)?;
+    record.resize(length, 0);
+    from.read_exact(&mut record[HEADER_BYTES..]).await?;
+    Ok(record)
+}
+
+/// The length of the record that these bytes begin with, header included, once that is known.
+pub fn record_length(bytes: &[u8]) -> Option<usize> {
+    let [.., high, low] = *bytes.first_chunk::<HEADER_BYTES>()?;
+    Some(HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
+}
+
+async fn read_ignoring(
+    from: &mut (impl AsyncRead + Unpin),
+    is_ignored: impl Fn(&[u8]) -> bool,
+) -> io::Result<Vec<u8>> {
+    for _ in 0..=MOST_IGNORED {
+        let record = read_record(from).await?;
+        if !is_ignored(&record) {
+            return Ok(record);
+        }
+    }
+    Err(not_tls())
+}
+
+fn not_tls() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the peer does not speak TLS")
+}
+
+/// What rustls reads: first the records that the handshake has set aside for it, and then the wire's.
+///
+/// Rustls takes an encrypted record of any version 3.x, where a browser takes only 3.3, so surviving
+/// that change would give a connection away. Such a record is given an impossible length, which
+/// rustls answers with a fatal alert.
+pub struct Records<T> {
+    pub(super) set_aside: Bytes,
+    pub(super) transport: T,
+    /// What has been read of the next header, and what is still to come of the record before it.
+    header: Vec<u8>,
+    unread_payload: usize,
+}
+
+impl<T> Records<T> {
+    pub(super) fn new(transport: T) -> Self {
+        Self { set_aside: Bytes::new(), transport, header: Vec::new(), unread_payload: 0 }
+    }
+
+    fn spoil_wrong_versions(&mut self, mut bytes: &mut [u8]) {
+        loop {
+            let payload = self.unread_payload.min(bytes.len());
+            self.unread_payload -= payload;
+            let Some((byte, rest)) = bytes[payload..].split_first_mut() else { return };
+            bytes = rest;
+            if matches!(self.header[..], [_, major, minor] if [major, minor] != [3, 3]) {
+                *byte = u8::MAX;
+            }
+            self.header.push(*byte);
+            if let Some(length) = record_length(&self.header) {
+                self.header.clear();
+                self.unread_payload = length - HEADER_BYTES;
+            }
+        }
+    }
+}
+
+impl<T: Transport> AsyncRead for Records<T> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let start = buffer.filled().len();
+        if self.set_aside.is_empty() {
+            ready!(Pin::new(&mut self.transport).poll_read(cx, buffer))?;
+        } else {
+            let size = self.set_aside.len().min(buffer.remaining());
+            buffer.put_slice(&self.set_aside.split_to(size));
+        }
+        self.spoil_wrong_versions(&mut buffer.filled_mut()[start..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<T: Transport> AsyncWrite for Records<T> {
+    crate::write_through_vectored!();
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.transport).poll_write_vectored(cx, slices)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.transport).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.transport).poll_shutdown(cx)
+    }
+}
