@@ -6,6 +6,7 @@
 
 mod control;
 mod engine;
+mod handshake;
 mod ledger;
 mod links;
 mod proxy;
@@ -37,6 +38,9 @@ pub const TARGETS: &[Target] = &[
     Target { name: "peer_message", run: validator::message, seeds: validator::messages },
     Target { name: "epoch", run: validator::epoch, seeds: validator::epochs },
     Target { name: "relay", run: relay::connections, seeds: world::noise },
+    Target { name: "client_hello", run: handshake::from_client, seeds: handshake::client_hellos },
+    Target { name: "relay_flight", run: handshake::from_relay, seeds: handshake::relay_flights },
+    Target { name: "cover_site", run: handshake::from_site, seeds: handshake::site_flights },
     Target { name: "punch", run: punch::datagram, seeds: punch::datagrams },
     Target { name: "proxy", run: proxy::connection, seeds: proxy::connections },
     Target { name: "links", run: links::text, seeds: links::texts },
