@@ -4,10 +4,10 @@
 //!
 //! ```text
 //! QUIC packet with a short header:  mask(first 32 bytes) | the rest, which ends in its AEAD tag
-//! STUN, or QUIC's handshake:        mask(0x80 | length: u16 | datagram | padding) | nonce
+//! STUN, handshake or a small one:   mask(0x80 | length: u16 | datagram | padding) | nonce
 //! ```
 //!
-//! The first form carries all the payload. Only its header needs hiding, and it does not grow.
+//! The first form carries the bulk. Only its header needs hiding, and it does not grow.
 
 use tollgate_protocol::{BridgeSecret, Digest};
 use tollgate_runtime::{random, random_range};
@@ -24,6 +24,9 @@ const WRAPPER_BYTES: usize = 3;
 pub const LONGEST_SHORT_DATAGRAM: usize = 512;
 /// What a longer one gets at most. QUIC's 1,200 bytes then still fit in an IPv4 packet of 1,280.
 const MOST_LONG_PADDING: usize = 32;
+
+/// A QUIC packet this small, such as an acknowledgement, would have one of a few sizes.
+const LONGEST_SMALL_PACKET: usize = 256;
 
 /// Masks and unmasks the datagrams to and from one relay.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +57,12 @@ impl DatagramMask {
         mask(&self.0, &nonce, &mut body);
         body.extend(nonce);
         body
+    }
+
+    /// Wraps a QUIC packet if it is small. Acknowledgements are many, so it adds little.
+    pub fn wrap_if_small(&self, packet: &[u8]) -> Option<Vec<u8>> {
+        let longest = WRAPPER_BYTES + packet.len() + NONCE_BYTES + MOST_LONG_PADDING;
+        (packet.len() <= LONGEST_SMALL_PACKET).then(|| self.wrap_within(packet, longest))
     }
 
     /// Whether a QUIC datagram needs [`Self::wrap`], and not [`Self::mask_short_header`].

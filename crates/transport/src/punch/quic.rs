@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quinn::congestion::{BbrConfig, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
+use quinn::{Endpoint, EndpointConfig, MtuDiscoveryConfig, TokioRuntime, TransportConfig, VarInt};
 use tokio::io::Join;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
@@ -114,8 +114,12 @@ fn transport(
     incoming_streams: u32,
     congestion: impl ControllerFactory + Send + Sync + 'static,
 ) -> Arc<TransportConfig> {
+    // With quinn's own bounds, every connection probes its path with 1,326, 1,389, 1,420 and 1,452 bytes.
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery.upper_bound(tollgate_runtime::random_range(1420..=1452));
     let mut config = TransportConfig::default();
     config
+        .mtu_discovery_config(Some(mtu_discovery))
         .congestion_controller_factory(Arc::new(congestion))
         .initial_rtt(Duration::from_millis(150))
         .max_concurrent_bidi_streams(incoming_streams.into())
@@ -131,6 +135,8 @@ fn transport(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tollgate_protocol::SecretKey;
 
@@ -157,5 +163,49 @@ mod tests {
         answered.stream().read_exact(&mut [0; 2]).await.unwrap();
         let delivered = answered.totals().unwrap().delivered - before.delivered;
         assert!((12_000..48_000).contains(&delivered), "{delivered}");
+    }
+
+    /// The sizes of the datagrams of one short exchange.
+    async fn sizes_on_the_wire() -> BTreeSet<usize> {
+        let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let near = bind().await;
+        let tap = bind().await;
+        let far = bind().await;
+        let ends = [near.local_addr().unwrap(), far.local_addr().unwrap()];
+        let identity = TlsIdentity::of(&SecretKey::generate());
+        let mut sizes = BTreeSet::new();
+        let forward = async {
+            let mut datagram = [0; 2048];
+            while let Ok((size, from)) = tap.recv_from(&mut datagram).await {
+                sizes.insert(size);
+                tap.send_to(&datagram[..size], ends[usize::from(from == ends[0])]).await.unwrap();
+            }
+        };
+        let call = async {
+            let mut caller = connect(near, tap.local_addr().unwrap(), identity.info).await.unwrap();
+            for _ in 0..10 {
+                caller.write_all(&[0; 100]).await.unwrap();
+                caller.read_exact(&mut [0; 100]).await.unwrap();
+            }
+        };
+        let echo = async {
+            let Accepted { stream, .. } = accept(far, &identity).await.unwrap();
+            let (mut receive, mut send) = stream.into_inner();
+            tokio::io::copy(&mut receive, &mut send).await.ok();
+        };
+        tokio::select! {
+            () = call => {}
+            _ = async { tokio::join!(forward, echo) } => unreachable!("the tap never ends"),
+        }
+        sizes
+    }
+
+    #[tokio::test]
+    async fn no_size_of_datagram_but_quics_least_mtu_is_in_every_connection() {
+        let mut common = sizes_on_the_wire().await;
+        for _ in 0..40 {
+            common = &common & &sizes_on_the_wire().await;
+        }
+        assert!(common.is_subset(&[1200].into()), "{common:?}");
     }
 }

@@ -41,6 +41,15 @@ impl AsyncUdpSocket for MaskedSocket {
     fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
         let stride = transmit.segment_size.unwrap_or(transmit.contents.len()).max(1);
         if !transmit.contents.chunks(stride).any(DatagramMask::needs_wrapping) {
+            if stride >= transmit.contents.len()
+                && let Some(contents) = &self.mask.wrap_if_small(transmit.contents)
+            {
+                return self.socket.try_send(&Transmit {
+                    contents,
+                    segment_size: None,
+                    ..*transmit
+                });
+            }
             let mut contents = transmit.contents.to_vec();
             for packet in contents.chunks_mut(stride) {
                 self.mask.mask_short_header(packet);
