@@ -47,6 +47,8 @@ CHANGES = {
     "the client's hello, in two records": (UP, 0, split(100)),
     "the client's hello, split in its header": (UP, 0, split(2)),
     "the client's hello, after an empty record": (UP, 0, split(0)),
+    "the client's hello, after a warning": (UP, 0, lambda seen: record(21, b"\1\x70") + seen),
+    "the client's hello, and a ChangeCipherSpec": (UP, 0, lambda seen: seen + record(20, b"\1")),
     "the client's hello, with a bit flipped": (UP, 0, flipped),
     "the server's hello, in a record of version 3.1": (DOWN, 0, versioned(b"\3\1")),
     "the server's hello, in two records": (DOWN, 0, split(50)),

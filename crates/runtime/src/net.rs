@@ -91,6 +91,15 @@ impl TcpStream {
         Ok(())
     }
 
+    /// Waits until the peer resets the connection, which no read shows once the peer has finished
+    /// sending. In the simulation it waits for ever.
+    pub async fn wait_for_reset(&self) {
+        match &self.0 {
+            Socket::Real(stream) => drop(stream.ready(tokio::io::Interest::ERROR).await),
+            Socket::Simulated(_) => std::future::pending().await,
+        }
+    }
+
     /// Blocks writes while this many bytes wait to be sent (`TCP_NOTSENT_LOWAT`), where the system
     /// allows.
     pub fn limit_unsent(&self, bytes: u32) {

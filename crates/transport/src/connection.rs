@@ -154,7 +154,6 @@ impl RelayConnection {
             }
             format!("{host}:{port}")
         };
-        self.openings.record();
         let request = Request::builder().method(Method::CONNECT);
         self.send(match target {
             Target::Host { host, port } => request.uri(authority(host, *port)),
@@ -206,6 +205,7 @@ impl RelayConnection {
     }
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
+        tls::seed_keys();
         let stream = waking_timeout(Self::DIAL_TIMEOUT, TcpStream::connect(to, source))
             .await
             .map_err(|_| TunnelError::Unreachable("timed out".into()))?
@@ -289,6 +289,7 @@ impl RelayConnection {
         request: http::request::Builder,
     ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
         let request = request.body(()).map_err(|_| Denial::BadTarget)?;
+        self.openings.record();
         let mut requests = self.requests.clone();
         poll_fn(|cx| requests.poll_ready(cx)).await?;
         Ok(requests.send_request(request, false)?)

@@ -122,6 +122,10 @@ pub trait Socket: Send + Unpin + 'static {
     /// Bounds the bytes that wait to be sent.
     fn limit_unsent(&self, bytes: u32);
 
+    /// Sets the transport up for a tunnel, if it is not already. It gives up on a peer that
+    /// acknowledges nothing for this long.
+    fn tune(&self, _give_up_after: Duration) {}
+
     /// Called at every sample once the connection has overshot its path, for a transport that does not
     /// see that for itself.
     fn end_slow_start(&self) {}
@@ -164,6 +168,11 @@ impl<S: Socket> Monitored<S> {
             unsent_bytes,
             most_unsent_bytes: unsent_bytes,
         }
+    }
+
+    /// See [`Socket::tune`].
+    pub fn tune(&self, give_up_after: Duration) {
+        self.socket.tune(give_up_after);
     }
 
     /// See [`Socket::reset_on_drop`].

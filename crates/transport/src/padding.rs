@@ -75,7 +75,8 @@ pub struct StreamOpenings {
 }
 
 impl StreamOpenings {
-    /// A stream has opened, so the next writes probably carry an inner handshake.
+    /// A stream has opened, so the next writes probably carry an inner handshake, or a ledger request
+    /// and its answer, whose sizes are fixed.
     pub fn record(&self) {
         self.writes_since.store(0, Relaxed);
     }

@@ -23,9 +23,8 @@ pub const GIVE_UP_AFTER: Duration = Duration::from_secs(75);
 /// With 1% loss at 150 ms, BBR carries thirty times what CUBIC does. Holding the kernel's queue to
 /// `unsent_bytes` lets a receipt, or a small stream, overtake bulk data that is still waiting.
 pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
-    stream.set_congestion(&["bbr"]);
+    stream.tune(GIVE_UP_AFTER);
     stream.limit_unsent(unsent_bytes);
-    stream.limit_backoff(LONGEST_RTO, GIVE_UP_AFTER);
 }
 
 /// Starts a dial each second, until one of them succeeds or fails.
@@ -56,6 +55,11 @@ impl Socket for TcpStream {
             is_backlogged: info.unsent_bytes > 0,
             ..SocketTotals::default()
         })
+    }
+
+    fn tune(&self, give_up_after: Duration) {
+        self.set_congestion(&["bbr"]);
+        self.limit_backoff(LONGEST_RTO, give_up_after);
     }
 
     fn reset_on_drop(&self) {

@@ -4,6 +4,7 @@
 //! versions of TLS, half a hello and replays all cross unchanged, and the site decides when to hang up.
 
 use std::collections::HashSet;
+use std::future::pending;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
@@ -14,6 +15,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::select;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_limit::rate::Bucket;
@@ -26,6 +28,10 @@ use crate::Config;
 
 /// On an overloaded link, either half of a handshake can be lost a dozen times.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A site may never hang up on half a handshake, but the relay does.
+const LONGEST_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Enough to read any browser's hello at once.
+const HELLO_BYTES: usize = 4096;
 /// A hello that takes longer than this is shown to the site as it comes, in case the site objects.
 const HELLO_GRACE: Duration = Duration::from_millis(200);
 /// For connecting to the site, and for measuring it.
@@ -50,6 +56,7 @@ pub(crate) struct Cover {
     disguise: Disguise,
     /// `None` until the first attempt to measure the site is over.
     shapes: watch::Sender<Option<Vec<Shape>>>,
+    handshake_timeout: Mutex<Duration>,
     hellos: Mutex<SeenHellos>,
     allowance: Mutex<Bucket>,
     started: Instant,
@@ -70,6 +77,7 @@ impl Cover {
             address,
             source: config.source,
             disguise: config.disguise(),
+            handshake_timeout: Mutex::new(HANDSHAKE_TIMEOUT),
             hellos: Mutex::default(),
             allowance: Mutex::new(Bucket::full(bytes_per_second, BURST_BYTES, Duration::ZERO)),
             started: Instant::now(),
@@ -98,8 +106,17 @@ impl Cover {
                     break;
                 }
             }
+            if let Ok(measured) = self.measure_handshake_timeout().await {
+                *self.handshake_timeout.lock() = measured.max(HANDSHAKE_TIMEOUT);
+            }
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
         }
+    }
+
+    /// How long to wait for a client's `Finished`: as long as the site does, unless that is too short.
+    /// A censor can time this by holding the `Finished` back, or with a replay that is not recognised.
+    pub(super) fn handshake_timeout(&self) -> Duration {
+        *self.handshake_timeout.lock()
     }
 
     /// The shape for one handshake, once as much time has passed as the site would have taken.
@@ -128,7 +145,7 @@ impl Cover {
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         let mut early_dial = pin!(sleep(HELLO_GRACE).then(|()| self.dial()).fuse());
         let mut site: Option<BufReader<TcpStream>> = None;
-        let mut received = Vec::with_capacity(TlsIdentity::LONGEST_HELLO);
+        let mut received = Vec::with_capacity(HELLO_BYTES);
         let mut forwarded = 0;
         loop {
             match identity.recognize(&received) {
@@ -144,7 +161,7 @@ impl Cover {
                 forwarded = received.len();
             }
             let has_site = site.is_some();
-            tokio::select! {
+            select! {
                 biased;
                 read = peer.read_buf(&mut received) => if read.ok()? == 0 { break },
                 dialled = &mut early_dial => site = dialled.ok().map(BufReader::new),
@@ -173,18 +190,38 @@ impl Cover {
     async fn pass_through(
         &self,
         peer: &mut Monitored<impl Socket>,
-        site: BufReader<TcpStream>,
+        mut site: BufReader<TcpStream>,
         unforwarded: &[u8],
     ) -> io::Result<()> {
-        let (from_peer, to_peer) = tokio::io::split(peer);
-        let (from_site, mut to_site) = tokio::io::split(site);
+        let (mut from_peer, to_peer) = tokio::io::split(peer);
+        let (from_site, mut to_site) = tokio::io::split(&mut site);
         let upload = async {
-            if self.copy(unforwarded.chain(from_peer), &mut to_site).await.is_err() {
+            if self.copy(unforwarded.chain(&mut from_peer), &mut to_site).await.is_err() {
                 let _ = to_site.shutdown().await;
             }
-            Ok(())
+            pending().await
         };
-        tokio::try_join!(biased; upload, self.copy(from_site, to_peer)).map(drop)
+        select! {
+            biased;
+            () = upload => {}
+            downloaded = self.copy(from_site, to_peer) => downloaded?,
+        }
+        drop(to_site);
+
+        // The site has finished. If it has closed its socket too, it answers any more with a reset.
+        let mut buffer = vec![0; HELLO_BYTES];
+        loop {
+            let size = select! {
+                biased;
+                () = site.get_ref().wait_for_reset() => return Err(io::ErrorKind::ConnectionReset.into()),
+                read = from_peer.read(&mut buffer) => read?,
+            };
+            if size == 0 {
+                return Ok(());
+            }
+            self.charge(size).await;
+            site.write_all(&buffer[..size]).await?;
+        }
     }
 
     async fn copy(
@@ -198,21 +235,31 @@ impl Cover {
             if size == 0 {
                 return to.shutdown().await;
             }
-            let wait = {
-                let mut allowance = self.allowance.lock();
-                allowance.charge(size as f64);
-                allowance.wait(self.started.elapsed())
-            };
-            if !wait.is_zero() {
-                sleep(wait).await;
-            }
+            self.charge(size).await;
             to.write_all(&buffer[..size]).await?;
+        }
+    }
+
+    /// Waits until the allowance covers so many more bytes.
+    async fn charge(&self, bytes: usize) {
+        let wait = {
+            let mut allowance = self.allowance.lock();
+            allowance.charge(bytes as f64);
+            allowance.wait(self.started.elapsed())
+        };
+        if !wait.is_zero() {
+            sleep(wait).await;
         }
     }
 
     async fn measure(&self) -> Result<Shape, UnfitSite> {
         let measured = timeout(SITE_TIMEOUT, Shape::measure(|| self.dial(), self.disguise)).await;
         measured.map_err(io::Error::from)?
+    }
+
+    async fn measure_handshake_timeout(&self) -> io::Result<Duration> {
+        let site = self.dial().await?;
+        Shape::measure_handshake_timeout(site, self.disguise, LONGEST_HANDSHAKE_TIMEOUT).await
     }
 
     async fn dial(&self) -> io::Result<TcpStream> {

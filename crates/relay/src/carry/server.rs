@@ -26,7 +26,7 @@ use tollgate_runtime::net::TcpListener;
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::wire::{self, Binding};
-use tollgate_transport::{Denial, Ending, Transport, tcp};
+use tollgate_transport::{Denial, Ending, Transport};
 use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
@@ -133,11 +133,7 @@ impl Server {
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
         loop {
             match listener.accept().await {
-                Ok((stream, from)) => {
-                    tcp::tune(&stream, queue_bytes(self.scheduler.limit()));
-                    stream.limit_backoff(tcp::LONGEST_RTO, UNACKNOWLEDGED_TIMEOUT);
-                    self.admit(stream, from.ip());
-                }
+                Ok((stream, from)) => self.admit(stream, from.ip()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(Duration::from_millis(100)).await;
@@ -170,9 +166,12 @@ impl Server {
     ) -> Option<()> {
         let identity = self.identity.current();
         let hello = Box::pin(self.cover.screen(&mut transport, &identity)).await?;
+        // Anyone else could tell these settings from a web server's, by acknowledging nothing.
+        transport.tune(UNACKNOWLEDGED_TIMEOUT);
         let shape = self.cover.imitate(identity.info.bridge_secret).await;
         let handshake = Box::pin(identity.accept(transport, hello, &shape, self.padding));
-        let (mut stream, binding) = timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok()?;
+        let (mut stream, binding) =
+            timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
         let preamble = Box::pin(self.tickets.receive(stream, binding));
@@ -248,14 +247,16 @@ impl Server {
         mut respond: SendResponse<Bytes>,
     ) -> Option<BoxFuture<'a, bool>> {
         let Services { control, pipes, ledger, rendezvous } = &self.services;
+        peer.ticket.openings.record();
         match (request.method(), request.uri().path()) {
             (&Method::CONNECT, _) => {
-                peer.ticket.openings.record();
                 let span = debug_span!("stream", id = respond.stream_id().as_u32());
                 Some(pipes.serve(peer, request, respond).instrument(span).map(|()| false).boxed())
             }
             (&Method::POST, wire::LEDGER_PATH) => {
-                Some(reply(respond, ledger.forward(peer, request.into_body())).boxed())
+                // On a busy connection, the request's own opening is over before its answer comes.
+                let answer = ledger.forward(peer, request.into_body());
+                Some(reply(respond, answer.inspect(|_| peer.ticket.openings.record())).boxed())
             }
             (&Method::POST, wire::CALL_PATH) => {
                 Some(reply(respond, rendezvous.call(peer, request.into_body())).boxed())

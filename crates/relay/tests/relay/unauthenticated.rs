@@ -1,10 +1,11 @@
 //! What a censor who connects can see.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tollgate_protocol::{BridgeSecret, Contact};
@@ -52,6 +53,14 @@ async fn tls_site(protocol: &[u8]) -> SocketAddr {
 
 /// Pays for a small download, and returns what the user sent and what the relay did.
 async fn recorded_session(world: &World, relay: &Relay) -> [Vec<u8>; 2] {
+    recorded(relay, async |tunnel| {
+        tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
+        world.download(tunnel, 10_000).await;
+    })
+    .await
+}
+
+async fn recorded(relay: &Relay, work: impl AsyncFnOnce(&Tunnel)) -> [Vec<u8>; 2] {
     let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let tapped = Contact { address: tap.local_addr().unwrap(), ..relay.contact() };
     let record = async {
@@ -67,8 +76,7 @@ async fn recorded_session(world: &World, relay: &Relay) -> [Vec<u8>; 2] {
     };
     let session = async {
         let tunnel = Tunnel::connect(&tapped, &TunnelOptions::default()).await.unwrap();
-        tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
-        world.download(&tunnel, 10_000).await;
+        work(&tunnel).await;
         tunnel.close().await;
     };
     tokio::join!(record, session).0
@@ -129,6 +137,68 @@ async fn all_but_a_fresh_proof_crosses_to_the_site_unchanged() {
     let mut told = Vec::new();
     stalled.read_to_end(&mut told).await.unwrap();
     assert_eq!(told, hello[..6], "the site decides how long half a hello may take");
+}
+
+#[tokio::test]
+async fn once_the_site_has_closed_a_single_byte_is_answered_with_a_reset() {
+    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let world = World::new().await;
+    let relay = relay_before(&world, site.local_addr().unwrap()).await;
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = site.accept().await {
+            stream.read_u8().await.ok();
+        }
+    });
+    let mut probe = TcpStream::connect(relay.contact().address).await.unwrap();
+    probe.write_u8(0).await.unwrap();
+    assert_eq!(probe.read(&mut [0]).await.unwrap(), 0);
+    probe.write_u8(0).await.unwrap();
+    timeout(Duration::from_secs(20), probe.ready(Interest::ERROR)).await.unwrap().unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "only its descriptor leads to the relay's end of a connection")]
+#[tokio::test]
+async fn a_connection_to_the_site_keeps_the_systems_tcp_timers() {
+    let world = World::new().await;
+    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay = relay_before(&world, site.local_addr().unwrap()).await;
+    let mut probe = TcpStream::connect(relay.contact().address).await.unwrap();
+    probe.write_u8(0).await.unwrap();
+    let _forwarded = loop {
+        let (mut stream, _) = site.accept().await.unwrap();
+        if stream.read_u8().await.unwrap() == 0 {
+            break stream;
+        }
+    };
+    let user_timeout = std::fs::read_dir("/proc/self/fd").unwrap().find_map(|entry| {
+        let number = entry.ok()?.file_name().to_str()?.parse().ok()?;
+        // SAFETY: it is only asked questions, which fail harmlessly if another test has closed it.
+        let descriptor = unsafe { std::os::fd::BorrowedFd::borrow_raw(number) };
+        let socket = socket2::SockRef::from(&descriptor);
+        let ends = (socket.peer_addr().ok()?.as_socket()?, socket.local_addr().ok()?.as_socket()?);
+        let is_relays_end = ends == (probe.local_addr().unwrap(), relay.contact().address);
+        is_relays_end.then(|| socket.tcp_user_timeout().unwrap())
+    });
+    assert_eq!(user_timeout, Some(None));
+}
+
+#[tokio::test]
+async fn ledger_requests_and_their_answers_have_no_fixed_size() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let [sent, received] = recorded(&relay, async |tunnel| {
+        for _ in 0..30 {
+            tunnel.rpc(vec![0; 2048].into()).await.unwrap();
+        }
+    })
+    .await;
+    let requests: BTreeSet<_> =
+        record_sizes(&sent).into_iter().filter(|size| *size > 2048).collect();
+    assert!(requests.len() > 15, "{requests:?}");
+    // Without the padding that follows an opening, no short record grows by more than 256 bytes.
+    let answers = record_sizes(&received);
+    assert!(answers[answers.len() - 30..].iter().any(|size| *size > 450), "{answers:?}");
 }
 
 #[tokio::test]
