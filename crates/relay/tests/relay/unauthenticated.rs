@@ -45,7 +45,13 @@ async fn tls_site(protocol: &[u8]) -> SocketAddr {
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             let handshake = acceptor.accept(stream);
-            tokio::spawn(async { handshake.await?.read_to_end(&mut Vec::new()).await });
+            tokio::spawn(async {
+                // It acknowledges whatever follows HTTP/2's preface.
+                let mut stream = handshake.await?;
+                stream.read_exact(&mut [0; 24 + 1]).await?;
+                stream.write_all(&[0, 0, 0, 4, 1, 0, 0, 0, 0]).await?;
+                stream.read_to_end(&mut Vec::new()).await
+            });
         }
     });
     address
@@ -218,6 +224,7 @@ async fn a_users_handshake_names_the_site_and_has_its_sizes() {
     assert_eq!(record_sizes(&sent)[1..4], [1, 53, 87], "as Chromium's records begin");
     let flight = record_sizes(&answer(site, hello).await)[..3].to_vec();
     assert!(flight[2] > 2000 && !shape.afterwards.is_empty());
+    assert!(!shape.afterwards.contains(&26), "a browser gets no acknowledgement by itself");
     let tickets = shape.afterwards.iter().map(|size| usize::from(*size));
     let expected: Vec<_> = flight.into_iter().chain(tickets).collect();
     assert_eq!(record_sizes(&received)[..expected.len()], expected);

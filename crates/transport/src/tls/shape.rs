@@ -31,7 +31,7 @@ pub struct Shape {
     /// The lengths of the encrypted records of its first flight.
     pub flight: Vec<u16>,
     /// The lengths of the records that follow the client's `Finished` and HTTP/2 preface: session
-    /// tickets, settings and their acknowledgement.
+    /// tickets and settings.
     pub afterwards: Vec<u16>,
     /// How long it took to connect to it and get its hello.
     pub delay: Duration,
@@ -138,8 +138,9 @@ async fn finish_plain_handshake(
     disguise: Disguise,
     suite: u16,
 ) -> Result<Vec<u8>, UnfitSite> {
-    /// HTTP/2's connection preface, with an empty `SETTINGS` frame (RFC 9113, section 3.4).
-    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    /// HTTP/2's connection preface (RFC 9113, section 3.4). A `SETTINGS` frame after it would be
+    /// acknowledged in a record of 26 bytes, where a browser gets that together with its first response.
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
     // A ticket's length depends on the suite's hash.
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|known| u16::from(known.suite()) != suite);
