@@ -78,6 +78,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? **Partly superseded:** its model and live figures by [market-attacks](market-attacks.md). |
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? **Partly superseded:** the hello by [cover](cover.md), and two hops by [paths](paths.md). |
 | [cover](cover.md) | How does a relay pass for a web site, with no TLS stack of our own? |
+| [censor-attacks](censor-attacks.md) | What can a censor with no credit still block, probe or classify? |
 | [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? **Superseded** by [paths](paths.md). |
 | [market-attacks](market-attacks.md) | What does a relay gain by reading the client's rule, or by splitting its link? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |

@@ -1,0 +1,106 @@
+# Playing the censor
+
+Someone who did not write [the disguise](cover.md) attacked it with no credit, on default settings. **The handshake holds, and the traffic after it does not:**
+a classifier picks out 99.9% of connections from their first 30 packets, at 0.1% false positives. None of this has met a real firewall.
+
+## The set-up
+
+[`scripts/censor`](../scripts/censor/world.py) founds a network in namespaces, as the guides say. Nginx 1.22 is the cover site, beside the relays, and serves three Debian manuals with their
+styles, scripts and pictures. Round trips to users take 20 to 100 ms, with no loss. The browser is Chromium 156.
+
+    sudo apt-get install chromium nginx nftables python3-sklearn python3-websocket python3.11-doc debian-handbook gimp-help-en
+    cargo build --release
+    sudo scripts/censor/tamper.py          # what each survives of 31 changes on the way
+    sudo scripts/censor/probe.py           # 54 probes, of a relay and of its site
+    sudo scripts/censor/ports.py           # joining from behind a firewall
+    sudo scripts/censor/record.py flows.jsonl && scripts/censor/classify.py flows.jsonl
+
+*Before* is the program as it was found. *After* follows the attacker's own fixes, so it is not an independent figure.
+
+## Tampering: a block that cost nothing
+
+The worst finding needed no detection at all. Change one byte in the record header of **every** TLS hello, from version 3.1 to 3.3. TLS does not authenticate that byte, so Chromium and nginx carry on.
+The proof covered it, so no client could connect. That is one stateless rule, with no false positives.
+
+| Change on the way | Before, who got through | After |
+| --- | --- | --- |
+| Either hello: another record version, two records, or an empty record first | Only Chromium | Both |
+| A warning alert before the server's hello | Only Chromium | Both |
+| The server's `ChangeCipherSpec` dropped, doubled or repeated within its flight; the client's sent 8 times | Only Chromium | Both |
+| An encrypted record, or the client's `ChangeCipherSpec`, of version 3.1 | Only Tollgate, since rustls ignores that field | Neither |
+| A flipped bit in a message | Neither | Neither |
+
+The proof and the flight's tag now cover messages and not records, and [`records.rs`](../crates/transport/src/tls/records.rs) is as lenient and as strict as the browser.
+A test had asserted that no flipped bit in the flight is survived. That was the wrong rule: it must be the same bits as for a browser.
+
+## Probes
+
+Replays, altered, split and slow hellos, odd curves, old versions, tickets, junk, half-closes and idle timeouts all got the site's own answer. So did a `HelloRetryRequest`, which was tried only after. These did not:
+
+| Probe | The site | The relay, before | After |
+| --- | --- | --- | --- |
+| Send a hello, and acknowledge nothing | Backs off | 12 copies, at most 1.6 s apart | Same as the site |
+| Stop reading for 25 s | Goes on | Cuts the download | Same |
+| Send bytes after the server has closed | Resets at the first | Resets at the third | Same |
+| An oversized record | Alert, and a close | Alert, and a reset | Same, in both runs |
+| Replay a hello after the relay's restart, and wait | Closes at 60 s | Closes at 30 s | Same, once it has measured the site |
+| A UDP datagram to the same port | Port unreachable | Silence | **Unchanged** |
+| Download 16 MB | Fast | Slow after 8 MB | **Unchanged** |
+| Time to answer a hello, beyond the round trip | 4 to 5 ms | 1.9 ms more | **0.5 and 1.2 ms more** |
+
+The first two named Tollgate without any knowledge of the site: a tunnel's TCP timers were set on every accepted socket. They now wait for the proof.
+The UDP port answers STUN for rendezvous, and only a firewall can make a bound port look closed. The speed limit is what keeps a relay from being a free proxy to its site.
+
+## Single rules
+
+The share of flows in which some packet matches. Chromium's are visits to the cover site. *After* is 1,700 flows, with every fix.
+
+| Rule | Tollgate, before | After | Chromium |
+| --- | ---: | ---: | ---: |
+| The user sends a record of 155 bytes (the old receipt) | 2.4% | 2.3% | 2.7 to 3.0% |
+| The server sends a record of 2,156 bytes (a ledger answer) | 52% | 0.5% | 0.05% at most |
+| The user sends one of 2,183 bytes (a ledger request) | 35% | 0.5% | 0% |
+| The user sends one of 2,140 to 2,720 bytes | 85% | **99.5%** | 0% |
+| The server sends one of 26 bytes | 100% | 0% | 1.5 to 2.7% |
+| The user sends a reset, as a stopped client does | 100% | **100%** | 12% |
+| A punched path has datagrams of 34, 138, 1,326, 1,389, 1,420 and 1,452 bytes | 99% for each | No size but 1,200 in more than 43% | |
+
+So the old rule for receipts is no longer above Chromium's rate: 0.8 against 1.1 in 1,000 packets. Ledger requests were too long to count as short writes, and were not padded.
+They are now, but padding only turns a constant into a range. Each visit here starts a client, which asks the ledger at once (85% and 86% of flows in the two longer recordings). The range has no false positives because these visitors have no cookies and upload nothing; we do not know its rate on the real web.
+The record of 26 bytes was a faithful copy of an answer that only our measurement ever got. The datagrams' sizes were quinn's acknowledgements and MTU probes. A punched path is still UDP of no known kind.
+
+## The classifier
+
+Boosted trees, with five-fold cross-validation. A visit reads 1 to 4 pages; 5% then download up to 8 MB, and 2% stay idle for 30 s. Tollgate's flows include its idle spare connections.
+Before: 3,239 flows of Tollgate's and 3,331 of Chromium's. After: 2,121 and 4,129, without the last two fixes (ledger answers, and the record of 26 bytes). So 0.1% is 3 or 4 flows.
+With those two fixes, 1,700 flows against the same browsers' gave 0.0%, 99.7% and 100% in the three rows without times.
+
+| It sees | Caught at 0.1% false positives, before | After | What matters most |
+| --- | ---: | ---: | --- |
+| The handshake's sizes | 0.0% (AUC 0.57) | 0.0% (0.57) | A relay draws its signature's length from six samples |
+| The handshake's sizes and times | 69% (0.95) | 2.9% (0.74) | Before, the wait for the user's hello. After, the wait for the server's |
+| The sizes of the first 30 packets | 99.8% | **99.9%** | Packets 14 to 17: a browser sends one request and waits, and a client sends two or three records |
+| The records after the first 14 | 100% | **100%** | A browser's records are small (median 76 bytes against 375), and one has 26 bytes |
+
+A client's first hello came tens of milliseconds of work after its connection, while AWS-LC seeded its generator; that is now done before connecting. The machine was heavily loaded, which
+stretches such gaps, and every visit started a new client. So the times say little about a real network.
+
+These figures flatter the censor, who met one site, one server and one browser: all HTTPS has far more kinds of false positive. They also flatter Tollgate, whose flows here lasted seconds and not hours, and whose
+address, port and lack of a DNS lookup were not features.
+
+We did not try to beat the classifier. Fixing packets 14 to 17 would move its attention to packet 18. It takes a browser's own HTTP/2 stack, as in NaiveProxy, and even that leaves the round trips of TLS inside TLS.
+
+## Review and fuzzing
+
+A reading of the parser and the translation found no way to panic, to forge a proof or to pass for a relay. It is not a cryptographic review. Three new fuzz targets ran for 7 minutes each and found nothing:
+`client_hello` 2.3 million inputs, `relay_flight` 451,000 and `cover_site` 165,000. Two weaknesses were read in the code, and left:
+
+- The padding scheme is protected by the bridge secret alone, and not by TLS's transcript. Someone on the path who has bought the contact can turn a user's padding off.
+- The relay does not check the site's certificate when it measures it. Whoever sits between the two can choose the relay's record sizes, and X25519 in place of the post-quantum exchange.
+
+## Port 443, and the cost
+
+Of eight relays, the one that was allowed to took 443 by itself. Six users of six joined by invitation through a firewall that passed only TCP to 80 and 443, and had fetched 1 MB after 1.4 to 3.2 s.
+
+All bytes over the payload, both ways, on 120 MB of HTTPS downloads: 0.66% before, and 0.70% after. On a punched path, the user's bytes went from 0.45% to 0.71% of the relay's.
+Through a relay throttled to 1 Mbps they were 5.1% both before and after, mostly receipts and pings. We did not separate padding's part of that.
