@@ -182,7 +182,12 @@ impl BlockRun<'_> {
                         amount: worth - self.params.pass_fee,
                     });
                 }
-                Ok(TxResult::Pass(name))
+                // Each repeat gets a fresh proof, so a pass that was always shown would never expire.
+                if self.state.notes.bought_pass_lately(now, notes) {
+                    Ok(TxResult::Pass(name))
+                } else {
+                    Ok(TxResult::Accounts(vec![self.state.account(name.into())]))
+                }
             }
             Purpose::Deposit(account) => {
                 if !repeat(self.state) {

@@ -4,8 +4,6 @@
 //! generation and the next. For `redeem_generations` it can still be paid into an account, and after
 //! that everything about its generation is dropped.
 
-use std::ops::RangeInclusive;
-
 use tollgate_protocol::{
     AccountTx, Action, Amount, BlindedMessage, Body, Checked, Denomination, Epoch, Generation,
     Note, NoteRequest, Params, PublicKey, Purpose, Query, Refusal, Verified,
@@ -84,20 +82,27 @@ impl Notes {
             self.add(now, Lookup::spent(note.generation, note.key), note.denomination);
             self.outstanding -= note.denomination.value();
         }
-        let today = day(now.params, now.epoch);
-        for purchase in Lookup::purchases(notes, purpose, today..=today) {
+        if let Some(purchase) = Lookup::purchase(notes, purpose) {
             self.add(now, purchase, notes[0].denomination);
+        }
+        if purpose == Purpose::Pass {
+            self.add(now, Lookup::pass(notes, day(now.params, now.epoch)), notes[0].denomination);
         }
     }
 
     /// Whether exactly these notes were spent on this. For a channel of one note, that holds only if
-    /// the channel is there. A pass counts only on the day of its purchase and the next.
+    /// the channel is there.
     pub fn were_spent_on(&self, now: Now, notes: &[Note], purpose: Purpose) -> bool {
-        let today = day(now.params, now.epoch);
-        let purchases = Lookup::purchases(notes, purpose, today.saturating_sub(1)..=today);
-        let is_recorded = |purchase| self.nullifiers.has(now.params, purchase);
         self.is_spent(now, notes[0].generation, notes[0].key)
-            && (purchases.is_empty() || purchases.iter().any(is_recorded))
+            && Lookup::purchase(notes, purpose)
+                .is_none_or(|purchase| self.nullifiers.has(now.params, &purchase))
+    }
+
+    /// Whether these notes bought a pass today or yesterday.
+    pub fn bought_pass_lately(&self, now: Now, notes: &[Note]) -> bool {
+        let today = day(now.params, now.epoch);
+        (today.saturating_sub(1)..=today)
+            .any(|day| self.nullifiers.has(now.params, &Lookup::pass(notes, day)))
     }
 
     /// Counts notes that were signed before the log began.
@@ -121,7 +126,10 @@ impl Lookup {
             match body {
                 Body::Spend { notes, purpose, .. } => {
                     all.extend(notes.iter().map(|note| Self::spent(note.generation, note.key)));
-                    all.extend(Self::purchases(notes, *purpose, days.clone()));
+                    all.extend(Self::purchase(notes, *purpose));
+                    if *purpose == Purpose::Pass {
+                        all.extend(days.clone().map(|day| Self::pass(notes, day)));
+                    }
                 }
                 Body::Account {
                     tx: AccountTx { action: Action::Withdraw(requests), .. }, ..
@@ -160,19 +168,16 @@ impl Lookup {
         Self::since(generation, Fingerprint::of("spent", &(generation, key)))
     }
 
-    /// The records that this purchase would have left, had it been made on one of these days.
-    fn purchases(notes: &[Note], purpose: Purpose, days: RangeInclusive<u64>) -> Vec<Self> {
-        let lookup = |fingerprint| Self::since(notes[0].generation, fingerprint);
-        match purpose {
-            // A channel of one note is named after that note, and such channels are most of what
-            // notes buy. Leaving them out saves a third of the nullifiers.
-            Purpose::Channel(_) if notes.len() == 1 => Vec::new(),
-            // Each repeat gets a fresh proof, so a pass that could always be repeated would never expire.
-            Purpose::Pass => {
-                days.map(|day| lookup(Fingerprint::of("pass", &(notes, day)))).collect()
-            }
-            _ => vec![lookup(Fingerprint::of("bought", &(notes, purpose)))],
-        }
+    /// A channel of one note is named after that note, and such channels are most of what
+    /// notes buy. Leaving them out saves a third of the nullifiers.
+    fn purchase(notes: &[Note], purpose: Purpose) -> Option<Self> {
+        let is_its_own_record = notes.len() == 1 && matches!(purpose, Purpose::Channel(_));
+        (!is_its_own_record)
+            .then(|| Self::since(notes[0].generation, Fingerprint::of("bought", &(notes, purpose))))
+    }
+
+    fn pass(notes: &[Note], day: u64) -> Self {
+        Self::since(notes[0].generation, Fingerprint::of("pass", &(notes, day)))
     }
 }
 

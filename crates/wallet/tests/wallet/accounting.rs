@@ -189,6 +189,28 @@ async fn an_opening_whose_answer_is_lost_is_paid_for_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pass_that_expired_before_its_answer_came_does_not_make_the_wallet_show_all_its_notes() {
+    let world = World::new(FUNDS).await;
+    let uplink = world.chain.uplink_with(|request| match request {
+        Request::Submit(Transaction::Spend(_)) => Fate::LoseAnswer,
+        _ => Fate::Answer,
+    });
+    let wallet = world.wallet_in(world.folder.path(), uplink).await;
+    wallet.buy_pass().await.unwrap_err();
+    drop(wallet);
+    sleep(20 * EPOCH).await;
+
+    let before = world.chain.log().len();
+    let wallet = world.wallet().await;
+    wallet.buy_pass().await.unwrap();
+    sleep(EPOCH).await;
+    let shows_notes =
+        |tx: &Transaction| matches!(tx, Transaction::Query { query: Query::Notes(_), .. });
+    assert!(!world.chain.log()[before..].iter().any(shows_notes));
+    assert_eq!(world.audit(&wallet).await, Amount(2 * world.chain.network().params().pass_fee.0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_phrase_alone_brings_back_notes_open_channels_and_change() {
     let mut world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
