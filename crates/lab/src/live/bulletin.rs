@@ -17,7 +17,8 @@ const SILENCE: Duration = Duration::from_secs(15);
 /// One host's epoch.
 #[derive(Default, Serialize, Deserialize)]
 struct Bulletin {
-    behind: f64,
+    lagging: f64,
+    starved: f64,
     busy: f64,
     /// When each of its relays first had its payout.
     paid: Vec<Timestamp>,
@@ -41,9 +42,12 @@ pub fn gather(testbed: &Testbed, epoch: usize) -> anyhow::Result<()> {
         all.push((host, testbed.coordinator.read::<Bulletin>(&name(host))?));
     }
     let busy = spread(&all, |bulletin| bulletin.busy);
-    let behind = spread(&all, |bulletin| bulletin.behind);
+    let lagging = spread(&all, |bulletin| bulletin.lagging);
+    let starved = spread(&all, |bulletin| bulletin.starved);
     let deaths: usize = all.iter().map(|(_, bulletin)| bulletin.deaths).sum();
-    testbed.say(format!("hosts were busy {busy}; behind {behind}; {deaths} nodes have died"));
+    testbed.say(format!("hosts were busy {busy}; {deaths} nodes have died"));
+    testbed.say(format!("their internet was behind {lagging}"));
+    testbed.say(format!("their ordinary threads were kept waiting {starved}"));
 
     let Some(end) = testbed.observer.settled().get(epoch).map(|settled| settled.ended) else {
         return Ok(());
@@ -69,7 +73,8 @@ impl Bulletin {
         for observation in testbed.observations().iter() {
             match *observation {
                 Observation::Strain { epoch, lagging, starved, busy, .. } if epoch == wanted => {
-                    bulletin.behind = lagging.max(starved);
+                    bulletin.lagging = lagging;
+                    bulletin.starved = starved;
                     bulletin.busy = busy;
                 }
                 Observation::Paid { relay, epoch, at } if epoch.0 == wanted as u64 => {

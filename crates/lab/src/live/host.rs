@@ -96,9 +96,13 @@ pub fn act(
     }
     // The sweep of a large network takes minutes, and needs only the validators.
     let settled = testbed.observer.settled().clone();
+    let mut patience = TIME_TO_FINISH;
     if here == 0 || testbed.machines().any(|machine| matches!(machine.member, Member::Validator(_)))
     {
-        barrier(&testbed, "read", TIME_TO_FINISH)?;
+        if !barrier(&testbed, "read", TIME_TO_FINISH)?.is_empty() {
+            // Those that are not lost have had all that time to hand in.
+            patience /= 6;
+        }
         testbed.coordinator.agree("swept", || testbed.observer.sweep())?;
     } else {
         testbed.coordinator.post(&reached("read", here), &())?;
@@ -114,8 +118,15 @@ pub fn act(
     let lost = testbed.coordinator.missing_hosts(
         layout.hosts,
         |host| format!("notes of host {host}"),
-        TIME_TO_FINISH,
+        patience,
     );
+    if !lost.is_empty() {
+        let all = &testbed.setup.all;
+        let is_lost = |&relay: &usize| lost.contains(&layout.host_of(all, Member::Relay(relay)));
+        let relays: Vec<_> = (0..all.relays.len()).filter(is_lost).collect();
+        let what = format!("the scores and payout waits of {} relays on lost hosts", relays.len());
+        seen.observations.extend([Observation::NotRun(what), Observation::Lost { relays }]);
+    }
     for host in (1..layout.hosts).filter(|host| !lost.contains(host)) {
         collect(&testbed, host, &mut seen.observations)?;
     }

@@ -241,6 +241,13 @@ impl<'a> Judge<'a> {
                         seen.direct_bytes += direct;
                     }
                 }
+                Observation::Lost { ref relays } => {
+                    for &relay in relays {
+                        for seen in &mut histories[relay].epochs {
+                            seen.up = false;
+                        }
+                    }
+                }
                 Observation::Probed { relay, epoch, bytes, on_wire } => {
                     let line = self.setup.all.relays[relay].link;
                     probed.entry((line, epoch)).or_default()[usize::from(on_wire)] += bytes;

@@ -82,6 +82,8 @@ pub enum Observation {
     /// The shares of one epoch for which a host's internet was behind, its ordinary threads were kept
     /// waiting, and its processors were busy.
     Strain { host: usize, epoch: usize, lagging: f64, starved: f64, busy: f64 },
+    /// These relays' host was lost, and with it what they claimed and when they were paid.
+    Lost { relays: Vec<usize> },
     /// An attacker did or saw something.
     #[serde(rename = "Deed")]
     AttackEvent(AttackEvent),
