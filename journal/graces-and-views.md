@@ -50,8 +50,9 @@ The 15 late relays had all been on the lab's connection 0. The task that drove i
 | Before | 4.92 s | 125 s | 15 | |
 | Attackers apart; stale claims penalised | 4.27 s | 124 s | 33 | 4.1, 4.3, 3.1 s |
 | Stale claims in the staked queue | **5.23 s, a miss** | 5.29 s | 0 | 5.3, 4.5, 4.4 s |
+| The same, on a later build | **5.29 s, a miss** | 5.73 s | 0 | 4.5, 5.4, 4.4 s |
 
-Calm epochs take 2.5 to 2.6 s. We do not know how much of the difference between the last two rows is chance. In the worst epoch the crowd had been executed by 2.1 s. The validator whose log we read was
+Calm epochs take 2.5 to 2.8 s. We do not know why the second row's 99% is lower. In the third row's worst epoch the crowd had been executed by 2.1 s. The validator whose log we read was
 behind until 3.3 s with later claims inside the cutoff. The liar's next turn then took 0.7 s, as each of its turns does.
 
 ## `driftway`
