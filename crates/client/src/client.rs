@@ -81,7 +81,9 @@ impl Client {
         )?;
         let (tasks, running) = Tasks::new();
         let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
-        let paths = Arc::new(Paths::new(&config, wallet.network(), access.roster.clone(), &hooks));
+        let roster = access.roster.clone();
+        let links = access.links.clone();
+        let paths = Arc::new(Paths::new(&config, wallet.network(), roster, links, &hooks));
         let directory = Arc::new(Directory::new(treasury.clone(), paths.clone()));
         let supervisor = Supervisor {
             paths: paths.clone(),

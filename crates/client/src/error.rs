@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
 use tollgate_protocol::NetworkId;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_transport::TunnelError;
 use tollgate_uplink::CallError;
 use tollgate_wallet::WalletError;
@@ -40,6 +41,8 @@ pub enum StartError {
 pub enum ConnectError {
     #[error("no relay: none that is known can be used now, and others are being looked for")]
     NoRelay,
+    #[error("no relay could be reached; check this device's connection, or use a newer invitation")]
+    RelaysUnreachable,
     #[error("no exit: none that is known allows this destination")]
     NoExit,
     #[error(transparent)]
@@ -55,6 +58,11 @@ pub enum ConnectError {
 impl ConnectError {
     pub(crate) fn is_empty_wallet(&self) -> bool {
         matches!(self, Self::Wallet(WalletError::Empty { .. }))
+    }
+
+    pub(crate) fn is_ledger_unreachable(&self) -> bool {
+        use CallError::Unanswered;
+        matches!(self, Self::Wallet(WalletError::Ledger(Unanswered(RpcError::Unreachable))))
     }
 }
 

@@ -30,6 +30,7 @@ pub(crate) use self::supervisor::Supervisor;
 use crate::config::{Config, Hooks};
 use crate::error::ConnectError;
 use crate::relays::FailureReason;
+use crate::relays::links::LinkCache;
 use crate::relays::roster::{RelayTable, choice_weight};
 use crate::session::Session;
 use crate::status::{HopStatus, PathStatus, Status};
@@ -42,6 +43,7 @@ pub(crate) struct Paths {
     /// A prepaid relay was not found at its address.
     pub relay_missed: Notify,
     pub discovery: watch::Sender<Discovery>,
+    links: LinkCache,
     hooks: Hooks,
     /// Has the supervisor plan again at once.
     wake: Notify,
@@ -106,6 +108,7 @@ impl Paths {
         config: &Config,
         network: &Network,
         roster: Arc<Mutex<RelayTable>>,
+        links: LinkCache,
         hooks: &Hooks,
     ) -> Self {
         let settings = Settings {
@@ -128,6 +131,7 @@ impl Paths {
             roster_changed: Notify::new(),
             relay_missed: Notify::new(),
             discovery: watch::Sender::default(),
+            links,
             hooks: hooks.clone(),
             wake: Notify::new(),
             wake_soon: Notify::new(),
@@ -233,8 +237,12 @@ impl Paths {
 
     /// Keeps an error to explain why there is no path, and logs it if there is none.
     pub fn report(&self, error: ConnectError) {
-        let text = error.to_string();
         let mut state = self.state.lock();
+        // The way to the validators is through relays, so while none answers, that is the cause.
+        let has_relay = state.pool.direct_sessions().next().is_some() || self.links.is_any_up();
+        let is_cut_off = error.is_ledger_unreachable() && !has_relay;
+        let error = if is_cut_off { ConnectError::RelaysUnreachable } else { error };
+        let text = error.to_string();
         let is_repeated = state.trouble.replace(error).is_some_and(|old| old.to_string() == text);
         if !is_repeated && !state.pool.has_path(None, &[]) {
             tracing::warn!("{text}");

@@ -72,6 +72,10 @@ impl LinkCache {
             .map(|(_, relay, link)| (relay, link))
     }
 
+    pub fn is_any_up(&self) -> bool {
+        self.ready(|_| ()).is_some()
+    }
+
     pub fn forget(&self, relay: RelayId) {
         self.cached.lock().remove(&relay);
     }

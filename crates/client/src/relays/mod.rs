@@ -4,7 +4,7 @@ pub(crate) mod access;
 mod dial_log;
 pub(crate) mod directory;
 mod greeting;
-mod links;
+pub(crate) mod links;
 mod longevity;
 pub(crate) mod roster;
 

@@ -88,6 +88,38 @@ async fn without_the_ledger_a_download_runs_to_the_prepaid_limit_and_resumes_aft
     assert_eq!(Ok(signed(&client, None)), moved);
 }
 
+/// The first trouble of a client that has joined, and is started again with no channel after `fail`.
+async fn trouble_after(fail: impl FnOnce(&World)) -> String {
+    let world = World::new(&[true]).await;
+    world.client(world.config(), 1).await.leave().await.unwrap();
+    fail(&world);
+    let mut config = world.config();
+    config.invite = None;
+    let client = world.client(config, 0).await;
+    let troubled = until("the client's trouble", || client.status().trouble.is_some());
+    tokio::select! {
+        () = troubled => {}
+        _ = client.connect("localhost", world.origin.port()) => {}
+    }
+    client.status().trouble.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_reaches_no_relay_says_so_and_does_not_blame_the_validators() {
+    let trouble = trouble_after(|world| {
+        *world.relays[0].wire.barred.lock() = Some([127, 0, 0, 1].into());
+    })
+    .await;
+    let advice = "no relay could be reached; check this device's connection";
+    assert!(trouble.starts_with(advice), "{trouble}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_whose_relay_answers_blames_the_validators_that_do_not() {
+    let trouble = trouble_after(|world| _ = world.ledger_up.send_replace(false)).await;
+    assert_eq!(trouble, "no validator could be reached");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn without_the_ledger_a_blocked_relay_gives_way_to_the_one_standing_by() {
     let world = World::new(&[true, true]).await;
