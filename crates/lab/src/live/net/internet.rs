@@ -258,7 +258,7 @@ struct Now {
 
 impl Forwarder {
     fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
-        hurry();
+        hurry(self.internet.layout);
         let internet = self.internet.clone();
         let threads = internet.lag_us.len();
         let mine = internet.wires.values().flatten().skip(self.place).step_by(threads);
@@ -426,7 +426,13 @@ impl Now {
 
 /// Wires do not wait their turn for a processor. Where the kernel says no, the lag will show it.
 #[allow(unsafe_code, reason = "the standard library cannot set a thread's priority")]
-fn hurry() {
+fn hurry(layout: Layout) {
     // SAFETY: the call takes no pointer. On Linux it affects only the calling thread.
     unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, -15) };
+    // Even so, the nodes that it wakes can run ahead of it. A large run has its hosts to itself.
+    if layout.is_large() {
+        let parameters = nix::libc::sched_param { sched_priority: 1 };
+        // SAFETY: the parameters outlive the call, which also affects only the calling thread.
+        unsafe { nix::libc::sched_setscheduler(0, nix::libc::SCHED_FIFO, &raw const parameters) };
+    }
 }
