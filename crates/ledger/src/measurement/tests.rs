@@ -362,7 +362,8 @@ fn a_score_that_slow_probers_hold_down_is_explained_as_theirs() {
     let full = Report { status: ProbeStatus::ProberLimited, ..report(25, 25) };
     let row = world.epoch(|_, _| Some(full)).measurements.remove(0);
     assert!(
-        row.explanation().contains("own links were full") && row.remedy().starts_with("Nothing")
+        row.explanation().contains("own links were full")
+            && row.remedy().contains("nothing to do at your end")
     );
 }
 
