@@ -108,6 +108,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? **Partly superseded:** what it left failing by [last-failing-seeds](last-failing-seeds.md). |
 | [last-failing-seeds](last-failing-seeds.md) | Why did 26 seeds in 10,000 fail, and how did two hops leak? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
+| [mutants](mutants.md) | Which changes to the ledger and the metering would no test notice? |
 | [specification](specification.md) | How is the specification kept true, and could a second client be written from it? |
 | [first-reading](first-reading.md) | Can a newcomer answer ten questions and make a change from the documents alone? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
