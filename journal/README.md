@@ -107,6 +107,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [simulation](simulation.md) | What did the validators' seeded simulation find? |
 | [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? **Partly superseded:** what it left failing by [last-failing-seeds](last-failing-seeds.md). |
 | [last-failing-seeds](last-failing-seeds.md) | Why did 26 seeds in 10,000 fail, and how did two hops leak? |
+| [slow-first-hops](slow-first-hops.md) | Why did users starve behind a slow first hop, and which seeds still fail? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
 | [mutants](mutants.md) | Which changes to the ledger and the metering would no test notice? |
 | [specification](specification.md) | How is the specification kept true, and could a second client be written from it? |

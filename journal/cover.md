@@ -57,4 +57,4 @@ and 0.973 of relays behind NAT earned.
   record, and the next: padding removes our constants, and does not supply a browser's.
 - Sending HTTP/2's preface with the `Finished`, while measuring, made nginx merge two records that a browser gets apart.
 - Fixing that first record for all relays drew the simulation's seeds anew, and seed 61 then broke `CutOff`. A relay of 1.7 Mbps was congested for the first time, one dial timed out, and the client
-  closed a session whose upload was still arriving. The cause is in when a session is given up, and was not fixed here. The change was kept to relays with a cover site, which the simulation has none of.
+  closed a session whose upload was still arriving. The cause is in when a session is given up, and was not fixed here. The change was kept to relays with a cover site, which the simulation has none of. [That has since been fixed](slow-first-hops.md), and the change applies to all relays.

@@ -78,6 +78,8 @@ The goal of none is not met. No seed of those 15,000 broke a property on money, 
 
 ## What is left
 
+[Slow first hops](slow-first-hops.md) goes on from here.
+
 - **Two hops behind a crawling first hop.** All five are that. In the four stalls the first hop has 0.3 to 0.4 Mbps, and building or resuming a path through it takes over 30 s.
 - **A download's queue.** A two-hop session can have a credit window in flight, and sends it all again on resuming. If the path then crawls, one stream can wait 90 s (5335; seed 72 in
   other draws, which is among the 200 that the tests run). A window sized by rate, as uploads now have, is the likely fix.

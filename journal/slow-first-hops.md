@@ -1,0 +1,69 @@
+# Slow first hops, and the seeds that still failed
+
+## The problem
+
+Five of seeds 0 to 9,999 [still failed](last-failing-seeds.md#what-is-left), each with a two-hop user behind a crawling first hop. Two more bugs had been avoided by holding back
+the changes that drew them: the wallet's three first notes (seed 72), and a browser's first record towards every relay (seed 61). Both changes are now in.
+
+Failures are too rare to compare designs by. So we used `--redraw` on the seeds that had ever failed, and later on the worst four: 72, 4901, 5041 and 9088.
+
+## Causes
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 72, 3429 | An exit had its whole credit window, 1 MiB, queued in a first hop. At 10 kB/s it stood before every answer for 100 s. | A download window, of 2 s of traffic. |
+| 72 | The session then crawled on, beside an idle first hop that had money. Bytes still came, so it was never silent. | A pong that is 15 s late starts another way. |
+| 9088, and others at 0.3 to 0.4 Mbps | The relay took no link to be slower than 1 Mbps. It measured 30 kB/s and paced at 105. | 1 Mbps is only the first guess, and the floor is 128 kbps. |
+| 72, 5041 | At 2 kB/s, one 16 KB frame of an upload took longer than the client's timeout. The exit could acknowledge nothing, and each resumption began the frame again. We inferred this from the rates. | A frame holds 1/8 s of traffic, and at least 2 KiB. |
+| 61 | A redial sends 4 SYNs in 10 s, and a full queue can drop all four answers. | A redial starts a connection each second. We did not replay the old draw. |
+| 24115, at 29.5 s | The client's address changed during a redial's handshake, which then barred that way for 30 s. | After 11 s another may start beside it. |
+| 24732 | The only other first hop was stopping, and had kept a prepaid exit behind it from being dialled. | A stopping first hop is left like one with no money. |
+| 4804 | A two-hop newcomer had dialled several relays to reach the ledger. They counted as paths on their way, so its funded first hop was never given an exit. It was locked out for good. | They do not count while only an exit is lacking. |
+| 7837 | A connection was granted after 56 s, and its session then took 40 s to be given up. | Connecting may take 40 s, not 60. A session that is resumed meanwhile can still add 80 s. |
+
+**Why the download window starts unlimited.** The upload window starts at 128 KiB and doubles. For downloads that would add round trips to every large transfer after a pause, and would
+lower a short probe's reading. So this one shrinks only once bytes have waited 2 s. It is for each stream, so that an application which stops reading holds up no other.
+
+**Why seed 61 was not fixed by waiting longer.** Not taking a timeout for evidence makes a connection to a blocked exit last 40 s, which [two tests forbid](last-failing-seeds.md#causes).
+More tries in the same 10 s make the evidence better, and cost only SYNs.
+
+## What did not help
+
+Failing runs of the worst four seeds. The first row has the download window, the lower floor and the new redial. None of the rows in italics was committed.
+
+| Added | Of 32 | Of 80 others |
+| --- | ---: | ---: |
+| Nothing | 14 | 24 |
+| *A first hop's overload also triples the exit's grace* (g) | 10 | |
+| Small frames, and *g* | 14 | |
+| Small frames, *g*, and *no payload while the sockets' backlog drains at over 30% loss* | 10 | |
+| Small frames, *g*, and *a cut of twice the loss over 15%* (h) | 13 | |
+| Small frames, leaving a crawling hop, and *full quanta for a session's first 32 KiB* (y) | | 19 |
+| The same, and *g* | | 18 |
+| The same, *g* and *h* | | 17 |
+| Leaving a crawling hop, *y* and *g* | | 25 |
+
+None of these differences is beyond chance, so the table supports small frames and the crawling rule no better than the rest. We kept those two because each removes a cause that a trace showed.
+The backlog rule and a steeper form of *h* also failed the scheduler's tests of links with short queues.
+
+## Results
+
+| Code | Seeds | Failing |
+| --- | --- | --- |
+| Before | 115 redraws of 24 hard seeds | 12 |
+| "transport: start a redial each second, …" | 120 of the same | 5 |
+| With the first record, too | 3,803: 0 to 199, and from 20,000 and 23,000 | 1: `Interruption` in 24732 |
+| "session: leave a first hop that crawls …" | 8,715 of 0 to 9,999, and 298 from 30,800 | 3: 4804, 7837, and `Stall` in 9088 |
+
+Over seeds 0 to 199, the 95th percentile of small transfers went from 7.3 to 6.4 s, and of large ones from 72 to 64 s. Others' changes to paths and the wallet came in between.
+No rule of the checker changed, and all planted bugs are still found.
+
+## What is left
+
+**A first hop with 0.3 to 0.4 Mbps for 10 to 16 busy users.** About a quarter of the redraws of 4901, 5041 and 9088 still stall a two-hop user for over 30 s, so expect one or two such seeds in 10,000.
+The user's share is about 1 kB/s, and building two hops and fetching a first byte takes about 10 kB and a dozen round trips. In the runs that we counted, the link still dropped 20 to 45% of what it was offered:
+
+- Users' ledger requests took a sixth to a quarter of the link. Each is padded to 2 KiB each way, none waits for the scheduler, and the half that goes to validators is not counted as overhead.
+- What sockets held when the link slowed takes the ordinary cut up to 50 s to work off, in the scheduler's model.
+
+Giving the ledger service a share of a congested link is the next thing to try. It needs the lab's stampede as well, since newcomers depend on that service.
