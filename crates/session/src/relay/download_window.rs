@@ -7,7 +7,7 @@
 //! Like CoDel (RFC 8289) it goes by how long bytes wait, so it is no limit until a queue has been seen.
 //! A *round* lasts until the client has taken all that was on its way when the round began.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tollgate_protocol::ByteCount;
@@ -22,7 +22,8 @@ pub(super) struct DownloadWindow {
 #[derive(Debug)]
 struct Round {
     began: Instant,
-    queued: ByteCount,
+    /// What each stream has yet to take of the bytes that were on their way when it began.
+    queued: BTreeMap<u32, ByteCount>,
     taken: ByteCount,
     /// The streams that were read from. One that its application has paused is no sign of a queue.
     streams: BTreeSet<u32>,
@@ -34,7 +35,7 @@ impl DownloadWindow {
     const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
     pub fn new(now: Instant) -> Self {
-        Self { size: ByteCount(u64::MAX), round: Round::new(ByteCount::ZERO, now) }
+        Self { size: ByteCount(u64::MAX), round: Round::new(BTreeMap::new(), now) }
     }
 
     /// How much more a stream may be sent, when its application has yet to take `unread`.
@@ -53,24 +54,27 @@ impl DownloadWindow {
         for &(stream, bytes) in taken {
             round.streams.extend(unread(stream).map(|_| stream));
             round.taken = round.taken.saturating_add(bytes);
+            round.queued.entry(stream).and_modify(|left| *left = left.saturating_sub(bytes));
         }
+        round.queued.retain(|&stream, left| left.0 > 0 && unread(stream).is_some());
         let elapsed = now.saturating_duration_since(round.began);
-        let is_drained = round.taken >= round.queued;
-        if !is_drained && elapsed < Self::LONGEST_QUEUE {
+        if !round.queued.is_empty() && elapsed < Self::LONGEST_QUEUE {
             return;
         }
         // What each stream took in `LONGEST_QUEUE`, and at most twice what it took in the round.
         let gain = Self::LONGEST_QUEUE.div_duration_f64(elapsed).min(2.0);
         let share =
             ByteCount((gain * round.taken.0 as f64) as u64 / round.streams.len().max(1) as u64);
-        self.size = share.max(if is_drained { self.size } else { Self::SMALLEST });
-        let queued = round.streams.iter().filter_map(|&stream| unread(stream));
-        self.round = Round::new(queued.fold(ByteCount::ZERO, ByteCount::saturating_add), now);
+        // Only a stream that is still being read shows that its bytes are late.
+        let is_late = taken.iter().any(|(stream, _)| round.queued.contains_key(stream));
+        self.size = share.max(if is_late { Self::SMALLEST } else { self.size });
+        let queued = round.streams.iter().filter_map(|&stream| Some((stream, unread(stream)?)));
+        self.round = Round::new(queued.collect(), now);
     }
 }
 
 impl Round {
-    fn new(queued: ByteCount, now: Instant) -> Self {
+    fn new(queued: BTreeMap<u32, ByteCount>, now: Instant) -> Self {
         Self { began: now, queued, taken: ByteCount::ZERO, streams: BTreeSet::new() }
     }
 }

@@ -142,6 +142,25 @@ fn a_slow_path_is_given_seconds_of_a_download_and_not_a_credit_window_until_it_s
 }
 
 #[test]
+fn a_download_that_is_cancelled_or_paused_is_not_taken_for_a_queue() {
+    for is_cancelled in [true, false] {
+        let mut pair = Pair::new();
+        pair.attach(1 << 30);
+        pair.send(1, 200_000);
+        pair.take(1, 10_000);
+        pair.wait(100);
+        if is_cancelled {
+            pair.relay.handle_stream_end(pair.id, 1);
+        }
+        pair.wait(10_000);
+        pair.send(3, 1000);
+        pair.take(3, 1000);
+        pair.wait(100);
+        assert!(pair.send(3, u64::MAX) > FIRST_WINDOW / 2);
+    }
+}
+
+#[test]
 fn a_client_that_never_signs_gets_no_more_than_its_opening_fee_bought() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);
