@@ -104,3 +104,16 @@ Of eight relays, the one that was allowed to took 443 by itself. Six users of si
 
 All bytes over the payload, both ways, on 120 MB of HTTPS downloads: 0.66% before, and 0.70% after. On a punched path, the user's bytes went from 0.45% to 0.71% of the relay's.
 Through a relay throttled to 1 Mbps they were 5.1% both before and after, mostly receipts and pings. We did not separate padding's part of that.
+
+## A second reader
+
+Someone who had not written those fixes read them against BoringSSL's source, and found the same weakness in four more places. Each now has a test; none was tried against Chromium itself.
+
+| Change on the path | Who survived | Now |
+| --- | --- | --- |
+| Over 32 empty records in a hello, but not in a row | Only Chromium | Both, up to 32 KiB in all. Beyond that still only Chromium |
+| Another type on an encrypted record | Only Tollgate | Neither |
+| 5 warnings before the server's hello | Only Tollgate | Neither |
+| A warning and then junk behind the client's hello | Only Tollgate | Neither |
+
+Two readers in one day each found such differences, so expect more. Also left: a hello that comes a byte at a time is parsed again for each byte, which only the limit on a prefix's CPU time bounds.

@@ -50,7 +50,8 @@ async fn handshake<T: Transport>(
     server: ServerInfo,
 ) -> io::Result<(ClientStream<T>, Binding)> {
     let (mut connecting, hello) = begin(transport, server)?;
-    let Records { set_aside, transport, .. } = connecting.get_mut().ok_or_else(unexpected)?;
+    let Records { set_aside, transport, expects_hello, .. } =
+        connecting.get_mut().ok_or_else(unexpected)?;
     let sent = hello.encode();
     transport.write_all(&sent).await?;
     transport.flush().await?;
@@ -60,6 +61,7 @@ async fn handshake<T: Transport>(
     let flight = FlightKey::new(server.bridge_secret, &sent, &received).open(transport).await?;
     *set_aside =
         [inner::server_hello(answer, hello.random).encode(), flight.records].concat().into();
+    *expects_hello = true;
 
     let stream = connecting.await?;
     let binding = binding::export(stream.get_ref().1)?;

@@ -1,4 +1,4 @@
-//! TLS's records (RFC 8446, section 5), read no more and no less strictly than a browser reads them.
+//! TLS's records (RFC 8446, section 5), read as nearly as we can as a browser reads them.
 //!
 //! Until there are keys, nothing authenticates a record's header. Anyone on the path can change its
 //! version, cut a hello in two, or add and drop `ChangeCipherSpec`s, and real connections go on. If ours
@@ -23,8 +23,11 @@ const HANDSHAKE: u8 = 22;
 const MAJOR_VERSION: u8 = 3;
 /// The longest payload of an encrypted record.
 const LONGEST_RECORD: usize = (16 << 10) + 256;
-/// How many records may say nothing, as in BoringSSL and OpenSSL.
+/// How many records in a row may say nothing, and how many may be warnings, as in BoringSSL.
 const MOST_IGNORED: usize = 32;
+const MOST_WARNINGS: usize = 4;
+/// What a hello may take with its records' headers. It holds one that is cut into single bytes.
+const LONGEST_FRAMED_HELLO: usize = 8 * LONGEST_HELLO;
 
 /// What the bytes at the start of a connection amount to.
 #[derive(Debug, PartialEq, Eq)]
@@ -41,15 +44,20 @@ pub enum Joined<'a> {
 pub fn join(mut bytes: &[u8], header: [u8; 3], kind: u8) -> Joined<'_> {
     let mut message = Vec::new();
     let mut empty_records = 0;
+    let mut framed = 0;
     while !bytes.is_empty() {
         let begins_well =
             bytes.iter().zip([HANDSHAKE, MAJOR_VERSION]).all(|(byte, wanted)| *byte == wanted);
         let length = record_length(bytes).unwrap_or(LONGEST_HELLO);
-        empty_records += usize::from(length == HEADER_BYTES);
+        empty_records = if length == HEADER_BYTES { empty_records + 1 } else { 0 };
         if !begins_well || length > LONGEST_HELLO || empty_records > MOST_IGNORED {
             return Joined::Malformed;
         }
         let Some(record) = bytes.split_off(..length) else { break };
+        framed += length;
+        if framed > LONGEST_FRAMED_HELLO {
+            return Joined::Malformed;
+        }
         message.extend(&record[HEADER_BYTES..]);
         let whole = match message[..] {
             [first, ..] if first != kind => return Joined::Malformed,
@@ -76,7 +84,7 @@ pub async fn read_hello(
     let is_warning = |record: &[u8]| matches!(record, [21, _, _, 0, 2, 1, 1..=255]);
     let mut bytes = Vec::new();
     loop {
-        bytes.extend(read_ignoring(from, is_warning).await?);
+        bytes.extend(read_ignoring(from, MOST_WARNINGS, is_warning).await?);
         match join(&bytes, header, kind) {
             Joined::Incomplete => {}
             Joined::Malformed => return Err(not_tls()),
@@ -87,7 +95,7 @@ pub async fn read_hello(
 
 /// Reads the next record that is not a `ChangeCipherSpec`.
 pub async fn read_encrypted(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    read_ignoring(from, |record| record == CHANGE_CIPHER_SPEC).await
+    read_ignoring(from, MOST_IGNORED, |record| record == CHANGE_CIPHER_SPEC).await
 }
 
 /// Reads one record with its header, and no byte more.
@@ -110,9 +118,10 @@ pub fn record_length(bytes: &[u8]) -> Option<usize> {
 
 async fn read_ignoring(
     from: &mut (impl AsyncRead + Unpin),
+    most: usize,
     is_ignored: impl Fn(&[u8]) -> bool,
 ) -> io::Result<Vec<u8>> {
-    for _ in 0..=MOST_IGNORED {
+    for _ in 0..=most {
         let record = read_record(from).await?;
         if !is_ignored(&record) {
             return Ok(record);
@@ -127,8 +136,8 @@ fn not_tls() -> io::Error {
 
 /// What rustls reads: first the records that the handshake has set aside for it, and then the wire's.
 ///
-/// Rustls takes an encrypted record of any version 3.x, where a browser takes only 3.3, so surviving
-/// that change would give a connection away. Such a record is given an impossible length, which
+/// Rustls ignores an encrypted record's type and minor version, and a browser does not. So surviving
+/// a change to either would give a connection away. Such a record is given an impossible length, which
 /// rustls answers with a fatal alert.
 pub struct Records<T> {
     pub(super) set_aside: Bytes,
@@ -136,20 +145,32 @@ pub struct Records<T> {
     /// What has been read of the next header, and what is still to come of the record before it.
     header: Vec<u8>,
     unread_payload: usize,
+    /// The next record is the hello that a client has set aside, and so is not encrypted.
+    pub(super) expects_hello: bool,
 }
 
 impl<T> Records<T> {
     pub(super) fn new(transport: T) -> Self {
-        Self { set_aside: Bytes::new(), transport, header: Vec::new(), unread_payload: 0 }
+        Self {
+            set_aside: Bytes::new(),
+            transport,
+            header: Vec::new(),
+            unread_payload: 0,
+            expects_hello: false,
+        }
     }
 
-    fn spoil_wrong_versions(&mut self, mut bytes: &mut [u8]) {
+    fn spoil_wrong_headers(&mut self, mut bytes: &mut [u8]) {
         loop {
             let payload = self.unread_payload.min(bytes.len());
             self.unread_payload -= payload;
             let Some((byte, rest)) = bytes[payload..].split_first_mut() else { return };
             bytes = rest;
-            if matches!(self.header[..], [_, major, minor] if [major, minor] != [3, 3]) {
+            if let Ok(start) = <[u8; 3]>::try_from(&self.header[..])
+                && !std::mem::take(&mut self.expects_hello)
+                && start != APPLICATION_DATA
+                && !CHANGE_CIPHER_SPEC.starts_with(&start)
+            {
                 *byte = u8::MAX;
             }
             self.header.push(*byte);
@@ -174,7 +195,7 @@ impl<T: Transport> AsyncRead for Records<T> {
             let size = self.set_aside.len().min(buffer.remaining());
             buffer.put_slice(&self.set_aside.split_to(size));
         }
-        self.spoil_wrong_versions(&mut buffer.filled_mut()[start..]);
+        self.spoil_wrong_headers(&mut buffer.filled_mut()[start..]);
         Poll::Ready(Ok(()))
     }
 }

@@ -94,7 +94,9 @@ impl TlsIdentity {
         let Records { set_aside, transport, .. } = accepting.get_mut().ok_or_else(unfit)?;
         transport.write_all(&flight).await?;
         transport.flush().await?;
-        *set_aside = read_encrypted(&mut following.as_slice().chain(transport)).await?.into();
+        let mut unread = following.as_slice();
+        let first = read_encrypted(&mut (&mut unread).chain(transport)).await?;
+        *set_aside = [&first, unread].concat().into();
 
         let stream = accepting.await?;
         let binding = binding::export(stream.get_ref().1)?;

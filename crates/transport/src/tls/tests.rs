@@ -161,26 +161,47 @@ async fn a_connection_survives_the_changes_to_its_records_that_a_browsers_does()
     };
     let add_change_cipher_specs =
         |record: &mut Vec<u8>| record.extend(CHANGE_CIPHER_SPEC.repeat(8));
+    let with_empty_records = |hello: &mut Vec<u8>| {
+        let empty = [22, 3, 1, 0, 0].repeat(32);
+        let pieces = hello[HEADER_BYTES..].chunks(100);
+        *hello = pieces.flat_map(|piece| [&empty, &hello[..3], &counted(piece)].concat()).collect();
+    };
     for sender in [Sender::Client, Sender::Server] {
         assert!(survives(sender, 0, |hello| hello[MINOR_VERSION_AT] = 2).await);
         assert!(survives(sender, 0, |hello| cut(hello, 100)).await);
         assert!(survives(sender, 0, |hello| cut(hello, 1)).await);
         assert!(survives(sender, 0, |hello| drop(hello.splice(..0, [22, 3, 1, 0, 0]))).await);
+        assert!(survives(sender, 0, with_empty_records).await);
         assert!(survives(sender, 0, add_change_cipher_specs).await);
         assert!(survives(sender, 1, add_change_cipher_specs).await);
         assert!(survives(sender, 1, Vec::clear).await);
     }
     assert!(survives(Sender::Server, 3, add_change_cipher_specs).await);
     let warning = [21, 3, 3, 0, 2, 1, 112];
-    assert!(survives(Sender::Server, 0, |hello| drop(hello.splice(..0, warning))).await);
+    for (count, is_survived) in [(1, true), (4, true), (5, false)] {
+        let warn = |hello: &mut Vec<u8>| drop(hello.splice(..0, warning.repeat(count)));
+        assert_eq!(survives(Sender::Server, 0, warn).await, is_survived, "{count}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_the_hellos_a_record_of_another_version_ends_a_connection() {
+async fn junk_behind_a_clients_hello_ends_its_connection() {
+    let user_canceled = [21, 3, 3, 0, 2, 1, 90];
+    for junk in [&[0][..], &[0; 9], &user_canceled, &[&user_canceled[..], &[0; 9]].concat()] {
+        assert!(!survives(Sender::Client, 0, |hello| hello.extend(junk)).await, "{junk:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_the_hellos_a_record_of_another_type_or_version_ends_a_connection() {
     for (sender, records) in [(Sender::Client, 1..3), (Sender::Server, 1..9)] {
         for number in records {
             let has_survived = survives(sender, number, |record| record[MINOR_VERSION_AT] = 1);
             assert!(!has_survived.await, "{sender:?}, {number}");
+            for kind in [21, 22, 24] {
+                let has_survived = survives(sender, number, |record| record[0] = kind);
+                assert!(!has_survived.await, "{sender:?}, {number}, {kind}");
+            }
         }
     }
 }
