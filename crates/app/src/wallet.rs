@@ -62,6 +62,9 @@ enum Command {
     SendList {
         /// A file with an account and an amount on each line.
         file: PathBuf,
+        /// Send even those lines that this machine has already sent in the last day.
+        #[arg(long)]
+        again: bool,
     },
     /// Make a link that carries credit. Redeeming it yourself takes it back.
     Gift {
@@ -227,7 +230,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             history::show(&config.key, data, owner.uplink(), output)
         }
         Command::Send { to, amount } => owner().await?.send(to, amount).await,
-        Command::SendList { file } => owner().await?.send_list(&file).await,
+        Command::SendList { file, again } => owner().await?.send_list(&file, again).await,
         Command::Gift { amount, invite, count } => {
             owner().await?.gift(&config, amount, invite, count).await
         }
@@ -324,8 +327,11 @@ impl Owner {
     }
 
     /// It sends nothing unless every line is sound and the account covers them all.
-    async fn send_list(&self, file: &Path) -> anyhow::Result<()> {
+    async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
         let transfers = list::parse(&std::fs::read_to_string(file).map_err(FileError::at(file))?)?;
+        if !again {
+            list::ensure_unsent(&transfers, &history::last_day(&self.key_file)?)?;
+        }
         self.ensure_funds(transfers.iter().map(|transfer| transfer.amount)).await?;
         for list::Transfer { line, to, amount } in transfers {
             let stopped = || format!("stopped at line {line}; every line before it was sent");
@@ -352,14 +358,14 @@ impl Owner {
                 gift.to_string()
             };
             let record = fund(gift, self.uplink(), &self.key, &config.key).await?;
-            let mut text = link.clone();
-            if made == count {
-                text += &format!(
-                    "\n\nWhoever opens a link first gets {amount}. Copies are in {}.",
+            self.output.show(&json!({ "link": link, "amount": amount }), &link)?;
+            if made == count && !self.output.json {
+                // Standard output has the links alone, so that it can be saved as a list.
+                crate::output::error_line(format_args!(
+                    "\nWhoever opens a link first gets {amount}. Copies are in {}.",
                     record.display()
-                );
+                ));
             }
-            self.output.show(&json!({ "link": link, "amount": amount }), text)?;
         }
         Ok(())
     }
@@ -488,7 +494,8 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
 fn read_key(config: &Config) -> anyhow::Result<SecretKey> {
     match files::read_key(&config.key) {
         Err(error) if error.is_missing() => bail!(
-            "no wallet at {}; join with `tollgate client --invite LINK`, or use `tollgate wallet restore`",
+            "no wallet at {}; join with `tollgate client --invite LINK`, or use `tollgate wallet restore`; \
+             for a node's or a treasury's account, go to its folder or give its --key",
             config.key.display()
         ),
         key => Ok(key?),

@@ -87,7 +87,13 @@ struct Founded {
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { key, plan, listen, out, wait } = arguments;
-    let identity = files::read_or_create_key(&key)?;
+    // A plan names keys that exist already, so a new one could only come of a mistyped name.
+    let identity = if plan.is_some() {
+        files::read_key(&key)
+            .context("give --key the file that you made for your id in the plan")?
+    } else {
+        files::read_or_create_key(&key)?
+    };
     let me: ValidatorId = identity.id();
     let Some(plan) = plan else {
         if !output.json {
@@ -162,6 +168,13 @@ impl Plan {
 
     /// The genesis with stand-in keys, checked now so that no ceremony is held for a bad one.
     fn draft(&self) -> anyhow::Result<Genesis> {
+        let addresses = self.founders.iter().flat_map(|founder| [&founder.peers, &founder.api]);
+        for address in addresses.chain(&self.seeds) {
+            ensure!(
+                address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()),
+                "`{address}` in the plan has no port; write it like v1.example.org:7000"
+            );
+        }
         let genesis = match &self.restart_from {
             Some(file) => self.restarted(file)?,
             None => self.fresh()?,

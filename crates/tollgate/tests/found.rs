@@ -25,7 +25,8 @@ fn plan(folder: &Path, founders: usize) -> Vec<String> {
     for (founder, address) in addresses.iter().enumerate() {
         let id = found(folder, founder, &[]).wait_with_output().expect("it ends").stdout;
         let id = String::from_utf8_lossy(&id);
-        plan += &format!("[[founders]]\nid = '{}'\npeers = '{address}'\napi = ''\n", id.trim());
+        plan += &format!("[[founders]]\nid = '{}'\npeers = '{address}'\n", id.trim());
+        plan += "api = 'localhost:7001'\n";
     }
     fs::write(folder.join("plan.toml"), plan).expect("the plan is written");
     addresses

@@ -39,6 +39,14 @@ pub fn record(key_file: &Path, event: Event) {
     }
 }
 
+/// What this machine has done with the key in the last 24 hours.
+pub(super) fn last_day(key_file: &Path) -> Result<Vec<Event>, FileError> {
+    const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+    let since = Timestamp(clock::now().0.saturating_sub(DAY_MS));
+    let entries = read(key_file)?.into_iter().filter(|entry| entry.time_ms >= since);
+    Ok(entries.map(|entry| entry.event).collect())
+}
+
 /// `data` is the client's folder. The uplink must have seen a checkpoint, to date its channels by.
 pub fn show(
     key_file: &Path,

@@ -1,8 +1,9 @@
 //! A file of transfers, for staking many volunteers or crediting many users at once.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use tollgate_protocol::Amount;
 
+use super::history::Event;
 use super::recipient::Recipient;
 
 /// One line of the file.
@@ -31,4 +32,20 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Transfer>> {
             .push(read().with_context(|| format!("nothing was sent, because of line {line}"))?);
     }
     Ok(transfers)
+}
+
+/// A transfer cannot be taken back, so a list that is run twice, or again after it stopped, is refused.
+pub(super) fn ensure_unsent(transfers: &[Transfer], done: &[Event]) -> anyhow::Result<()> {
+    let was_sent = |transfer: &&Transfer| {
+        done.contains(&Event::Sent { amount: transfer.amount, to: transfer.to.account })
+    };
+    let lines: Vec<_> =
+        transfers.iter().filter(was_sent).map(|transfer| transfer.line.to_string()).collect();
+    ensure!(
+        lines.is_empty(),
+        "nothing was sent, because these lines were already sent in the last day: {}; \
+         remove them, or add --again to pay them twice",
+        lines.join(", ")
+    );
+    Ok(())
 }

@@ -12,7 +12,7 @@ use crate::output::{Output, error_line};
 /// An account as it was typed.
 #[derive(Clone, Copy)]
 pub(super) struct Recipient {
-    account: AccountId,
+    pub account: AccountId,
     is_hex: bool,
 }
 

@@ -60,6 +60,13 @@ impl Reader {
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
     }
 
+    /// Makes a mistake, and returns what the program says of it.
+    fn refusal(&self, folder: &str, line: &str) -> String {
+        let output = self.command(folder, line).output().unwrap();
+        assert!(!output.status.success(), "{line}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
     fn start(&mut self, folder: &str, line: &str) {
         let node = self.command(folder, line).stdout(Stdio::null()).spawn();
         self.nodes.push(node.unwrap());
@@ -112,6 +119,11 @@ fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
         ));
     }
     reader.paste("plan.toml", &plan);
+    assert!(reader.refusal("v1", "found --key typo.key --plan ../plan.toml").contains("--key"));
+    assert!(!reader.path("v1/typo.key").exists());
+    reader.paste("portless.toml", &plan.replace(&apis[1], "v2.example.org"));
+    let portless = "found --key validator.key --plan ../portless.toml --wait 1s";
+    assert!(reader.refusal("v1", portless).contains("has no port"));
     let founders = ["v1", "v2", "v3", "v4"];
     std::thread::scope(|scope| {
         for (founder, ceremony) in founders.iter().zip(&ceremonies) {
@@ -158,16 +170,19 @@ fn every_snippet_in_the_guides_runs() {
     assert_examples_are_sound::<tollgate_relay::Config>(&reader.path("relay/relay.toml"));
     let account = reader.run(".", "found --key relay/relay.key");
     reader.paste("volunteers.txt", &format!("# Stakes\n{account} 1GB\n\n{account} 1 GB # more\n"));
-    reader.run(".", "wallet send-list volunteers.txt --key treasury.key --network network.toml");
+    let send_list = "wallet send-list volunteers.txt --key treasury.key --network network.toml";
+    reader.run(".", send_list);
+    assert!(reader.refusal(".", send_list).contains("already sent in the last day: 2, 4;"));
+    assert!(reader.run("relay", "wallet balance").contains("2.0 GB  in the account"));
+    assert_eq!(reader.run(".", &format!("{send_list} --again")).matches("Sent 1.0 GB").count(), 2);
     reader.paste("relay/relay.toml", &take("relay.toml").replace("YOUR.ADDRESS", "localhost"));
     reader.start("relay", "relay run");
     reader
         .until("an exit", || get(&api, "/v1/status").is_some_and(|status| status["exit"] == true));
     wait("the relay's bond", || is_bonded(&reader, "relay/relay.key").then_some(()));
-    assert_eq!(
-        reader.run("relay", "wallet gift 1MB --count 3").matches("tollgate-gift:").count(),
-        3
-    );
+    let gifts = reader.run("relay", "wallet gift 1MB --count 3");
+    assert_eq!(gifts.matches("tollgate-gift:").count(), 3);
+    assert_eq!(gifts.lines().count(), 3);
     assert!(reader.run("relay", "wallet balance").contains("staked as a relay"));
     assert_eq!(reader.run("relay", "wallet history").matches("made into a gift").count(), 3);
     assert!(reader.run("relay", "status").contains("as an exit"));
