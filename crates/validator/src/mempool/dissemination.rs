@@ -434,7 +434,9 @@ impl Mempool {
             }
             self.awaited.lock().insert(digest, on_vouched);
         }
-        host.within(VOUCHED_WITHIN, vouched).await;
+        if host.within(VOUCHED_WITHIN, vouched).await.is_none() {
+            self.vouchers.lock().time_out(origin, digest, &committee, self.context.now());
+        }
         self.awaited.lock().remove(&digest);
     }
 

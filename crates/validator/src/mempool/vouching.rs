@@ -21,6 +21,8 @@ use crate::mempool::recent::RecentDigests;
 pub const VOUCHED_WITHIN: Duration = Duration::from_millis(250);
 /// Under a flood every validator vouches dozens of times in this long. One that has not is not waited for.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
+/// Nor is one that was lately waited for in vain, whatever it has said since. So a liar causes one wait in 40.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
 
 /// What each peer has vouched for lately.
 #[derive(Default)]
@@ -30,6 +32,7 @@ pub struct Vouchers(BTreeMap<ValidatorId, Voucher>);
 struct Voucher {
     batches: RecentDigests,
     last_heard: Duration,
+    passed_over_until: Duration,
 }
 
 /// Whether a batch has receipts, and none is forged.
@@ -66,10 +69,29 @@ impl Vouchers {
         now: Duration,
     ) -> bool {
         let is_at_work = |peer: ValidatorId| {
-            self.0.get(&peer).is_some_and(|voucher| now < voucher.last_heard + SILENT_AFTER)
+            self.0.get(&peer).is_some_and(|voucher| {
+                (voucher.passed_over_until..voucher.last_heard + SILENT_AFTER).contains(&now)
+            })
         };
         self.has_vouched(origin, batch)
             && checkers(origin, batch, committee).all(|peer| peer != me && is_at_work(peer))
+    }
+
+    /// A batch's checkers were waited for in vain. Those that had not vouched for it are passed over for a while.
+    pub fn time_out(
+        &mut self,
+        origin: ValidatorId,
+        batch: Digest,
+        committee: &Committee,
+        now: Duration,
+    ) {
+        for checker in checkers(origin, batch, committee) {
+            if let Some(voucher) = self.0.get_mut(&checker)
+                && !voucher.batches.contains(batch)
+            {
+                voucher.passed_over_until = now + PASSED_OVER_FOR;
+            }
+        }
     }
 
     /// Forgets the word of validators that have gone.
@@ -120,6 +142,32 @@ mod tests {
             vouchers.hear(members[0], batch, NOW);
             assert!(vouchers.is_vouched(batch, &committee));
         }
+    }
+
+    #[test]
+    fn a_checker_that_vouches_only_for_junk_is_seldom_waited_for_and_no_other_is_blamed() {
+        let ids = ids(7);
+        let committee = Committee::new(&ids).unwrap();
+        let [me, origin, liar] = [ids[0], ids[1], ids[2]];
+        let mut vouchers = Vouchers::default();
+        let mut in_vain = 0;
+        for number in 0..600 {
+            let now = NOW + Duration::from_millis(50) * number;
+            let batch = Digest::of("test", &number);
+            for peer in &ids[1..] {
+                vouchers.hear(*peer, if *peer == liar { Digest::ZERO } else { batch }, now);
+            }
+            if !vouchers.is_worth_awaiting(me, origin, batch, &committee, now) {
+                continue;
+            }
+            if checkers(origin, batch, &committee).any(|checker| checker == liar) {
+                vouchers.time_out(origin, batch, &committee, now);
+                in_vain += 1;
+            }
+        }
+        assert!((1..=3).contains(&in_vain), "{in_vain} waits in 30 s");
+        let is_passed_over = |peer| vouchers.0[peer].passed_over_until > Duration::ZERO;
+        assert_eq!(Vec::from_iter(ids[1..].iter().filter(|peer| is_passed_over(*peer))), [&liar]);
     }
 
     #[test]
