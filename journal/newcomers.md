@@ -48,3 +48,24 @@ Past the break the mint signs a third of what it can. Over half of a validator's
 | One note first, when the invitation has an exit | A third of the urgent work. A user who turns out to need two hops would wait about 4 s more. |
 | Wallets that back off for longer when all validators are busy | An end to the collapse, probably. |
 | Interpolating with small integers, and asking only a quorum | A third of the mint's arithmetic, by our count. |
+
+## With fewer notes
+
+Regular users now need [3 to 4 notes a channel](fewer-notes.md), and the model follows that. The mint interpolates with small integers and decodes no point twice, which is a quarter of its arithmetic by our count. A spend's purchase key is found while it is checked,
+and not on the ledger's one thread. And a validator no longer looks at every parked transaction ten times a second, under the lock that all requests need.
+
+The machines were as above, but their hosts were crowded: the old build did much worse on them than in the table above. So only these rows compare with each other. One run each, beside 1,400 regular users a second.
+
+| Newcomers a second | Build | First byte: median | Had one when the run ended | Regulars served | Notes a second |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 | Old, taking three notes first | 26 s | 64% | 9% | 5,000 |
+| 2,000 | New | 13 s | 88% | 51% | 8,200 |
+| 2,000 | New, and wallets wait 3 times as long before each further validator (not kept) | 15 s | 82% | 47% | 8,000 |
+| 2,000 | New, with the public port on 2 threads of its own (not kept) | 35 s | 52% | 33% | 5,600 |
+| 1,200 | New | 6.7 s, and 11.7 s for 95% | 100% | 99% | 8,800 |
+| 2,500; 5,000 | New, without the last two changes | None | 47%; 21% | 29%; 10% | 7,100; 6,300 |
+
+**The aim is still missed: on those machines it breaks just under 1,200 a second.** BLS arithmetic is 57% of a validator's time, about 2 ms for each newcomer, who takes 10 notes and spends 4.
+
+We do not think that 8 such cores can serve 5,000. Even two notes, signed and spent, take about 0.8 ms of every validator, which is 4 cores before any request is read. What would help next, in order: put off a newcomer's stock of seven notes while the ledger is slow;
+give only channel-sized notes priority, since regular users' change now counts as urgent too; and ask only a quorum to sign.

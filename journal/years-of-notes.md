@@ -23,6 +23,9 @@ A set that errs for 1 stranger in `2^k` takes at least `k` bits a member, and a 
 about. So 300 GB needs one note for each channel, **and** no record of issued notes, **and** some good notes refused. Without that record a seed phrase restores nothing older than it, which is
 the user's year. That is why the aim is missed. Founders who want 300 GB at one note a channel can set `redeem_generations` to 7.
 
+**Since then** wallets [round their change up](fewer-notes.md). A channel takes 3.2 to 3.6 notes and one deposit, which is 7.4 to 8.2 records: **5.4 to 6 TB** a year. The floor for that many notes is 0.75 TB, so 300 GB is still out of reach.
+With today's records it would take `redeem_generations` of 1.
+
 ## What was considered
 
 | Option | Outcome |
