@@ -12,12 +12,12 @@ Every figure is from one run, on virtual machines joined by tunnels.
 | --- | --- | --- |
 | Joining: a prefix certificate, a bond, an announcement | 5 to 8 ms of every validator | 200 to 320 core-seconds each |
 | Handshakes at a validator, when sockets are scarce | 440 a second (swarm); 60 to 100 (live, 4,000) | About 900 a second |
-| A validator's processor | 0.5 core (swarm); 0.42 and 0.57 while probing (live, 2,000 and 4,000) | 3 to 4 cores, by a line through two points |
+| A validator's processor | 0.5 core (swarm); 0.42 and 0.57 while probing (live, 2,000 and 4,000) | See [what breaks next](#what-breaks-next) |
 | A validator's memory | 0.6 GiB (swarm); 0.31 (live, 2,000) | Under the full form's 2.8 GiB |
 | The draw | Relays never fetch it; only probers do | About 3 MB for each prober, by the size of a row |
-| A prober's duties | 900 relays an epoch at every scale | The same, but see [the cold start](#what-breaks-next) |
+| A prober's duties | 900 relays an epoch at every scale | The same, but see [the cold start](#the-cold-start) |
 | A relay's process in the lab | 23 MB of its own before it starts, at full size | 2.2 GB for a host of 80 |
-| The lab's record and observations | 143 and 64 MB (live, 2,000 relays, 3 epochs) | About 6 GB and 1 GB; the record packs to 0.28 |
+| The lab's record and observations | 371 and 143 MB (live, 2,315 relays, 5 epochs). The first host checked them in 12 s and 0.9 GB | Up to 6.4 GB and 2.5 GB, 4 minutes and 16 GB |
 
 ## Sockets
 
@@ -66,31 +66,105 @@ That needs one clock. Hosts drifted apart by up to 143 ms in 55 minutes, which c
 | 2,033; 50 | Final | 39 to 85% | 15%; 0.94 | 3.6 s, 3.6 s |
 
 The two runs that finished broke no promise and were not void. The last had 7 validators of 2 cores, 1,170 sockets each for 2,033 relays and 2,000 users who could call them,
-and the leader killed a second before the judged epoch's end. It was shortened to two epochs of 270 s. **So 80 relays to a core is too many, and 40 is enough**, at 50 hosts.
+and the leader killed a second before the judged epoch's end. It was shortened to two epochs of 270 s. So 80 relays to a core is too many. We concluded that 40 is enough, which [was wrong](#rehearsals-of-the-whole-scenario).
 
 By reading we also found, and mended: hosts gave up on the first after 900 s, which a drain can take; all relays started at one instant; every relay sent the lab
 samples of its flows; hundreds of hosts waited for the first one's last checks; and one table took quadratic time.
 
+## The cold start
+
+A score needs long pulls, and here all 40,000 relays are new at once. Three pulls of 26 s at a mean of 18 Mbps come to 55 Tbit, and 400 probers of 150 Mbps have 11.6 Tbit an epoch for pulls.
+Any launch or mass rejoin meets this. `driftway.toml`'s live form does too, with 2.7 epochs' worth of pulls.
+
+| Option | Scored in the first epoch of probing | Verdict |
+| --- | --- | --- |
+| Whole pulls, as many as fit | 18%, then 42% and 65% | What we had. |
+| Two pulls for a first score | 27%, by arithmetic | Too little, and one liar could ruin a score. Not built. |
+| A first score from short probes | All | A token bucket would score its peak. Not built. |
+| Pace each pull at a fair share | Nearly all | As sound as the next, but needs pacing at every measurer, and takes a relay's users' link for the whole 26 s. Not built. |
+| The ledger sets a limit in the roster | Nearly all | Changes consensus, and has to guess each prober's spare link. Not built. |
+| **Ask for fewer bytes, and read them over the whole length of a pull** | 98.7%, 98.8% and 98.6%, at about 2 Mbps | Chosen. Only probers change. |
+
+A *limited pull* is exactly a pull of a relay that claims the limit. So it is as sound as any other, and a token bucket gains no more than it could by choosing that claim. `shaped_links.py` passes as before, though its probers
+are never short enough to limit a pull. Each prober finds its own limit by max-min fairness. Whether to limit at all is judged from the roster, so that slow probers do not outvote fast ones.
+
+We had expected scores to climb by themselves as budget came free. They do not: pulls do not add up, so sharing fairly again gives the same 2 Mbps again. The second round has to be whole pulls for a few, and the existing order suits it,
+as those that earn most go first. About 15% get theirs in each epoch. So the median score was still 0.34 of the link after four epochs of probing, while relays with a score had almost no pay held.
+A limited pull is work done twice, so it is used only when whole ones would take over two epochs.
+
+Two faults showed only live:
+
+- **A tenth of the relays lost their quorum in the next epoch** (108 of 1,017). Pulls were given all that short probes' bookings left, and bookings at random times do not pack. With slack of half the short probes' time, none did.
+- **A relay that gets only one of its first three pulls waits behind everyone.** It is no newcomer any more, and has been paid nothing, so it has the lowest priority. That was 5 relays of 2,300, but they held 4/5 of the pay that
+  was held at the end, and cost the run its target. This is not mended. The roster should call a relay new until it has a sustained rate.
+
+## Retries
+
+A relay that got no answer asked every validator again within 0.7 to 3 s, on new connections. A budget of retries as a share of calls does little here, since each relay makes so few. So:
+
+- A route that a validator turns away does not dial again for 0.5 to 6 s, whoever asks. A validator that is dead is still dialled freely, since that harms nobody, and failover is as quick as before.
+- Being turned away does not hasten the next hedge.
+- Each node has its own order of validators. Before, all of a dead leader's relays turned to the same next one.
+- Probers wait for an epoch's end with a small request. Their wait for the draw had been hedged to every validator, each of which then sent all 3 MB. They also spread their downloads over 2 to 6 s, after the payouts.
+- A validator verifies announcements outside the directory's lock, and when sockets are scarce keeps no connection that has only announced.
+
+The payout wait with the leader killed was 3.2 to 3.4 s, against 3.6 s before.
+
+**This does not cure overload.** By mistake we gave validators of one core, with a tenth of the sockets, the full run's rate of joining: 300 relays and 67 users a second. Each relay then dialled each validator only once in 5 s, as designed, but the validators
+were still at 100% when we stopped them three minutes later. The same happened with 18 relays and 67 users a second. Our guess is the prefix certificates: each needs a quorum to hear from the same relay, and each one that is open asks its peers again every 2 s.
+A relay now backs its registration off for up to an eighth of an epoch. We have not run that overload again. Bounding the open signatures would let a few callers who reach only one validator block all joining.
+
+## Rehearsals of the whole scenario
+
+Each has the full run's 80 relays, 100 users and 0.8 probers to a host. Datagrams were split as if there were 500 hosts, by a patch that is not kept. In the last two the validators' sockets were scaled down too, and so was
+`all_port_us_per_s`, from 5,000,000. *Behind* is the share of the time that voids a run above 5%. The machines were shared with other tenants, who took 30 to 50% of the processors' time from some hosts for minutes on end.
+
+| Relays; hosts | Busy in epoch 2: median, worst | Behind: worst | Scored in epochs 2, 3 | Payout wait, leader killed: 99%, longest | End |
+| --- | --- | --- | --- | --- | --- |
+| 1,033; 12 of 2 cores | 61%, 78% | 1.3% (19% in epoch 1) | 89% | 3.2 s, 3.2 s | Stopped, for the lost quorums |
+| 3,555; 43 of 2 cores | 66%, 89% | 11%, and 20% in epoch 3 | 98%, 96% | 3.4 s, 3.8 s | Would have been void. Five machines were lost, the first among them |
+| 2,315; 28 of 3 cores | 41%, 90% | 3.8% over both epochs | 98%, 97% | 3.4 s, 3.5 s | Not void, and no promise broken |
+
+Those shares count relays that had left. The last run's report:
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| `scored_share` | 0.997 | 0.95 |
+| `honest_pay_share` | **0.989** | 0.99 |
+| `cheater_score_ratio` | 0.32 | 1.05 |
+| `payout_wait_p99_s`, `payout_wait_max_s` | 3.4, 3.5 | 5, 30 |
+| `validator_rss_gib` | 0.36 | 6 |
+
+The cheaters' ratio is low because most scores are: `honest_score_p50` was 0.23. Probes took 15 link-seconds an epoch, against a budget of 6 for a network that is not being launched.
+
+**We did not make the full run.** Its budget allowed 2 cores a host, and with 3 of 43 such hosts behind, 500 would have been void for certain.
+
+A host's time goes to relays (37%), the lab's internet (16%), users (12%), the tunnel between machines (10%) and the prober (8%), and over half of it is in the kernel. No function in our program takes over 2% of its time. What we tried:
+
+| Change | Effect |
+| --- | --- |
+| Up to 6 segments in a packet on slow links | From 2.4 to 3.6 kB a packet, and perhaps a tenth less load. |
+| Packets moved every 3 ms; idle relays wake less often | Not measured apart. |
+| Probers go to the hosts that are fastest at the start | Little. Other tenants come and go, and in the last run the fastest host became the worst. So we did not deal relays by speed. |
+| The lab's internet at real-time priority | It had been waiting behind the nodes that it woke, for a fifth of the time. On a host that was 90% busy in both epochs, its lag fell from 6.7% to 1.0%. We set this by hand, half way through the last run's epoch 2. |
+
+The first host now tells how each epoch went while the run goes on, and hosts keep their paths warm. A lost host's relays are left out, and the checks that can do without its record are still run. We tried that by killing one of three hosts.
+
 ## The full run
 
-508 hosts with 4 GiB a core: the first has 8 cores and watches, the next 7 have 8 cores and a validator each, and 500 have 2 cores. On each, with 20,000 open files:
+508 hosts with 4 GiB a core: the first has 8 cores and watches, the next 7 have 8 cores and a validator each, and 500 have 3 cores. On each, with 20,000 open files:
 
-    sudo tollgate-lab run scenarios/forty-thousand.toml --form live --out /var/tmp/run --hosts HOST,... --host-index N
+    sudo tollgate-lab run scenarios/forty-thousand.toml --form live --out /var/tmp/run --one-quiet-epoch \
+        --tune validator.rate_limits.all_port_us_per_s=5000000 --hosts HOST,... --host-index N
 
-That is 1,064 cores for 25 or 30 minutes, as the drain takes one epoch or two: 440 or 530 core-hours, and 18 for each minute that the hosts take to start.
-The 500 end first, and can be given back while the first host checks the record.
+That is 1,564 cores for 26 minutes: 680 core-hours, and 26 for each minute that the hosts take to start. The 500 end first, and can be given back while the first host checks the record.
+The tuning is a precaution. We reckon that serving 40,000 relays' connections takes 1.3 of the 2 cores that the default allows.
 
 ## What breaks next
 
-1. **The cold start, for certain.** A score needs long pulls, and here all 40,000 relays are new at once. Three pulls of 26 s at a mean of 18 Mbps come to 55 Tbit.
-   400 probers of 150 Mbps have 11.6 Tbit an epoch for pulls. At a fiftieth, 18%, 42% and 65% were scored after one, two and three epochs of probing, and at a twentieth 15% and 40%.
-   So `scored_share` (0.44 at a fiftieth) and `honest_pay_share` (0.60; the rest is held, not lost) will miss on any hardware. A network that replaces 5% an hour never meets this. It takes
-   about four more epochs of warm-up, or a rule that gives a capped score before the pulls.
-2. **Retries in overload.** A relay that gets no answer asks every validator, and asks again within 0.7 to 3 s: for its payout, the ledger's time and its announcement.
-   With more relays than sockets, each try is a new connection. The swarm made 28,000 a second. 40,000 relays that joined in 150 s, on the same 8 cores and with the old rule,
-   brought the validators to a standstill. A halt of the ledger would do the same to real ones, and is untested at this size. A budget of retries in the uplink, or QUIC, is the next step.
-3. **More hosts, smaller batches.** From 10 hosts to 50, at 80 relays each, the mean load rose from 78% to about 87%, with a newer build too. We do not know what 500 do.
-   A network that sets up its paths between hosts on demand may also delay connections.
-4. **One lost host** of 508 loses its part of the record, and then the checker is not run.
-5. **The draw** is 170 MB from each validator, at the moment when it answers payouts. That grows with the square of the scale, so no rehearsal felt it.
-6. **The first host** has checked 143 MB of record, in a few seconds. It has never checked 6 GB.
+1. **Validators' processors.** With the lab's networking, a validator's host used 0.4 to 0.5 cores at 1,000 relays, 0.6 to 0.9 at 2,300 and 0.7 to 1.1 at 3,500, and about 1.6 times that as probers open their channels. A straight line gives
+   6 to 9 cores at 40,000. Batching should bend it, as the full form carries more channels on 2.7 cores. But if 8 are too few, overload may not clear. A quarter of the scenario with validators of 2 cores would tell.
+2. **The worst of 500 hosts.** The worst of 28 was 90% busy, where 95% is void, and its ordinary threads were kept waiting for up to 3%. On shared machines, we think it likelier than not that one of 500 goes over.
+3. **Lost hosts.** We lost 5 of about 90 machines in the day's rehearsals, 4 of them at once. The run survives that, but its report is then incomplete. It does not survive losing the first host.
+4. **`honest_pay_share`**, until relays with one pull stop waiting. Relays that leave before their first score also leave about 0.2% held.
+5. **Paths among 500 hosts**, and the draw at its full size. No rehearsal had over 58 hosts.
