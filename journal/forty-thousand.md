@@ -96,7 +96,7 @@ Two faults showed only live:
 
 - **A tenth of the relays lost their quorum in the next epoch** (108 of 1,017). Pulls were given all that short probes' bookings left, and bookings at random times do not pack. With slack of half the short probes' time, none did.
 - **A relay that gets only one of its first three pulls waits behind everyone.** It is no newcomer any more, and has been paid nothing, so it has the lowest priority. That was 5 relays of 2,300, but they held 4/5 of the pay that
-  was held at the end, and cost the run its target. This is not mended. The roster should call a relay new until it has a sustained rate.
+  was held at the end, and cost the run its target. The roster now calls a relay new until it has a sustained rate. No live run has had that change.
 
 ## Retries
 
@@ -166,5 +166,5 @@ The tuning is a precaution. We reckon that serving 40,000 relays' connections ta
    6 to 9 cores at 40,000. Batching should bend it, as the full form carries more channels on 2.7 cores. But if 8 are too few, overload may not clear. A quarter of the scenario with validators of 2 cores would tell.
 2. **The worst of 500 hosts.** The worst of 28 was 90% busy, where 95% is void, and its ordinary threads were kept waiting for up to 3%. On shared machines, we think it likelier than not that one of 500 goes over.
 3. **Lost hosts.** We lost 5 of about 90 machines in the day's rehearsals, 4 of them at once. The run survives that, but its report is then incomplete. It does not survive losing the first host.
-4. **`honest_pay_share`**, until relays with one pull stop waiting. Relays that leave before their first score also leave about 0.2% held.
+4. **`honest_pay_share`**, if the change for relays with one pull is not enough. Relays that leave before their first score also leave about 0.2% held.
 5. **Paths among 500 hosts**, and the draw at its full size. No rehearsal had over 58 hosts.

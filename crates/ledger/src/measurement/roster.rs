@@ -93,11 +93,12 @@ pub(super) fn fill_in(
         relay.pulls = if may_order { budgets.allow(params, relay.tag, wanted) } else { 0 };
 
         let mut found = pulls::sustained(history);
-        if found == Rate::ZERO || relay.pulls > 0 {
+        // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.
+        relay.newcomer = found == Rate::ZERO;
+        if relay.newcomer || relay.pulls > 0 {
             found = found.max(history.majority_bps);
         }
-        relay.newcomer = found == Rate::ZERO;
-        let expected = if relay.newcomer { FASTEST_NEWCOMER } else { found };
+        let expected = if found == Rate::ZERO { FASTEST_NEWCOMER } else { found };
         relay.expected = expected.max(SLOWEST).min(relay.claim);
         relay.priority = priority(record);
     }

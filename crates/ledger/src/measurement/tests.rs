@@ -120,6 +120,15 @@ fn one_pull_makes_no_score() {
 }
 
 #[test]
+fn a_relay_is_a_newcomer_until_it_has_a_sustained_rate() {
+    let mut world = World::new(&[0]);
+    world.epoch(|_, place| (place > 1).then(|| report(100, 100)));
+    let relay = world.begin().roster().relays[0];
+    assert_eq!((relay.newcomer, relay.expected), (true, Rate::mbps(100)));
+    assert!(!World::established().begin().roster().relays[0].newcomer);
+}
+
+#[test]
 fn a_burst_allowance_raises_no_score_and_brings_no_more_pulls() {
     let mut world = World::new(&[0]);
     world.link(160, 20);
