@@ -96,13 +96,9 @@ pub fn act(
     }
     // The sweep of a large network takes minutes, and needs only the validators.
     let settled = testbed.observer.settled().clone();
-    let mut patience = TIME_TO_FINISH;
     if here == 0 || testbed.machines().any(|machine| matches!(machine.member, Member::Validator(_)))
     {
-        if !barrier(&testbed, "read", TIME_TO_FINISH)?.is_empty() {
-            // Those that are not lost have had all that time to hand in.
-            patience /= 6;
-        }
+        barrier(&testbed, "read", TIME_TO_FINISH)?;
         testbed.coordinator.agree("swept", || testbed.observer.sweep())?;
     } else {
         testbed.coordinator.post(&reached("read", here), &())?;
@@ -118,7 +114,7 @@ pub fn act(
     let lost = testbed.coordinator.missing_hosts(
         layout.hosts,
         |host| format!("notes of host {host}"),
-        patience,
+        TIME_TO_FINISH,
     );
     if !lost.is_empty() {
         let all = &testbed.setup.all;
