@@ -23,6 +23,7 @@ Failures are too rare to compare designs by. So we used `--redraw` on the seeds 
 
 **Why the download window starts unlimited.** The upload window starts at 128 KiB and doubles. For downloads that would add round trips to every large transfer after a pause, and would
 lower a short probe's reading. So this one shrinks only once bytes have waited 2 s. It is for each stream, so that an application which stops reading holds up no other.
+The first version summed the streams' queues, and a review found that it took a cancelled download for one. It now counts only streams that are still being read.
 
 **Why seed 61 was not fixed by waiting longer.** Not taking a timeout for evidence makes a connection to a blocked exit last 40 s, which [two tests forbid](last-failing-seeds.md#causes).
 More tries in the same 10 s make the evidence better, and cost only SYNs.
@@ -54,13 +55,27 @@ The backlog rule and a steeper form of *h* also failed the scheduler's tests of 
 | "transport: start a redial each second, …" | 120 of the same | 5 |
 | With the first record, too | 3,803: 0 to 199, and from 20,000 and 23,000 | 1: `Interruption` in 24732 |
 | "session: leave a first hop that crawls …" | 8,715 of 0 to 9,999, and 298 from 30,800 | 3: 4804, 7837, and `Stall` in 9088 |
+| "session: take no cancelled or paused download for a queue" | 0 to 9,999 | **3**: `Stall` in 5041, `Hang` in 5440, `Lockout` in 5520 |
+| The same | 50,000 to 54,999, never run before | **2**: `Stall` in 51748, `Lockout` in 53709 |
+
+**The goal of none is not met.** 5 in 15,000 fail where 6 did, which is no measurable change, though the hard seeds' redraws fail less. Each draw finds other rare cases.
+No seed broke a property on money, bytes or exposure. A seed's longest stall is 8.3 s at the 95th percentile and 11.3 s at the 99th.
 
 Over seeds 0 to 199, the 95th percentile of small transfers went from 7.3 to 6.4 s, and of large ones from 72 to 64 s. Others' changes to paths and the wallet came in between.
 No rule of the checker changed, and all planted bugs are still found.
 
 ## What is left
 
-**A first hop with 0.3 to 0.4 Mbps for 10 to 16 busy users.** About a quarter of the redraws of 4901, 5041 and 9088 still stall a two-hop user for over 30 s, so expect one or two such seeds in 10,000.
+We read these four only as far as the table says.
+
+| Seed | What happens |
+| --- | --- |
+| 53709 | A two-hop newcomer's two first hops are both cut off from the validators. It retries its exits' openings for a minute and dials no other relay. This looks like a bug in `converted_exits` or in the flag that it reads. |
+| 5520 | A two-hop user's two first hops are cut off from its three exits for 57 s. It keeps trying to resume, and never makes one of those exits a first hop. |
+| 51748 | A first hop dies while the exit has 0.7 Mbps and loses 15% each way. No attempt to resume gets through in 24 s. |
+| 5440 | One hop. The exit is cut off for 25 s and then squeezed to 0.3 Mbps. One stream stays silent for 90 s while another finishes. |
+
+**A first hop with 0.3 to 0.4 Mbps for 10 to 16 busy users.** About a quarter of the redraws of 4901, 5041 and 9088 still stall a two-hop user for over 30 s.
 The user's share is about 1 kB/s, and building two hops and fetching a first byte takes about 10 kB and a dozen round trips. In the runs that we counted, the link still dropped 20 to 45% of what it was offered:
 
 - Users' ledger requests took a sixth to a quarter of the link. Each is padded to 2 KiB each way, none waits for the scheduler, and the half that goes to validators is not counted as overhead.
