@@ -21,7 +21,7 @@ use crate::mempool::recent::RecentDigests;
 pub const VOUCHED_WITHIN: Duration = Duration::from_millis(250);
 /// Under a flood every validator vouches dozens of times in this long. One that has not is not waited for.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
-/// Nor is one that was lately waited for in vain, whatever it has said since. So a liar causes one wait in 40.
+/// Nor is one that was lately waited for in vain, whatever it has said since. So a liar causes one wait in 40 for each origin.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
 
 /// What each peer has vouched for lately.
@@ -32,7 +32,8 @@ pub struct Vouchers(BTreeMap<ValidatorId, Voucher>);
 struct Voucher {
     batches: RecentDigests,
     last_heard: Duration,
-    passed_over_until: Duration,
+    /// For each origin apart, since the origin may be the liar, and have kept its batch from this peer.
+    passed_over_until: BTreeMap<ValidatorId, Duration>,
 }
 
 /// Whether a batch has receipts, and none is forged.
@@ -70,7 +71,9 @@ impl Vouchers {
     ) -> bool {
         let is_at_work = |peer: ValidatorId| {
             self.0.get(&peer).is_some_and(|voucher| {
-                (voucher.passed_over_until..voucher.last_heard + SILENT_AFTER).contains(&now)
+                let passed_over_until = voucher.passed_over_until.get(&origin).copied();
+                (passed_over_until.unwrap_or_default()..voucher.last_heard + SILENT_AFTER)
+                    .contains(&now)
             })
         };
         self.has_vouched(origin, batch)
@@ -89,7 +92,7 @@ impl Vouchers {
             if let Some(voucher) = self.0.get_mut(&checker)
                 && !voucher.batches.contains(batch)
             {
-                voucher.passed_over_until = now + PASSED_OVER_FOR;
+                voucher.passed_over_until.insert(origin, now + PASSED_OVER_FOR);
             }
         }
     }
@@ -97,6 +100,9 @@ impl Vouchers {
     /// Forgets the word of validators that have gone.
     pub fn retain_peers(&mut self, committee: &Committee) {
         self.0.retain(|peer, _| committee.contains(*peer));
+        for voucher in self.0.values_mut() {
+            voucher.passed_over_until.retain(|origin, _| committee.contains(*origin));
+        }
     }
 
     fn has_vouched(&self, peer: ValidatorId, batch: Digest) -> bool {
@@ -166,8 +172,31 @@ mod tests {
             }
         }
         assert!((1..=3).contains(&in_vain), "{in_vain} waits in 30 s");
-        let is_passed_over = |peer| vouchers.0[peer].passed_over_until > Duration::ZERO;
+        let is_passed_over = |peer| !vouchers.0[peer].passed_over_until.is_empty();
         assert_eq!(Vec::from_iter(ids[1..].iter().filter(|peer| is_passed_over(*peer))), [&liar]);
+    }
+
+    #[test]
+    fn an_origin_that_withholds_its_batches_spoils_the_sharing_of_no_others() {
+        let ids = ids(7);
+        let committee = Committee::new(&ids).unwrap();
+        let [me, origin, liar] = [ids[0], ids[1], ids[2]];
+        let batches = || (0..20).map(|number| Digest::of("test", &number));
+        let mut vouchers = Vouchers::default();
+        for batch in batches() {
+            for peer in &ids[1..] {
+                vouchers.hear(*peer, batch, NOW);
+            }
+        }
+        let awaited = |vouchers: &Vouchers, origin| {
+            let is_awaited =
+                |batch: &Digest| vouchers.is_worth_awaiting(me, origin, *batch, &committee, NOW);
+            batches().filter(is_awaited).count()
+        };
+        let before = awaited(&vouchers, origin);
+        vouchers.time_out(liar, Digest::ZERO, &committee, NOW);
+        assert!(before > 0);
+        assert_eq!([awaited(&vouchers, origin), awaited(&vouchers, liar)], [before, 0]);
     }
 
     #[test]
