@@ -73,6 +73,12 @@ and four clients downloading throughout:
 | The validator that was left behind | Warned three epochs ahead, stopped at the switch, and caught up once upgraded. The log then ran on its vote. |
 
 Two earlier runs had four relays and one site. Both credited every byte that they checked, but one failed because a restarted relay got no more traffic: a client uses three relays, and keeps a site on one exit.
+Going down to three relays was judged weaker, so there are four again, and each upgraded one is stopped once more so that clients use the spare.
+
+Two runs of that form failed: 2 and 3 downloads were reset at the instant when a stopping exit's drain ran out. A devnet drains for 2 s, and eight downloads on one relay take 2.6, so that is the likely cause.
+An exit ends whatever outlasts `drain_seconds`, so the test asked for what nobody promises. The relays now get the default of 10 s, and must finish within it. A second reader accepted the change.
+The next run, from before that last assertion, had 1,775 whole downloads and none failed, with all 3,554,914,061 signed bytes counted once.
+
 The script's first build also took the tree's libraries for the patched copy's, since Cargo names both alike. The copy now has a version of its own.
 
 ## Limits
