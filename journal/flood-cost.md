@@ -60,7 +60,12 @@ We built it for `f + 1` vouchers first, and replaced that in "validator: take on
 `f + 1` is a fifth cheaper, and is sound while fewer than a third lie. But two liars among four could then have forged receipts saved, and so empty their own relays' channels, which they cannot do today. A quorum can forge certificates anyway, so taking
 its word gives nothing away. We chose that. It saves `f / n` of the checking, and nothing while one of four validators is down.
 
-A review then found that a checker could vouch for junk, and so be waited for on every batch for ever. One that is late is now passed over for 10 s. All the runs above are from before that change.
+A review then found that a checker could vouch for junk, and so be waited for on every batch for ever. One that is late is now passed over for 10 s. All other runs here are from before that change. It gives back some of the gain, probably because honest checkers are late too when the cores are full:
+
+| The same cores, in turns | µs a receipt | Times bare | Saved a second |
+| --- | --- | --- | --- |
+| The start of this work | 61.7, 64.8, 64.9 | 2.5, 2.8, 2.7 | 117,000, 113,000, 116,000 |
+| **Now** | 55.9, 55.1, 52.6 | 2.4, 2.3, 2.2 | 127,000, 130,000, 143,000 |
 
 | A machine for each validator, with IFMA; one run each | Vouchers | µs a receipt; bare | Saved a second | Logged twice |
 | --- | --- | --- | --- | --- |

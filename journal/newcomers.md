@@ -65,7 +65,7 @@ The machines were as above, but their hosts were crowded: the old build did much
 | 1,200 | New | 6.7 s, and 11.7 s for 95% | 100% | 99% | 8,800 |
 | 2,500; 5,000 | New, without the last two changes | None | 47%; 21% | 29%; 10% | 7,100; 6,300 |
 
-**The aim is still missed: on those machines it breaks just under 1,200 a second.** BLS arithmetic is 57% of a validator's time, about 2 ms for each newcomer, who takes 10 notes and spends 4.
+**The aim is still missed: on those machines it breaks just under 1,200 a second.** BLS arithmetic is 57% of a validator's time, and each newcomer takes 10 notes and spends 4.
 
-We do not think that 8 such cores can serve 5,000. Even two notes, signed and spent, take about 0.8 ms of every validator, which is 4 cores before any request is read. What would help next, in order: put off a newcomer's stock of seven notes while the ledger is slow;
+We do not think that 8 such cores can serve 5,000. Even two notes, signed and spent, take about 0.8 ms of every validator by our count, which is 4 cores before any request is read. What would help next, in order: put off a newcomer's stock of seven notes while the ledger is slow;
 give only channel-sized notes priority, since regular users' change now counts as urgent too; and ask only a quorum to sign.
