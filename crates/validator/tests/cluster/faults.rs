@@ -119,7 +119,8 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
     let (key, _) = rig.buy(Purpose::Pass).await;
     let filed = async |rig: &Rig, validator| {
         let forgotten = rig.metric(validator, "nullifiers").await == 0;
-        (forgotten && rig.metric(validator, "flushed_nullifiers").await == 3).then_some(())
+        // The note's issue and its spend, the purchase, and the pass's day.
+        (forgotten && rig.metric(validator, "flushed_nullifiers").await == 4).then_some(())
     };
     for validator in 0..4 {
         eventually("the nullifiers to be flushed", async || filed(&rig, validator).await).await;
