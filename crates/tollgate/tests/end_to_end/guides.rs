@@ -96,6 +96,13 @@ impl Drop for Reader {
     }
 }
 
+/// A prober's origin listens on every address, where any outgoing connection could take an
+/// ephemeral port first. So this one is below those, and below the ports of devnets and relays.
+fn origin_address() -> String {
+    let is_free = |port: &u16| std::net::TcpListener::bind(("0.0.0.0", *port)).is_ok();
+    format!("{}:{}", spare_address().ip(), (9_000..10_000).find(is_free).unwrap())
+}
+
 fn address() -> String {
     spare_address().to_string()
 }
@@ -188,7 +195,7 @@ fn every_snippet_in_the_guides_runs() {
     assert!(reader.run("relay", "status").contains("as an exit"));
     assert!(reader.run("v1", "status").contains("protocol   version 1"));
 
-    let origin = address();
+    let origin = origin_address();
     let host = address();
     let api = address();
     reader.run(
