@@ -1,5 +1,7 @@
 # The promises, checked again from outside
 
+There have been two such checks. [The later one](#the-check-of-df48fde) added separate machines and real power cuts.
+
 Someone who wrote none of the code ran the outside checks on the finished program, and read every fault test that had been changed.
 The seeds were chosen beforehand, and nothing was ignored. [The check before this one](final-check.md) was of 172a880.
 
@@ -96,3 +98,88 @@ A fault test may be replaced only by one as strict. We read each change since 04
 | Relay: the scheduler's other tests | Rewritten for a new scheduler, mostly with tighter bounds. One made a probe's rivals pause for less, and the tests of staged bursts now cover that case. |
 
 We did not review the ledger's tests of scoring, the session's tests of metering, which moved with their code, or the relay's tests of the cover site.
+
+## The check of df48fde
+
+Again by someone who wrote none of the code, with seeds chosen beforehand, on a build that was not incremental. No failure was run again to get a pass.
+
+**No money was lost, doubled or made, and no record broke any of the five promises. Two checks failed, and so did a rehearsal. None of these faults is fixed.**
+
+| Failure | What we know |
+| --- | --- |
+| Seed 6303: a client exited as it started | It had only an invitation, its `relays` file was garbled, and all four relays were down for 2.6 s. It gave up after four retries, in about 2 s, with `none of the invitation's relays answered`. Started again, it worked. |
+| Seed 6303: a client bought 9 passes, where the check allows 8 | It was never hurt, and the network has only four relays. The purchases that we traced came while it was avoiding a relay that had failed. Each costs 1 MiB. |
+| The flood, with the generator and four validators on one machine of 8 cores | 117,560 receipts a second against 200,000, at 4.1 times bare verification against 2.5, with no violation. [The published figures](../docs/performance.md) had 32 cores, and we did not repeat them. We also alternated it with the older program, on a machine too noisy to tell: 87,000 and 52,000 for that, and 49,000 for this. |
+| The rehearsal on separate machines, with a slightly earlier build | Of 12 runs of `wallet restore` at once from one address, one exited with `too many requests; try again shortly`. It does not wait out a rate limit. The same workload passed at df48fde, but nothing was changed to make it. |
+
+### On separate machines, with power cuts
+
+The `tollgate` program ran on 12 machines: four validators and four relays with one each, six probers on one, five clients on two, and a sixth client beside the observer. The workload and the judge were the first check's.
+A power cut dropped every write that had not been synced. There were 13 faults in five minutes:
+
+- power cuts of one validator, of all four, of one relay, of all four, of the probers, of clients (twice within 6 s), and of everything but the observer;
+- a split of two validators from two, and one of the validators from everyone else, during which they all lost power;
+- a validator that came back with an empty disk.
+
+| Promise | What the record shows |
+| --- | --- |
+| 1. Receipts | None of 15,092 reads of 85 channels went back. For all six wallets, what was saved equals what was signed, to the byte. |
+| 2. Pay | No channel was overdrawn, no wallet paid for more than passed, and every row adds up. |
+| 3. Epochs | 2,515 reads of 66 epochs agree, and `tollgate verify` accepts them. |
+| 4. Scores | None is above a majority's reports. About half were withheld, since probers were stopped to drain the escrow. |
+| 5. Partitions | None of 253 transfers failed while only the ledger was hurt. Transfers did fail when their own client or relay lost power. |
+| Money | Keys and phrases find every unit. Each wallet's loss is its receipts, fees, dust and whole passes, so rounding change up lost nothing. Of 16 payments and 13 gifts that two people raced for, each arrived once. |
+| A wallet's total | None of 3,384 readings was above its credit less what the ledger had saved. In the rehearsal one was, by 7 MB, just after a power cut, which [is a stated limit](../docs/client.md#limits). An excess smaller than the wallet's fees would not show. |
+
+The slowest recovery took 8.5 s. The probers' machine was lost after the last fault, and its logs with it.
+
+### Vouching under faults
+
+So small a network never vouches. So we ran `surge` in the full form at 0.7 of its size, on 8 cores, with 60 s epochs, no newcomers, its flood of forgeries and its lying validator.
+Within a second of five epochs' ends in a row, we killed the leader, cut all four validators' power, paused one, killed all four, and cut the leader's power.
+
+| Commit | Vouched batches | Acknowledgements checked | Violations | Payout wait: 99%, longest | Honest pay |
+| --- | ---: | ---: | ---: | --- | ---: |
+| f863186 | 893 | 4.4 million | 0 | 4.7 s, 6.1 s | 1.000 |
+| df48fde | 993 | 3.8 million | 0 | 6.2 s, **68.5 s** | **0.9895** |
+
+Every validator's `vouched_batches` rose, and no forged receipt was saved. The liar does not vouch falsely, so only the validator's own tests cover that. Two things in the second run are unexplained:
+
+- **16 relays were paid an epoch late,** all in the epoch at whose end a validator was paused.
+- **One honest relay of 1 Gbps had no score in 7 epochs of 10,** of which the first two had no fault. All the missing pay is its own, 18 GB that was still held at the end. The probers' links were no faster than its own.
+  One of five runs at f863186 also left a relay unscored in most epochs, and paid 0.993.
+
+### The other checks at df48fde
+
+| Check | Result |
+| --- | --- |
+| Random faults, seed 6301 | Passed: 44 faults, 3,573 transfers, and a slowest recovery of 15.4 s |
+| Seed 6302 | Passed: 40 faults, 3,832 transfers, 9.6 s |
+| Seed 6303 | **Failed**, as above, and for nothing else: 56 faults, 3,481 transfers, 25.4 s |
+| Validators' crashes; the main job; cautious exits; a staker who never runs; UDP; pages | All passed. |
+| One download while three first hops die | Passed once, with no stall |
+| The cover site | Passed. A first attempt does not count: nginx lacked a folder, and did not start. |
+| Shaped links | Passed, with judged medians of at most 1.03. The two cases that are not judged read 2.2 (four identities apart) and 5.1 (favouring probes). |
+| `scripts/try-upgrade`, to a next version built from 5580f90 | Passed: no download failed, and 3.6 GB were counted once. It has no power cuts or partitions. |
+| 17 directed experiments, which judge nothing | Clients were served within 4 s of each restart, and eight ways of losing two or three validators' disks lost nothing. In `dark`, where relays' disks are rolled back and wiped with no quorum, 1 MB that a two-hop client had signed was still not saved at the end. |
+
+Not checked from outside: that a pass expires, which takes two days; admission's quotas and the limit on a crowd's first pulls, except as they acted in these runs; privacy; NAT; and the lab's other scenarios.
+
+### Is `surge`'s attack as strong as before?
+
+"lab: give the full form's attackers their own runtime and connections" changes no volume, share of forgeries, timing or address. We reverted it at f863186, and ran both labs on each of two machines, in opposite orders.
+It was `surge` as above with no faults, for four epochs, of which three were flooded. The validators' own counters say what reached them.
+
+| | Before | After |
+| --- | --- | --- |
+| Receipts that attackers sent, millions | 9.8, 9.9 | 12.3, 11.7 |
+| Forged transactions that validators found | 5,607, 5,833 | 6,252, 6,482 |
+| Those from 5 s before an epoch's end to 4 s after, mean of six floods | 770 | 630 |
+| Requests answered in that time, mean and range, thousands | 65 (32 to 88) | 39 (15 to 93) |
+| Payout wait at 99% | 6.4 s, 5.3 s | 4.8 s, 4.5 s |
+| Longest | 6.6 s, 5.5 s | 5.1 s, 4.5 s |
+
+**The attack is as large as before, and the change is fair:** a real attacker shares no runtime or connection with an honest relay. **But it seems to be blunter.** Validators answered about 40% fewer requests around the epoch's end, and the rest later.
+Six floods on each side are few, and we do not know whether the attackers send later or the validators read them later. So a wait of about 5 s may be a second too kind.
+
+Neither lab showed the wait of 125 s at this size. Nor did this change alone remove it: [with it the worst was still 124 s](graces-and-views.md#surge), until stale claims were given a place in the staked queue.
