@@ -10,6 +10,7 @@ use serde_json::json;
 use tokio::time::sleep;
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::{files, process};
+use tollgate_uplink::Backoff;
 use tollgate_wallet::{Invitation, Wallet};
 
 use crate::folder::{FILE, Home};
@@ -109,7 +110,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
                 anyhow::Ok(client)
             }
             server => {
-                let client = Arc::new(Client::start(config.clone()).await?);
+                let client = Arc::new(start_or_rejoin(&config).await?);
                 if let Some(server) = server {
                     server.show(client.clone());
                     show_page(server);
@@ -134,6 +135,21 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     drop(server);
     sweep_notes(client.wallet()).await;
     Ok(client.stop().await?)
+}
+
+/// A newcomer is told at once that its invitation leads nowhere. A client that has joined before, and
+/// has lost its list of relays, waits for the invitation's relays as it would for any others.
+async fn start_or_rejoin(config: &Config) -> Result<Client, StartError> {
+    let mut backoff = Backoff::default();
+    loop {
+        match Client::start(config.clone()).await {
+            Err(error @ StartError::Unanswered(_)) if Access::has_joined(&config.data) => {
+                tracing::warn!("{error}; trying again");
+                backoff.pause().await;
+            }
+            started => return started,
+        }
+    }
 }
 
 /// Tries each invitation that is pasted into the page, until the client starts with one.

@@ -131,6 +131,11 @@ impl Access {
         Ok(access)
     }
 
+    /// Whether a client has saved a list of relays in this folder, even one that is now damaged.
+    pub fn has_joined(data: &Path) -> bool {
+        data.join(Self::FILE).exists()
+    }
+
     /// The ledger.
     pub fn uplink(&self) -> &Uplink {
         &self.uplink

@@ -219,6 +219,34 @@ fn stake_is_bonded_and_set_to_return() {
     );
 }
 
+#[test]
+fn a_user_whose_list_of_relays_is_damaged_waits_for_the_invitations_relays_to_come_back() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
+    let origin = Origin::start();
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let list = Path::new(&phone[1]).join("data/relays");
+    let user = User::start(&net, &phone, &["--invite", link]);
+    wait("the relays to be saved", || list.exists().then_some(()));
+    drop(user);
+    fs::write(&list, "garbled").unwrap();
+    let relays = net.all("relay");
+    for relay in &relays {
+        net.stop(relay, Signal::KILL);
+    }
+
+    let mut user = User::launch(&net, &phone, &[]);
+    wait("a first round of tries to fail", || {
+        assert_eq!(user.process.try_wait().unwrap(), None);
+        fs::read_to_string(&user.node.log).unwrap().contains("trying again").then_some(())
+    });
+    for relay in &relays {
+        net.restart(relay);
+    }
+    user.await_connection();
+    origin.download(&user.node, Proxy::Socks, 1_000_000);
+}
+
 /// The flags that name one person's files.
 type Home = [String; 2];
 
