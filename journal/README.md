@@ -124,6 +124,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, scoring a whole network at its launch, retries, the rehearsals, and what breaks next |
 | [final-check](final-check.md) | A check of the promises under faults, with what did not hold. **Superseded** by [promise-check](promise-check.md). |
 | [promise-check](promise-check.md) | The promises checked again from outside, and a verdict on each fault test that was changed |
+| [live-scenarios](live-scenarios.md) | Eight live scenarios at full size, with every target beside its figure. Four are missed. |
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
 | [following-the-guides](following-the-guides.md) | What stopped someone who had read only the guides, and what was done about it |
 
