@@ -82,3 +82,9 @@ The user's share is about 1 kB/s, and building two hops and fetching a first byt
 - What sockets held when the link slowed takes the ordinary cut up to 50 s to work off, in the scheduler's model.
 
 Giving the ledger service a share of a congested link is the next thing to try. It needs the lab's stampede as well, since newcomers depend on that service.
+
+## Fixed since
+
+**53709: every exit was waiting for a channel.** The user had shaken hands with both undialled exits through a first hop, which then lost the validators. A relay with a session
+behind a first hop could not be dialled, and these sessions waited for their channels for ever, so `converted_exits` had nothing to offer. The flag that we suspected was right.
+A session that has never shown its relay a channel is now closed, and the relay dialled. One that has shown a channel still bars the dial: if it ended just as the dial came, the exit could join the two.

@@ -552,15 +552,18 @@ impl Pool {
 
     fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
         let id = SessionId(self.take_id());
-        let resumes = self.session_with(relay);
         let is_first_dial = via.is_none() && !self.relays[&relay].history.is_dialled;
         if is_first_dial {
             self.relay_mut(relay).history.is_dialled = true;
             self.is_ledger_unreachable = false;
-            if self.settings.hops == Hops::Two && self.funds.prepaid.remove(&relay) {
+        }
+        if is_first_dial && self.settings.hops == Hops::Two {
+            self.close_all(relay, Closing::Stale, now);
+            if self.funds.prepaid.remove(&relay) {
                 self.actions.push_back(Action::AbandonChannels(relay));
             }
         }
+        let resumes = self.session_with(relay);
         let session = Session {
             relay,
             via,
@@ -591,6 +594,15 @@ impl Pool {
         if why != Closing::Stale {
             let pause = if why == Closing::Draining { self.epoch() } else { Duration::ZERO };
             self.back_off(&session, now).backoff[session.way()].raise_to(pause);
+        }
+    }
+
+    /// Closes a relay's session, and every attempt at one.
+    fn close_all(&mut self, relay: RelayId, why: Closing, now: Instant) {
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            if self.sessions.get(&id).is_some_and(|session| session.relay == relay) {
+                self.close(id, why, now);
+            }
         }
     }
 

@@ -475,7 +475,7 @@ impl Pool {
             return Vec::new();
         }
         let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
-        exits.retain(|exit| self.is_available(exit, false, search));
+        exits.retain(|exit| self.is_eligible(exit, false, search) && !self.knows_client(exit));
         let has_waited =
             self.cut_off_since.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE));
         if !has_waited && !self.is_ledger_unreachable {
@@ -485,6 +485,14 @@ impl Pool {
             exits.retain(|exit| !self.is_hidden_exit(exit));
         }
         exits.into_iter().map(|exit| exit.step(None)).collect()
+    }
+
+    /// Whether a relay has a session that it may have seen a channel on. If that ended just as the client
+    /// dialled, the relay could join the client's address to the channel's destinations.
+    fn knows_client(&self, relay: &Relay) -> bool {
+        let id = relay.candidate.id;
+        self.session_with(id)
+            .is_some_and(|session| self.sessions[&session].funded.is_some() || self.is_prepaid(id))
     }
 
     fn fees_at(&self, relay: &Relay) -> usize {
@@ -515,10 +523,15 @@ impl Pool {
                     None => !self.is_overdue(id, tally.is_urgent, clock),
                 }
         };
+        !self.sessions.iter().any(bars) && self.is_eligible(relay, is_behind_first_hop, search)
+    }
+
+    /// Whether a relay would be available if it had no sessions.
+    fn is_eligible(&self, relay: &Relay, is_behind_first_hop: bool, search: Search) -> bool {
+        let clock = search.clock;
         let cap = self.backoff_cap(self.fees_at(relay) == 0, search);
         relay.candidate.weight > 0.0
             && relay.banned_until.is_none_or(|until| clock.has_reached(until))
-            && !self.sessions.iter().any(bars)
             && self.is_acceptable(relay, search)
             && relay.backoff[usize::from(is_behind_first_hop)].is_over(clock, cap)
     }
@@ -603,11 +616,7 @@ impl Pool {
         if self.session_with(exit).is_none() {
             self.actions.push_back(Action::AbandonChannels(exit));
         }
-        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
-            if self.sessions.get(&id).is_some_and(|session| session.relay == exit) {
-                self.close(id, Closing::Reassigned, clock.now);
-            }
-        }
+        self.close_all(exit, Closing::Reassigned, clock.now);
         self.relay_mut(exit).history.is_dialled = false;
         self.actions.push_back(Action::ForgetDial(exit));
         clock.has_reached(clock.now + Liveness::MIN_TIMEOUT);

@@ -495,6 +495,24 @@ fn with_two_hops_a_newcomer_whose_only_first_hop_cannot_reach_the_ledger_dials_a
 }
 
 #[test]
+fn with_two_hops_an_exit_that_waits_for_its_first_channel_may_be_dialled_to_reach_the_ledger() {
+    let relays = [volunteer(20.0), volunteer(20.0), exit(20.0), exit(20.0)];
+    let mut world = World::new(Hops::Two, &relays, 0);
+    world.run(2 * SECOND);
+    assert_eq!(
+        world.dials.iter().filter(|(_, is_direct)| !is_direct).count(),
+        2,
+        "{:?}",
+        world.dials
+    );
+    assert_eq!(world.channels.len(), 2);
+    world.relays[..2].iter_mut().for_each(|first_hop| first_hop.reaches_ledger = false);
+    world.download("news.example", MB);
+    assert!(world.finish(40 * SECOND).is_some(), "{:?}", world.dials);
+    assert_eq!(world.exposed_downloads, 0);
+}
+
+#[test]
 fn with_two_hops_first_hops_that_were_dialled_to_reach_the_ledger_do_not_stand_in_for_an_exit() {
     for seed in 0..20 {
         let mut world = World::new(Hops::Two, &[exit(20.0); 6], seed);
