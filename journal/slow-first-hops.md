@@ -88,3 +88,8 @@ Giving the ledger service a share of a congested link is the next thing to try. 
 **53709: every exit was waiting for a channel.** The user had shaken hands with both undialled exits through a first hop, which then lost the validators. A relay with a session
 behind a first hop could not be dialled, and these sessions waited for their channels for ever, so `converted_exits` had nothing to offer. The flag that we suspected was right.
 A session that has never shown its relay a channel is now closed, and the relay dialled. One that has shown a channel still bars the dial: if it ended just as the dial came, the exit could join the two.
+
+**5520: a client with money never learnt that it had lost the ledger.** Both first hops were cut off from the exits and the validators. A prepaid exit becomes a first hop only if the ledger
+cannot be reached, but only a failed opening said so, and this user needed no channel. It was already asking the directory for more relays, and now the outcome of that counts too.
+We did not make failing exits reason enough: if the first hops reach the ledger, the exits are more likely down, and dialling them would spend the user's hidden exits for nothing.
+The change draws the seed anew. In the new run the same partition comes, and the user turns an exit into a first hop after 42 s. That is still slow, since the exit's old session must time out first.

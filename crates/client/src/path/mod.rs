@@ -227,6 +227,11 @@ impl Paths {
         self.wake();
     }
 
+    pub fn set_ledger_unreachable(&self, is_unreachable: bool) {
+        self.state.lock().pool.set_ledger_unreachable(is_unreachable);
+        self.wake();
+    }
+
     pub fn count_failure(&self) {
         self.state.lock().failed_connections += 1;
     }

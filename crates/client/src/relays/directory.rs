@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{Discover, Listing, RelayId, Signed, Timestamp};
 use tollgate_session::Liveness;
 use tollgate_session::paths::Discovery;
@@ -107,6 +107,8 @@ impl Directory {
         if let Some(pass) = newest {
             let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
             passes.asked = Some(Instant::now());
+            let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
+            self.paths.set_ledger_unreachable(is_unreachable);
             let has_news = shown.as_deref().is_ok_and(|shown| !self.learn(shown).is_empty());
             // A pass that is not full has shown the whole network, unless a relay hid some.
             let is_exhausted = shown.is_ok_and(|shown| shown.len() < Discover::RELAYS);

@@ -92,7 +92,7 @@ pub struct Pool {
     next_trial: Instant,
     /// Since when no path has been open.
     cut_off_since: Option<Instant>,
-    /// The last opening found no validator by any relay that has been dialled.
+    /// The last opening, or request for more relays, found no validator by any relay that has been dialled.
     is_ledger_unreachable: bool,
     is_directory_exhausted: bool,
     /// Grows while openings fail.
@@ -400,6 +400,12 @@ impl Pool {
     /// Whether the directory seems to have no relays but those that are known.
     pub fn set_directory_exhausted(&mut self, is_exhausted: bool) {
         self.is_directory_exhausted = is_exhausted;
+    }
+
+    /// Whether a request for more relays found no validator. A client with money at every hop opens
+    /// no channel, and has no other way to learn that its first hops are cut off.
+    pub fn set_ledger_unreachable(&mut self, is_unreachable: bool) {
+        self.is_ledger_unreachable = is_unreachable;
     }
 
     /// An attempt has shaken hands.

@@ -513,6 +513,20 @@ fn with_two_hops_an_exit_that_waits_for_its_first_channel_may_be_dialled_to_reac
 }
 
 #[test]
+fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_one_only_if_it_has_lost_the_ledger_too() {
+    for reaches_ledger in [false, true] {
+        let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+        world.relays.push(exit(20.0));
+        world.prepay(2);
+        world.relays[0] = Relay { reaches_ledger, reaches_relays: false, ..world.relays[0] };
+        world.download("news.example", MB);
+        assert_eq!(world.finish(55 * SECOND).is_none(), reaches_ledger, "{:?}", world.dials);
+        assert_eq!(world.exposed.len(), if reaches_ledger { 1 } else { 2 });
+        assert_eq!(world.exposed_downloads, 0);
+    }
+}
+
+#[test]
 fn with_two_hops_first_hops_that_were_dialled_to_reach_the_ledger_do_not_stand_in_for_an_exit() {
     for seed in 0..20 {
         let mut world = World::new(Hops::Two, &[exit(20.0); 6], seed);

@@ -31,6 +31,7 @@ pub struct Relay {
     pub is_known: bool,
     pub port: u16,
     pub reaches_ledger: bool,
+    pub reaches_relays: bool,
     pub is_overloaded: bool,
     pub is_draining: bool,
 }
@@ -44,6 +45,7 @@ pub fn exit(mbps: f64) -> Relay {
         is_known: true,
         port: 443,
         reaches_ledger: true,
+        reaches_relays: true,
         is_overloaded: false,
         is_draining: false,
     }
@@ -280,6 +282,9 @@ impl World {
         self.pool.set_relays(known);
         self.pool.set_directory_exhausted(self.relays.iter().all(|relay| relay.is_known));
         self.pool.set_funds(Funds::new(&self.params, Some(epoch), Amount(1 << 34), &self.channels));
+        if self.pool.discovery() > Discovery::None {
+            self.pool.set_ledger_unreachable(self.opening_outcome() == OpeningOutcome::Unreachable);
+        }
         self.step_downloads();
         self.pool.handle_timeout(self.now);
         while let Some(action) = self.pool.poll_action() {
@@ -372,9 +377,10 @@ impl World {
             State::Blocked => link.via.is_some(),
             State::Down => false,
         };
+        let forwards = |first: &Link| first.is_funded && self.relays[first.relay].reaches_relays;
         is_own_hop_open
             && !link.is_cut
-            && link.via.is_none_or(|via| self.passes(via) && self.links[&via].is_funded)
+            && link.via.is_none_or(|via| self.passes(via) && forwards(&self.links[&via]))
     }
 
     fn step_link(&mut self, session: SessionId) {
