@@ -93,3 +93,7 @@ A session that has never shown its relay a channel is now closed, and the relay 
 cannot be reached, but only a failed opening said so, and this user needed no channel. It was already asking the directory for more relays, and now the outcome of that counts too.
 We did not make failing exits reason enough: if the first hops reach the ledger, the exits are more likely down, and dialling them would spend the user's hidden exits for nothing.
 The change draws the seed anew. In the new run the same partition comes, and the user turns an exit into a first hop after 42 s. That is still slow, since the exit's old session must time out first.
+
+**51748: a stuck attempt barred its way.** The attempt to resume got its TCP connection to the exit, whose kernel cannot cap its backoff. The exit's half of the handshake was then lost
+again and again, with tries at 50, 52, 58, 68 and 77 s. The rule from 24115, that another attempt may start after 11 s, held only for direct ones. It now holds for all.
+The run is the same up to that moment, and the second attempt resumes the session in 1.5 s. It is one more chance and no guarantee, on a link that loses 15% each way.

@@ -175,11 +175,11 @@ impl Pool {
 }
 
 impl Session {
-    /// Whether it is a direct attempt that has outlasted a dial's timeout. Its connection was taken and
-    /// may since have died, with the client's address say, so another dial may start beside it.
+    /// Whether it is an attempt that has outlasted a dial's timeout. Its connection was taken, and may
+    /// since have died or be deep in TCP's backoff, so another dial may start beside it.
     pub(super) fn is_dead_dial(&self, clock: &Clock) -> bool {
         let allowed = 2 * Liveness::MAX_TIMEOUT + Liveness::MIN_TIMEOUT;
-        self.connected.is_none() && self.via.is_none() && clock.has_reached(self.since + allowed)
+        self.connected.is_none() && clock.has_reached(self.since + allowed)
     }
 
     /// Whether its relay has lately said that it is overloaded, or come back from another silence.

@@ -405,6 +405,18 @@ fn a_redial_that_dies_in_its_handshake_does_not_keep_another_from_starting() {
 }
 
 #[test]
+fn a_redial_that_dies_behind_a_first_hop_does_not_keep_another_from_starting() {
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+    world.download("video.example", 5 * MB);
+    world.run(SECOND);
+    world.relays[0].reaches_relays = false;
+    world.run(5 * SECOND);
+    world.cut_forwarded_connections();
+    world.relays[0].reaches_relays = true;
+    assert!(world.finish(12 * SECOND).is_some(), "{:?}", world.dials);
+}
+
+#[test]
 fn a_download_leaves_a_first_hop_that_crawls_for_another() {
     let mut world = busy(Hops::Two, &[exit(20.0), volunteer(20.0), volunteer(20.0)], 0);
     world.routes.clear();

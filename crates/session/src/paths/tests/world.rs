@@ -159,6 +159,13 @@ impl World {
         }
     }
 
+    /// The sessions and attempts that run through first hops go silent for good.
+    pub fn cut_forwarded_connections(&mut self) {
+        for link in self.links.values_mut() {
+            link.is_cut |= link.via.is_some();
+        }
+    }
+
     /// The oldest download's exit is caught cheating.
     pub fn catch_cheating(&mut self) {
         let path = self.downloads[0].place.as_ref().unwrap().0.path;
