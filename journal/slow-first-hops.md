@@ -97,3 +97,8 @@ The change draws the seed anew. In the new run the same partition comes, and the
 **51748: a stuck attempt barred its way.** The attempt to resume got its TCP connection to the exit, whose kernel cannot cap its backoff. The exit's half of the handshake was then lost
 again and again, with tries at 50, 52, 58, 68 and 77 s. The rule from 24115, that another attempt may start after 11 s, held only for direct ones. It now holds for all.
 The run is the same up to that moment, and the second attempt resumes the session in 1.5 s. It is one more chance and no guarantee, on a link that loses 15% each way.
+
+**5440: the model's TCP outwaited Linux's.** An exit's request to the site was lost 7 times, on a kernel that cannot cap its backoff, and the eighth try came after 95 s.
+The exit already sets `TCP_USER_TIMEOUT` to 75 s on that socket, with its keepalives. Linux applies it to unacknowledged data too, and the model applied it only to keepalives.
+On a real kernel, such a socket failed after 77 s, and after 76 s when the link came back at 60. So we corrected the model, and neither the nodes nor the checker changed.
+With that change alone, the seed's hung transfer ends in an error after 77 s. Exits on other systems have no such limit.

@@ -418,13 +418,21 @@ impl Connection {
             rto * (1 << self.timeouts.min(16))
         };
         let longest = self.backoff_limit.map_or(Duration::from_secs(120), |(longest, _)| longest);
-        Some(self.timer_start? + wait.min(longest))
+        let due = self.timer_start? + wait.min(longest);
+        let is_waiting = self.is_established() && !self.outstanding.is_empty();
+        let limit = self.user_timeout().filter(|_| is_waiting);
+        Some(limit.map_or(due, |limit| due.min(self.unanswered_since + limit)))
+    }
+
+    /// Linux's `TCP_USER_TIMEOUT`, which is set along with either option.
+    fn user_timeout(&self) -> Option<Duration> {
+        self.backoff_limit.or(self.keepalive).map(|(_, give_up_after)| give_up_after)
     }
 
     fn handle_timeout(&mut self, now: Duration) {
-        let give_up_after = match self.backoff_limit {
+        let give_up_after = match self.user_timeout() {
             _ if !self.is_established() => CONNECT_TIMEOUT,
-            Some((_, give_up_after)) => give_up_after,
+            Some(give_up_after) => give_up_after,
             None => Duration::from_secs(925),
         };
         self.timer_start = Some(now);

@@ -142,6 +142,33 @@ fn keepalives_keep_an_idle_connection_and_end_one_whose_address_has_gone() {
     assert_eq!(download.error(), Some(ErrorKind::TimedOut));
 }
 
+/// Linux has one `TCP_USER_TIMEOUT` for both, and does not wait out its backoff to apply it.
+#[test]
+fn the_limit_on_keepalives_also_ends_a_connection_whose_data_goes_unanswered() {
+    let mut download = Download::start("bbr", 0.0, false);
+    let address = SocketAddr::new(download.network.lock().address(MachineId(0)), 80);
+    download.machines[0].start(async move {
+        let _stream = TcpListener::bind(address).unwrap().accept().await;
+        std::future::pending().await
+    });
+    let received = download.received.clone();
+    download.machines[1].start(async move {
+        let mut stream = TcpStream::connect(address, None).await.unwrap();
+        stream.keep_alive(Duration::from_secs(5), Duration::from_secs(75));
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        stream.write_u8(0).await.unwrap();
+        let read = stream.read_u8().await;
+        received.lock().1 = read.err().map(|error| error.kind());
+    });
+    download.mbps_over(1);
+    // The link is back long before the next retransmission.
+    download.filter(Filter::Drop, 65);
+    download.mbps_over(10);
+    assert_eq!(download.error(), None);
+    download.mbps_over(2);
+    assert_eq!(download.error(), Some(ErrorKind::TimedOut));
+}
+
 /// Goodput in Mbps, and the percentage of segments that are retransmissions, when so many endless
 /// BBR flows share a link with a round trip of 100 ms.
 fn share_link(mbps: f64, queue_ms: u64, flows: u32) -> (f64, f64) {
