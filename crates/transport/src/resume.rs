@@ -58,6 +58,7 @@ struct Signals {
     waits: AtomicBool,
     is_final: AtomicBool,
     is_broken: AtomicBool,
+    has_heard: AtomicBool,
     changed: Notify,
 }
 
@@ -88,6 +89,11 @@ impl Legs {
     /// Whether the leg has broken, and no other has taken its place.
     pub fn is_broken(&self) -> bool {
         self.signals.is_broken.load(Relaxed)
+    }
+
+    /// Whether any of the peer's stream has been read since the last call.
+    pub fn take_heard(&self) -> bool {
+        self.signals.has_heard.swap(false, Relaxed)
     }
 
     /// Waits until a leg breaks or is replaced. It is for one caller only.
@@ -231,6 +237,7 @@ impl Resumable {
             match self.sequence.expected() {
                 Expected::Payload(most) => {
                     self.sequence.handle_payload(ready!(poll_some(leg, cx, buffer, most))?);
+                    self.signals.has_heard.store(true, Relaxed);
                     return Poll::Ready(Ok(true));
                 }
                 Expected::Framing(most) => {

@@ -135,7 +135,6 @@ impl Driver<'_> {
                 Ok(()) = status.changed() => continue,
                 () = &mut alarm => continue,
             };
-            meter.with(|sessions, id| sessions.handle_heard(id, Instant::now()));
             messages.push(&chunk);
             while let Some(message) = messages.pop().transpose() {
                 match message {

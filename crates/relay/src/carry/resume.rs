@@ -65,6 +65,11 @@ impl Tickets {
 }
 
 impl ResumeEntry {
+    /// Whether the client has sent anything since the last call.
+    pub fn take_heard(&self) -> bool {
+        self.legs.take_heard()
+    }
+
     /// The session has this credit window.
     pub fn handle_credit(&self, window: ByteCount) {
         if window > ByteCount::ZERO {

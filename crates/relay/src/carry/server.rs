@@ -96,6 +96,14 @@ impl Peer {
         self.connected.elapsed()
     }
 
+    /// Any byte shows that the client is there. Its receipts and pings would not do, since on a slow
+    /// way they wait behind its own upload.
+    fn note_arrivals(&self) {
+        if self.ticket.take_heard() {
+            self.meter.with(|sessions, id| sessions.handle_heard(id, Instant::now()));
+        }
+    }
+
     /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs
     /// money. One stream can take only half of it.
     fn size_upload_windows<T: Transport>(
@@ -220,6 +228,7 @@ impl Server {
                     Poll::Ready(Some(Err(_)) | None) => return Poll::Ready(()),
                     Poll::Pending if have_streams_run => return Poll::Pending,
                     Poll::Pending => {
+                        peer.note_arrivals();
                         while let Poll::Ready(Some(is_over)) = tasks.poll_next_unpin(cx) {
                             if is_over {
                                 return Poll::Ready(());

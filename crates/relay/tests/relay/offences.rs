@@ -1,7 +1,11 @@
 //! Users who speak the wire by hand, and badly.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use h2::{RecvStream, SendStream};
+use tokio::io::AsyncReadExt;
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{ByteCount, Params, Receipt, SecretKey};
 use tollgate_relay::Relay;
@@ -61,6 +65,24 @@ impl Cheater {
             streams.push((answer, send));
         }
         assert_eq!(self.hear().await, FromRelay::CreditBlocked(true));
+    }
+}
+
+/// Behind a slow first hop, a client's receipts wait behind a minute of its own upload.
+#[tokio::test]
+async fn an_upload_goes_on_while_its_bytes_arrive_though_no_receipt_does() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let mut user = Cheater::connect(&relay).await;
+    user.attach(user.offer(&world, &world.channel(relay.id(), 3 * MB))).await.unwrap();
+    let sink = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (_answer, mut upload) = user.link.stream(&sink.local_addr().unwrap().into()).await.unwrap();
+    let (mut arriving, _) = sink.accept().await.unwrap();
+    for _ in 0..3 {
+        upload.send_data(pattern(1000).into(), false).unwrap();
+        let forwarded = timeout(Duration::from_secs(10), arriving.read_exact(&mut [0; 1000])).await;
+        forwarded.expect("the upload is paused").unwrap();
+        sleep(Duration::from_millis(800)).await;
     }
 }
 

@@ -39,7 +39,7 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// Uploads are acknowledged at this size, or after this long.
 const ACKNOWLEDGE_BYTES: ByteCount = ByteCount(64 << 10);
 const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(2);
-/// A client pays for an upload as soon as it is acknowledged. One that has said nothing this long
+/// A client pays for an upload as soon as it is acknowledged. One that has sent nothing this long
 /// after may have vanished, so the rest of its upload waits.
 const PAYMENT_DELAY: Duration = Duration::from_millis(500);
 /// Streams that lack credit for this long are not merely waiting for a receipt that is on its way.
@@ -180,7 +180,7 @@ impl Sessions {
         self.sessions.remove(&id);
     }
 
-    /// Something has come on the control stream.
+    /// Something has come from the client, on any stream.
     pub fn handle_heard(&mut self, id: SessionId, now: Instant) {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.heard_at = now;
