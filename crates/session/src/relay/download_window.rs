@@ -16,6 +16,8 @@ use tollgate_runtime::Instant;
 #[derive(Debug)]
 pub(super) struct DownloadWindow {
     size: ByteCount,
+    /// The last round ended with bytes still on their way.
+    was_late: bool,
     round: Round,
 }
 
@@ -35,7 +37,7 @@ impl DownloadWindow {
     const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
     pub fn new(now: Instant) -> Self {
-        Self { size: ByteCount(u64::MAX), round: Round::new(BTreeMap::new(), now) }
+        Self { size: ByteCount(u64::MAX), was_late: false, round: Round::new(BTreeMap::new(), now) }
     }
 
     /// How much more a stream may be sent, when its application has yet to take `unread`.
@@ -67,7 +69,9 @@ impl DownloadWindow {
             ByteCount((gain * round.taken.0 as f64) as u64 / round.streams.len().max(1) as u64);
         // Only a stream that is still being read shows that its bytes are late.
         let is_late = taken.iter().any(|(stream, _)| round.queued.contains_key(stream));
-        self.size = share.max(if is_late { Self::SMALLEST } else { self.size });
+        // A queue makes every round late. A stream that goes on after a pause makes only one so.
+        let is_queue = std::mem::replace(&mut self.was_late, is_late) && is_late;
+        self.size = share.max(if is_queue { Self::SMALLEST } else { self.size });
         let queued = round.streams.iter().filter_map(|&stream| Some((stream, unread(stream)?)));
         self.round = Round::new(queued.collect(), now);
     }

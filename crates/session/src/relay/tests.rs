@@ -161,6 +161,23 @@ fn a_download_that_is_cancelled_or_paused_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn a_download_that_goes_on_after_a_pause_keeps_its_window() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    for _ in 0..3 {
+        pair.send(1, 200_000);
+        pair.take(1, 10_000);
+        pair.wait(100);
+        pair.wait(10_000);
+        pair.take(1, 10_000);
+        pair.wait(100);
+        assert!(pair.relay.room(pair.id, Direction::Down(1)).0 > 200_000);
+        pair.take(1, 180_000);
+        pair.wait(100);
+    }
+}
+
+#[test]
 fn a_client_that_never_signs_gets_no_more_than_its_opening_fee_bought() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);
