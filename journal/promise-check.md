@@ -77,6 +77,7 @@ A fault test may be replaced only by one as strict. We read each change since 04
 | Simulation: a relay counts as dialled once a SYN is sent | A client cannot know whether it arrived. `Exposure` is new and stricter, and has a planted bug. But a two-hop client that needlessly dials its only prepaid exit excuses itself from `Stall`. |
 | Simulation: what a broken connection or a lost first hop had in flight is taken off the funds | The cap is the relay's own formula for its largest window. It is generous: it takes all that the transfer lacked, up to that cap, and never gives it back. |
 | Simulation: channels keep their roles; reachability is sampled as a fault begins; the receive buffer is autotuned | All three are sound, and the bounds of 30, 60 and 90 s have not moved. [Their list](data-plane-simulation.md#where-the-checker-was-wrong) lacks one excuse: a relay that has moved is owed to a user only once that user has found it again. |
+| Simulation: the user timeout ends a connection whose data goes unanswered | The model was wrong, and the checker is as it was. [Its second reading](#the-models-user-timeout) came later than the rest of this page. |
 | The lab's checker, with `identity_cycling` | It excuses only the later keys of a relay that was already marked as a cheat. |
 
 **As strict, or stricter.**
@@ -98,6 +99,27 @@ A fault test may be replaced only by one as strict. We read each change since 04
 | Relay: the scheduler's other tests | Rewritten for a new scheduler, mostly with tighter bounds. One made a probe's rivals pause for less, and the tests of staged bursts now cover that case. |
 
 We did not review the ledger's tests of scoring, the session's tests of metering, which moved with their code, or the relay's tests of the cover site.
+
+### The model's user timeout
+
+"simulation: apply the user timeout to unacknowledged data, as Linux does" turns seed 5440's `Hang` into an error. Someone who did not write it read it, and **kept it**.
+
+- **It is what the program sets.** `keep_alive` always sets `TCP_USER_TIMEOUT` on Linux, and `limit_backoff` sets it only where the kernel can cap its backoff. The model now does the same.
+  Only an exit's socket to a site has keepalives, and both calls give it 75 s.
+- **It is what Linux does.** We gave a loopback socket those options, dropped its packets with a socket filter on its peer, and sent one byte. There was one run for each row.
+
+| Options | The peer hears again | Linux | The model |
+| --- | --- | --- | --- |
+| The exit's, with no cap on backoff | Not in time | Fails after 76.3 s | Fails after 75 s. It was 925. |
+| The same | After 65 s | Fails after 76.3 s | The same, which its new test pins |
+| With the cap | Not in time | Fails after 75.4 s | Fails after 75 s |
+| With the cap | After 65 s | Lives | |
+| No cap and no user timeout | Not in time | Still open after 100 s | |
+
+- **The test asks as much as before.** No bound, workload, seed or excuse changed, and the planted `exit-hangs` is still found.
+
+Two things are unguarded. The model gives up about a second before Linux does, so a silence that would just pass 90 s may just miss it. And every simulated exit is a Linux one:
+elsewhere the program sets no such limit, and 5440's stream could still hang. The old model covered that only by accident.
 
 ## The check of df48fde
 

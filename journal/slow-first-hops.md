@@ -66,7 +66,7 @@ No rule of the checker changed, and all planted bugs are still found.
 
 ## What is left
 
-We read these four only as far as the table says.
+All four in this table are [fixed since](#fixed-since).
 
 | Seed | What happens |
 | --- | --- |
@@ -81,7 +81,7 @@ The user's share is about 1 kB/s, and building two hops and fetching a first byt
 - Users' ledger requests took a sixth to a quarter of the link. Each is padded to 2 KiB each way, none waits for the scheduler, and the half that goes to validators is not counted as overhead.
 - What sockets held when the link slowed takes the ordinary cut up to 50 s to work off, in the scheduler's model.
 
-Giving the ledger service a share of a congested link is the next thing to try. It needs the lab's stampede as well, since newcomers depend on that service.
+Giving the ledger service a share of a congested link was the next thing to try. [It did not help](#seed-9088).
 
 ## Fixed since
 
@@ -102,3 +102,32 @@ The run is the same up to that moment, and the second attempt resumes the sessio
 The exit already sets `TCP_USER_TIMEOUT` to 75 s on that socket, with its keepalives. Linux applies it to unacknowledged data too, and the model applied it only to keepalives.
 On a real kernel, such a socket failed after 77 s, and after 76 s when the link came back at 60. So we corrected the model, and neither the nodes nor the checker changed.
 With that change alone, the seed's hung transfer ends in an error after 77 s. Exits on other systems have no such limit.
+
+A review of these four kept them all. The second has a price: a first hop that is only very slow can also leave a request for relays unanswered, and in one redraw of 9088 a user gave up a prepaid exit behind such a hop.
+[The model's change](promise-check.md#the-models-user-timeout) had a second reading.
+
+**5041: the exit took an uploading client for one that had vanished.** We had blamed ledger requests, which were a fifth of what the first hop sent. But the stalled user's share of that link, 2 kB/s, was all going to its own upload.
+An exit paused an upload when no *control message* came within 0.5 s of an acknowledgement, and those messages stood behind the rest of the upload, in the first hop's window of 128 KiB. So the exit took the bytes in,
+forwarded none and had nothing to say. The client resumed the silent session, and queued the upload again. Now any byte from the client ends the pause. One that has vanished sends none, so its queue is still not forwarded unpaid.
+Of 10 draws of 5041, 3 stalled before and none after. That user's new requests still wait behind its upload, for up to a minute at that rate.
+
+**A paused download shrank its window.** When an application read on after 2 s or more, its round was late, and every stream of the session was cut to as little as 16 KiB.
+A queue makes every round late and a pause only one, so it now takes two in a row, much as CoDel wants a delay to last. We did not simply skip rounds that span a silence, because behind the slowest first hops all of them do.
+An application that reads a little every few seconds is still taken for a queue.
+
+## Seed 9088
+
+It is not fixed. A two-hop client restarts just after its only first hop has fallen from 2.7 to 0.3 Mbps. For 30 s that link is offered 67 kB/s and carries 37, and ledger requests to validators are 7% of the offer.
+Its sockets are still sending what they took in while it was fast, under BBR. At 45% loss every step takes seconds, and the exit's handshake alone takes 10 or more. These are `9088 --redraw 0` to `11`, and none of the changes was committed.
+
+| Added | Failing, of 12 | Mean of the longest stall, s |
+| --- | ---: | ---: |
+| Nothing | 5 | 27.4 |
+| A congested relay forwards 0.7 ledger requests a second, and answers `Busy` to the rest | 7 | 27.6 |
+| A cut of twice the loss over 15% | 3 | 26.5 |
+| Full quanta for any session's first 32 KiB | 4 | 25.5 |
+| Behind an overloaded first hop, a second exit waits 4 times as long, and a silent one is redialled that way only once it crawls | 5 | 25.3 |
+| Sockets change to CUBIC while the link loses over 15% | 4 | 22.7 |
+| All five | 3 | 22.2 |
+
+No count differs beyond chance. CUBIC is the one to try further, since it alone acts on bytes that have already left the scheduler. It would touch probes too, so it needs the lab.
