@@ -21,10 +21,11 @@ use tollgate_session::{Denial, Liveness, Resume, Target};
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::padding::{Padding, StreamOpenings};
+use crate::punch::PunchSocket;
 use crate::resume::{Legs, Resumable};
 use crate::timeout::waking_timeout;
 use crate::tls::ServerInfo;
-use crate::{punch, tcp, tls};
+use crate::{tcp, tls};
 
 /// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
 /// to be dropped closes it.
@@ -76,11 +77,28 @@ impl RelayConnection {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
             Some(rendezvous) => waking_timeout(
                 Self::DIAL_TIMEOUT,
-                punch::call(contact, rendezvous, source),
+                Self::punch(contact, rendezvous, source),
             )
             .await
             .map_err(|_| TunnelError::Unreachable("no hole could be punched in time".into()))?,
         }
+    }
+
+    async fn punch(
+        contact: &Contact,
+        rendezvous: Rendezvous,
+        source: Option<IpAddr>,
+    ) -> Result<Box<dyn Transport>, TunnelError> {
+        let unreachable =
+            |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
+        let (connection, socket) =
+            tokio::join!(Self::meet(rendezvous, source), PunchSocket::open(rendezvous, source));
+        let socket = socket.map_err(|error| unreachable(&error))?;
+        let request = socket.request(contact);
+        let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&request).into()).await;
+        let port = codec::decode(&answer.map_err(|error| unreachable(&error))?, size_of::<u16>())?;
+        let transport = socket.call(&request, contact, port).await;
+        Ok(Box::new(transport.map_err(|error| unreachable(&error))?))
     }
 
     /// Reaches a relay that serves as a rendezvous.

@@ -10,7 +10,7 @@ use h2::client::ResponseFuture;
 use h2::{RecvStream, SendStream};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tollgate_protocol::ByteCount;
-use tollgate_session::ClientSession;
+use tollgate_session::{ClientSession, Target};
 
 use crate::connection::RelayConnection;
 use crate::error::TunnelError;
@@ -37,11 +37,25 @@ enum Receive {
     Failed(TunnelError),
 }
 
-impl Stream {
-    pub(crate) fn new(tunnel: Tunnel, answer: ResponseFuture, send: SendStream<Bytes>) -> Self {
-        Self { tunnel, send, receive: Receive::Asked(answer), unread: Bytes::new(), shut: false }
+impl Tunnel {
+    /// Opens a stream, and waits until the relay has reached the destination.
+    pub async fn open(&self, target: &Target) -> Result<Stream, TunnelError> {
+        let mut stream = self.open_early(target).await?;
+        stream.connected().await?;
+        Ok(stream)
     }
 
+    /// Opens a stream a round trip sooner. If the relay says no, the first read fails.
+    pub async fn open_early(&self, target: &Target) -> Result<Stream, TunnelError> {
+        self.report(ClientSession::handle_request);
+        let (answer, send) =
+            self.connection().stream(target).await.map_err(|error| self.explain(error))?;
+        let receive = Receive::Asked(answer);
+        Ok(Stream { tunnel: self.clone(), send, receive, unread: Bytes::new(), shut: false })
+    }
+}
+
+impl Stream {
     /// The HTTP/2 stream's number, which the relay's log shows too.
     pub fn id(&self) -> u32 {
         self.send.stream_id().as_u32()

@@ -21,13 +21,12 @@ use tollgate_protocol::{
 };
 use tollgate_session::wire::{self, Attach, Deframer};
 use tollgate_session::{
-    ChannelUse, ClientSession, Jitter, Offer, Output, Rejection, Responsiveness, Target,
+    ChannelUse, ClientSession, Jitter, Offer, Output, Rejection, Responsiveness,
 };
 
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
 use crate::io::Transport;
-use crate::stream::Stream;
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type ReceiptObserver = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
@@ -169,21 +168,6 @@ impl Tunnel {
         Ok(answer.await.map_err(|_| self.explain(TunnelError::Closed))??)
     }
 
-    /// Opens a stream, and waits until the relay has reached the destination.
-    pub async fn open(&self, target: &Target) -> Result<Stream, TunnelError> {
-        let mut stream = self.open_early(target).await?;
-        stream.connected().await?;
-        Ok(stream)
-    }
-
-    /// Opens a stream a round trip sooner. If the relay says no, the first read fails.
-    pub async fn open_early(&self, target: &Target) -> Result<Stream, TunnelError> {
-        self.report(ClientSession::handle_request);
-        let (answer, send) =
-            self.driver.connection.stream(target).await.map_err(|error| self.explain(error))?;
-        Ok(Stream::new(self.clone(), answer, send))
-    }
-
     /// Pays what is owed, and has the relay close a channel so that its change is freed.
     pub async fn release(&self, channel: ChannelId) -> Result<(), TunnelError> {
         let _ = timeout(self.driver.close_timeout(), self.driver.pay_up()).await;
@@ -301,6 +285,10 @@ impl Tunnel {
     /// Tells the session of something that a stream did, unless the tunnel is over.
     pub(crate) fn report(&self, event: impl FnOnce(&mut ClientSession, Instant)) {
         let _ = self.driver.drive(|state, now| event(&mut state.session, now));
+    }
+
+    pub(crate) fn connection(&self) -> &RelayConnection {
+        &self.driver.connection
     }
 
     /// Prefers the reason for the tunnel's end to the way in which one stream noticed it.

@@ -30,19 +30,15 @@ use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::net::UdpSocket;
-use tollgate_protocol::{
-    BridgeSecret, Contact, Digest, RelayId, Rendezvous, Signature, Statement, codec,
-};
+use tollgate_protocol::{BridgeSecret, Contact, Digest, RelayId, Rendezvous, Signature, Statement};
 use tollgate_runtime::net;
-use tollgate_session::wire::{self, Binding};
+use tollgate_session::wire::Binding;
 
-use crate::connection::RelayConnection;
-use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::monitor::Socket;
 use crate::tls::{ServerInfo, TlsIdentity};
 
-/// The body of a `POST` to [`wire::CALL_PATH`]. The answer is the relay's port.
+/// The body of a `POST` to [`CALL_PATH`](tollgate_session::wire::CALL_PATH). The answer is the relay's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PunchRequest {
     /// Who is wanted.
@@ -62,7 +58,7 @@ impl PunchRequest {
     }
 }
 
-/// What a relay says on its stream to [`wire::STANDBY_PATH`].
+/// What a relay says on its stream to [`STANDBY_PATH`](tollgate_session::wire::STANDBY_PATH).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToRendezvous {
     /// First, who it is, with its signature over [`Registration`].
@@ -90,7 +86,7 @@ impl Statement for Registration {
     const DOMAIN: &'static str = "tollgate/standby/1";
 }
 
-/// The body of a `POST` to [`wire::CALLBACK_PATH`]: connect to this port of mine, and find this relay.
+/// The body of a `POST` to [`CALLBACK_PATH`](tollgate_session::wire::CALLBACK_PATH): connect to this port of mine, and find this relay.
 pub type Callback = (u16, ServerInfo);
 
 /// A UDP socket that is ready for one call.
@@ -108,6 +104,27 @@ impl PunchSocket {
         let socket = bind_toward(rendezvous.address, source).await?;
         let seen = stun::ask(&socket, rendezvous).await;
         Ok(Self { port: seen.unwrap_or(socket.local_addr()?).port(), socket })
+    }
+
+    /// A request that the relay answer at this socket.
+    pub(crate) fn request(&self, contact: &Contact) -> PunchRequest {
+        let nonce = tollgate_runtime::random();
+        let proof = proof(contact.bridge_secret, nonce);
+        PunchRequest { relay: contact.relay, port: self.port, nonce, proof }
+    }
+
+    /// Calls the relay, which has answered the request with this port.
+    pub(crate) async fn call(
+        self,
+        request: &PunchRequest,
+        contact: &Contact,
+        port: u16,
+    ) -> io::Result<impl Transport + use<>> {
+        let relay = SocketAddr::new(contact.address.ip(), port);
+        let secret = contact.bridge_secret;
+        let relay =
+            ice::punch(&self.socket, ice::Side::Caller, relay, secret, request.nonce).await?;
+        quic::connect(self.socket, relay, contact.into()).await
     }
 
     /// Answers a call.
@@ -131,35 +148,6 @@ pub async fn bind_toward(peer: SocketAddr, source: Option<IpAddr>) -> io::Result
         None => net::local_ip_towards(peer)?,
     };
     net::bind_udp(SocketAddr::new(local, 0)).await
-}
-
-pub(crate) async fn call(
-    contact: &Contact,
-    rendezvous: Rendezvous,
-    source: Option<IpAddr>,
-) -> Result<Box<dyn Transport>, TunnelError> {
-    let unreachable = |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
-    let (connection, socket) = tokio::join!(
-        RelayConnection::meet(rendezvous, source),
-        PunchSocket::open(rendezvous, source)
-    );
-    let PunchSocket { socket, port } = socket.map_err(|error| unreachable(&error))?;
-    let nonce = tollgate_runtime::random();
-    let call = PunchRequest {
-        relay: contact.relay,
-        port,
-        nonce,
-        proof: proof(contact.bridge_secret, nonce),
-    };
-    let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&call).into()).await;
-    let port = codec::decode(&answer.map_err(|error| unreachable(&error))?, size_of::<u16>())?;
-    let connect = async {
-        let relay = SocketAddr::new(contact.address.ip(), port);
-        let relay =
-            ice::punch(&socket, ice::Side::Caller, relay, contact.bridge_secret, nonce).await?;
-        quic::connect(socket, relay, contact.into()).await
-    };
-    Ok(Box::new(connect.await.map_err(|error| unreachable(&error))?))
 }
 
 fn proof(bridge_secret: BridgeSecret, nonce: u128) -> Digest {

@@ -11,8 +11,9 @@ use tollgate_runtime::{random, random_range, rng};
 
 use super::hello::{
     ClientHello, ClientShares, Extension, KEY_SHARE, SUPPORTED_VERSIONS, X25519, X25519_MLKEM768,
-    counted, encode_list,
+    encode_list,
 };
+use super::records::counted;
 
 // IANA's registry of TLS ExtensionType values has the rest.
 const SERVER_NAME: u16 = 0x00;

@@ -15,8 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::AsyncRead;
 use tollgate_protocol::{BridgeSecret, Digest, codec};
 
-use super::hello::counted;
-use super::records::{APPLICATION_DATA, HEADER_BYTES, read_encrypted};
+use super::records::{APPLICATION_DATA, HEADER_BYTES, counted, read_encrypted};
 use crate::mask::{is_equal, mask};
 use crate::padding::Padding;
 

@@ -1,6 +1,6 @@
 //! Reads and writes TLS's two plaintext messages (RFC 8446, section 4.1).
 
-use super::records::HEADER_BYTES;
+use super::records::{HEADER_BYTES, counted};
 
 /// The first record from a client claims to be of TLS 1.0.
 pub const FIRST_RECORD: [u8; 3] = [22, 3, 1];
@@ -92,11 +92,6 @@ impl ServerHello {
         Some(Self { random, session_id, suite, share, has_version_first })
             .filter(|hello| hello.encode() == record)
     }
-}
-
-/// The bytes after their length in 16 bits.
-pub fn counted(bytes: &[u8]) -> Vec<u8> {
-    [&(bytes.len() as u16).to_be_bytes(), bytes].concat()
 }
 
 pub fn encode_list(list: &[Extension]) -> Vec<u8> {

@@ -19,8 +19,9 @@ use super::browser::{
 };
 use super::hello::{
     ClientHello, ClientShares, KEY_SHARE, SUPPORTED_VERSIONS, ServerHello, X25519, X25519_MLKEM768,
-    counted, encode_list,
+    encode_list,
 };
+use super::records::counted;
 
 static SUITES: [SupportedCipherSuite; 3] = [
     cipher_suite::TLS13_AES_128_GCM_SHA256,

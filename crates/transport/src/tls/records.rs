@@ -11,7 +11,6 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use super::hello::counted;
 use crate::io::Transport;
 
 pub const HEADER_BYTES: usize = 5;
@@ -38,6 +37,11 @@ pub enum Joined<'a> {
     Malformed,
     /// The hello, in one record with the usual header, and the bytes that follow it.
     Hello(Vec<u8>, &'a [u8]),
+}
+
+/// The bytes after their length in 16 bits.
+pub fn counted(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u16).to_be_bytes(), bytes].concat()
 }
 
 /// Joins the records of a hello, whatever their number and their minor version.

@@ -5,7 +5,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, 
 use tollgate_protocol::{BrowserId, Digest, Disguise, SecretKey};
 use tollgate_session::wire::Binding;
 
-use super::hello::{ClientHello, ServerHello, X25519, X25519_MLKEM768, counted};
+use super::hello::{ClientHello, ServerHello, X25519, X25519_MLKEM768};
+use super::records::counted;
 use super::records::{CHANGE_CIPHER_SPEC, HEADER_BYTES, read_record};
 use super::*;
 use crate::padding::Padding;
