@@ -1,6 +1,6 @@
 //! The rules that a network fixes when it is founded.
 
-use crate::{Amount, Epoch, Generation, Rate};
+use crate::{Amount, Epoch, Generation};
 
 document! {
     /// A network's rules. Deadlines count settled epochs, so a halted ledger passes none of them.
@@ -52,8 +52,6 @@ document! {
         pub pull_ms: u64,
         /// The mean number of epochs between a relay's routine pulls.
         pub pull_epochs: u64,
-        /// The rate that a relay is assumed to have until it has been measured. It earns nothing by it.
-        pub starter_bps: Rate,
     }
 }
 
@@ -88,7 +86,6 @@ impl Params {
             probe_ms: (epoch_ms / 40).min(200),
             pull_ms: (epoch_ms / 12).min(34_000),
             pull_epochs: 24,
-            starter_bps: Rate::mbps(20),
         }
     }
 

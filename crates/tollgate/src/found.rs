@@ -150,8 +150,10 @@ fn complete(mut given: toml::Table) -> anyhow::Result<Params> {
     if let Some(length) = given.remove("turn_ms") {
         given.entry("probe_ms").or_insert(length);
     }
-    if given.remove("audit_ms").is_some() {
-        tracing::warn!("the plan's audit_ms is ignored: probers no longer make audits");
+    for retired in ["audit_ms", "starter_bps"] {
+        if given.remove(retired).is_some() {
+            tracing::warn!("the plan's {retired} is ignored: no rule uses it any more");
+        }
     }
     let epoch_ms = given.get("epoch_ms").context("it has no epoch_ms")?.clone().try_into()?;
     let mut params = toml::Table::try_from(Params::for_epoch_ms(epoch_ms))?;
@@ -232,7 +234,7 @@ mod tests {
 
     #[test]
     fn a_plan_may_give_only_some_rules_and_use_their_old_names() {
-        let given = "epoch_ms = 10000\nfee_ppm = 5\nturn_ms = 250\naudit_ms = 500";
+        let given = "epoch_ms = 10000\nfee_ppm = 5\nturn_ms = 250\naudit_ms = 500\nstarter_bps = 9";
         let expected = Params { fee_ppm: 5, probe_ms: 250, ..Params::for_epoch_ms(10_000) };
         assert_eq!(complete(given.parse().unwrap()).unwrap(), expected);
         assert!(complete("epoch_ms = 10000\nfee = 5".parse().unwrap()).is_err());

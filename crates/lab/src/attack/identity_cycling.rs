@@ -1,4 +1,4 @@
-//! Rejoins under new keys, to shed its record and to live on a newcomer's starter score.
+//! Rejoins under new keys, to shed its record and to live on what newcomers are given.
 
 use tollgate_protocol::{Action, Role};
 use tollgate_uplink::{Backoff, CallError};

@@ -52,6 +52,8 @@ mod scheme;
 mod strategy;
 mod withheld;
 
+use tollgate_protocol::Rate;
+
 pub use self::attack_event::{AttackEvent, apply_offers, judge, mark_ignored};
 pub use self::attack_target::AttackTarget;
 pub use self::attacker::{Attacker, Victim};
@@ -67,3 +69,6 @@ use self::ring::Ring;
 pub use self::steer_draw::declared_link;
 pub use self::strategy::{PeerKind, RelayView, Strategy};
 pub use self::withheld::WithheldReceipts;
+
+/// What an attacker takes a relay's link to be when it has no score.
+const MODEST_RATE: Rate = Rate::mbps(20);

@@ -6,7 +6,7 @@
 use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{Claims, RelayId, Signed, Transaction};
 
-use super::{AttackEvent, Attacker};
+use super::{AttackEvent, Attacker, MODEST_RATE};
 use crate::population::Member;
 use crate::scenario::{Adversary, Attack};
 
@@ -30,7 +30,7 @@ pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
         Some(epoch) => uplink.payout(epoch, id).await.ok().and_then(|(row, _)| row.capacity_bps),
         None => None,
     };
-    let cap = score.unwrap_or(params.starter_bps).over_ms(params.epoch_ms);
+    let cap = score.unwrap_or(MODEST_RATE).over_ms(params.epoch_ms);
     let mut left = fake_bytes(&attacker.adversary, (attacker.clock)(), cap.0)
         + attacker.attack_target.budget_bytes as u64;
     while left > 0 {

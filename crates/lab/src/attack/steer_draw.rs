@@ -12,7 +12,7 @@ use tollgate_protocol::{
     Action, AddressTag, Draw, Epoch, Params, ProberId, Rate, Role, Roster, RosterRelay, SecretKey,
 };
 
-use super::{AttackEvent, Attacker};
+use super::{AttackEvent, Attacker, MODEST_RATE};
 use crate::scenario::{Attack, Scenario};
 
 /// The link that one of the ring's probers declares.
@@ -48,15 +48,14 @@ pub(super) async fn round(attacker: &Attacker, tries: Option<u64>) -> anyhow::Re
     let order = async |key, action| uplink.submit(uplink.sign_order(key, action).await?).await;
     let known = uplink.draw(uplink.tip().await?.epoch).await?.verify(&network)?;
     let stake = network.params().relay_stake;
-    let claim = network.params().starter_bps;
-    let relay = RosterRelay::new(key.id(), claim, AddressTag([0; 16]));
+    let relay = RosterRelay::new(key.id(), MODEST_RATE, AddressTag([0; 16]));
     let ring = attacker.ring_probers.clone();
     let search = move || grind(network.params(), &known, relay, &ring, tries.unwrap_or(10_000));
     let (tag, hoped) = tokio::task::spawn_blocking(search).await?.context("it made no tries")?;
 
     order(&attacker.key, Action::Transfer { to: key.id(), amount: stake }).await?;
     attacker.before_epoch_ends(Duration::from_secs(1)).await?;
-    let joined = order(&key, Action::Relay { stake, claim, tag }).await?.checkpoint;
+    let joined = order(&key, Action::Relay { stake, claim: MODEST_RATE, tag }).await?.checkpoint;
     let next = joined.settled.map_or(Epoch(1), |settled| settled.plus(2));
     let draw = uplink.draw(next).await;
     order(&key, Action::Unbond(Role::Relay)).await?;

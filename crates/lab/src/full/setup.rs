@@ -68,10 +68,12 @@ impl Setup {
 
     /// Clients choose by score, and give a relay that has none a small share.
     pub fn odds(&self, score_bps: impl Fn(usize) -> Option<f64>) -> Option<WeightedIndex<f64>> {
-        let unscored = self.params.starter_bps.0 as f64 / 4.0;
+        let unscored_bps = 5e6;
         let relays = self.all.relays.iter().enumerate();
-        WeightedIndex::new(relays.map(|(at, relay)| score_bps(at).unwrap_or(unscored) * relay.pull))
-            .ok()
+        WeightedIndex::new(
+            relays.map(|(at, relay)| score_bps(at).unwrap_or(unscored_bps) * relay.pull),
+        )
+        .ok()
     }
 
     /// Besides these `accounts`, stake for every key that will have to bond during the run, and money

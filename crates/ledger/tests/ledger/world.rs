@@ -8,7 +8,6 @@ use tollgate_protocol::*;
 
 pub const EPOCH_MS: u64 = 12_000;
 pub const RICH: Amount = Amount(10_000_000_000_000);
-/// Under the starter level, so that a first score is not held down.
 pub const SPEED: Rate = Rate::mbps(8);
 /// What one epoch at [`SPEED`] allows.
 pub const CAP: u64 = 12_000_000;
