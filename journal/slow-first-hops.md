@@ -131,3 +131,9 @@ Its sockets are still sending what they took in while it was fast, under BBR. At
 | All five | 3 | 22.2 |
 
 No count differs beyond chance. CUBIC is the one to try further, since it alone acts on bytes that have already left the scheduler. It would touch probes too, so it needs the lab.
+
+## Seed 72, drawn once more
+
+Removing an unused parameter changed the network's id, and so every seed. On the code before [those fixes](#fixed-since), seed 72 then stalled a two-hop user for 35 s. Her exit kept a fifth of its link and lost 15% each way, and
+her session was resumed four times in 25 s, by two first hops in turn, before a byte came. Each attempt that shook hands replaced a way that had not yet delivered. With the fixes the seed takes another course and passes.
+**That does not show that this cause is gone.** It is of the same kind as 51748.
