@@ -4,7 +4,9 @@
 //! look public, since relays and port mappers rightly refuse the ranges that are set aside for tests.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
+use super::deal::Deal;
 use crate::population::{Member, Population};
 use crate::scenario::Addresses;
 
@@ -35,12 +37,14 @@ pub enum Owner {
 }
 
 /// How the participants are dealt among hosts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Layout {
     /// How many there are.
     pub hosts: usize,
     /// Which one this is.
     pub here: usize,
+    /// Where members go, if not to each host in turn.
+    pub deal: Option<Arc<Deal>>,
 }
 
 impl Owner {
@@ -98,34 +102,39 @@ impl Owner {
 }
 
 impl Layout {
+    /// Deals members to each host in turn.
+    pub fn even(hosts: usize, here: usize) -> Self {
+        Self { hosts, here, deal: None }
+    }
+
     /// The host that acts a member out. Given enough hosts, the first only watches and each validator
     /// has one to itself.
-    pub fn host_of(self, all: &Population, member: Member) -> usize {
+    pub fn host_of(&self, all: &Population, member: Member) -> usize {
         let reserved = self.hosts_without_users(all);
-        let dealt = |index: usize| reserved + index % (self.hosts - reserved);
-        match member {
-            Member::Validator(index) => (index + 1) % self.hosts,
-            Member::Relay(index) => dealt(all.relays[index].link),
-            // The fastest hosts come first.
-            Member::Prober(index) if self.is_large() => dealt(index),
-            Member::Prober(index) => dealt(all.relays.len() + index),
-            Member::User(index) => dealt(index),
-        }
+        let index = match (member, &self.deal) {
+            (Member::Validator(index), _) => return (index + 1) % self.hosts,
+            (Member::Prober(index), Some(deal)) => return reserved + deal.probers[index],
+            (Member::Prober(index), None) => all.relays.len() + index,
+            (Member::Relay(index), _) => all.relays[index].link,
+            (Member::User(index), _) => index,
+        };
+        let in_turn = index % (self.hosts - reserved);
+        reserved + self.deal.as_ref().map_or(in_turn, |deal| deal.others[index])
     }
 
     /// How many hosts, from the first, are kept for watching and for validators.
-    pub fn hosts_without_users(self, all: &Population) -> usize {
+    pub fn hosts_without_users(&self, all: &Population) -> usize {
         let validators = all.validators.len();
         if self.hosts >= 2 * validators.max(2) { validators + 1 } else { 0 }
     }
 
     /// Whether there are so many hosts that the slowest of them would otherwise void the run.
-    pub fn is_large(self) -> bool {
+    pub fn is_large(&self) -> bool {
         self.hosts > 16
     }
 
     /// Whether this host acts a member out.
-    pub fn has(self, all: &Population, member: Member) -> bool {
+    pub fn has(&self, all: &Population, member: Member) -> bool {
         self.host_of(all, member) == self.here
     }
 }

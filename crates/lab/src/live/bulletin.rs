@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::Timestamp;
 
+use super::judge::TOLERATED_STRAIN;
 use super::{Observation, Testbed};
 use crate::measures::quantile;
 
@@ -48,6 +49,11 @@ pub fn gather(testbed: &Testbed, epoch: usize) -> anyhow::Result<()> {
     testbed.say(format!("hosts were busy {busy}; {deaths} nodes have died"));
     testbed.say(format!("their internet was behind {lagging}"));
     testbed.say(format!("their ordinary threads were kept waiting {starved}"));
+    let strained = all.iter().filter(|(_, bulletin)| bulletin.is_strained());
+    let strained: Vec<_> = strained.map(|(host, _)| host).collect();
+    if !strained.is_empty() {
+        testbed.say(format!("at this rate, hosts {strained:?} would void the run"));
+    }
 
     let Some(end) = testbed.observer.settled().get(epoch).map(|settled| settled.ended) else {
         return Ok(());
@@ -67,6 +73,10 @@ pub fn gather(testbed: &Testbed, epoch: usize) -> anyhow::Result<()> {
 }
 
 impl Bulletin {
+    fn is_strained(&self) -> bool {
+        self.lagging.max(self.starved) > TOLERATED_STRAIN || self.busy > 1.0 - TOLERATED_STRAIN
+    }
+
     fn of(testbed: &Testbed, wanted: usize) -> Self {
         let mut bulletin = Self::default();
         let mut paid = BTreeMap::new();

@@ -18,9 +18,10 @@ use tollgate_protocol::{ByteCount, codec};
 
 use super::address::Layout;
 use super::coordinator::Coordinator;
+use super::deal::Deal;
 use super::observation::Observations;
 use super::setup::{Plan, Spec};
-use super::{Observation, Setup, Testbed, Timetable, bulletin, events, ranking};
+use super::{Observation, Setup, Testbed, Timetable, bulletin, events, speed};
 use crate::libc_shim::{self, true_time};
 use crate::measures::quantile;
 use crate::population::Member;
@@ -34,11 +35,11 @@ const TIME_TO_FINISH: Duration = Duration::from_secs(180);
 pub fn act(
     spec: Spec,
     out: &Path,
-    mut hosts: Vec<SocketAddr>,
+    hosts: Vec<SocketAddr>,
     here: usize,
     one_quiet_epoch: bool,
 ) -> anyhow::Result<Option<Observations>> {
-    let mut layout = Layout { hosts: hosts.len().max(1), here };
+    let mut layout = Layout::even(hosts.len().max(1), here);
     let progress =
         if spec.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
     let coordinator = Coordinator::open(&hosts, here)?;
@@ -57,14 +58,11 @@ pub fn act(
     }
     let setup = Setup::load(out)?;
     if layout.is_large() {
-        let reserved = setup.all.validators.len() + 1;
-        let order = ranking::by_speed(&coordinator, layout, reserved, TIME_TO_START)?;
-        hosts = order.iter().map(|&place| hosts[place]).collect();
-        layout.here = order.iter().position(|&place| place == here).context("not ranked")?;
-        eprintln!("this is host {} by speed", layout.here);
+        let speeds = speed::of_hosts(&coordinator, &layout, TIME_TO_START)?;
+        let reserved = layout.hosts_without_users(&setup.all);
+        layout.deal = Some(Arc::new(Deal::by_speed(&setup.all, &speeds[reserved..])));
     }
-    let here = layout.here;
-    let testbed = Arc::new(Testbed::build(setup, layout, hosts, coordinator, progress)?);
+    let testbed = Arc::new(Testbed::build(setup, layout.clone(), hosts, coordinator, progress)?);
     if here > 0 {
         testbed.say(format!("this host's clock is put on by {:.1} ms", behind_ns as f64 / 1e6));
     }

@@ -20,7 +20,7 @@ use crate::scenario::{EventKind, Form};
 use crate::usage::GIB;
 
 /// A run is void if, over its judged epochs, any host was behind for more than this share of the time.
-const TOLERATED_STRAIN: f64 = 0.05;
+pub const TOLERATED_STRAIN: f64 = 0.05;
 
 /// One run, and what was seen of it.
 pub struct Judge<'a> {

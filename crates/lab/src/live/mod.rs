@@ -11,6 +11,7 @@ pub mod address;
 mod bulletin;
 mod coordinator;
 mod counters;
+mod deal;
 mod events;
 mod host;
 mod idle;
@@ -24,10 +25,10 @@ mod observer;
 pub mod origin;
 mod parts;
 mod process;
-mod ranking;
 mod reports;
 mod sandbox;
 mod setup;
+mod speed;
 mod testbed;
 mod timetable;
 mod user;
@@ -149,6 +150,8 @@ pub fn run(
     }
     let Some(seen) = seen else { return Ok(ExitCode::SUCCESS) };
     std::fs::write(out.join(SEEN), serde_json::to_vec(&seen)?)?;
+    // It can take gigabytes, and is about to be read again.
+    drop(seen);
     if options.control.is_some() { Ok(ExitCode::SUCCESS) } else { conclude(out) }
 }
 

@@ -36,7 +36,7 @@ pub fn count(all: &Population, most_files: usize) -> usize {
     let for_each_user = FILES_PER_USER + TRANSFERS_AT_ONCE + validators + 1;
     let nodes = validators + all.relays.len() + all.probers.len();
     let parts = (for_each_user * all.users.len() + FILES_PER_NODE * nodes).div_ceil(most_files);
-    parts + Layout { hosts: parts, here: 0 }.hosts_without_users(all)
+    parts + Layout::even(parts, 0).hosts_without_users(all)
 }
 
 /// Where so many parts listen.
@@ -72,7 +72,7 @@ mod tests {
         let all = Population::of(&Scenario::parse(text, Form::Live, &Changes::default()).unwrap());
         assert_eq!([1 << 20, 20_000].map(|most_files| count(&all, most_files)), [1, 2]);
         for most_files in [1024, 4096, 20_000] {
-            let layout = Layout { hosts: count(&all, most_files), here: 0 };
+            let layout = Layout::even(count(&all, most_files), 0);
             let mut files = vec![0; layout.hosts];
             for member in all.members() {
                 let is_user = matches!(member, crate::population::Member::User(_));

@@ -70,7 +70,7 @@ impl Testbed {
         std::fs::create_dir_all(setup.out.join("logs"))?;
         std::fs::create_dir_all(setup.memory())?;
         mount(Some("tmpfs"), &setup.memory(), Some("tmpfs"), MsFlags::empty(), None::<&str>)?;
-        let net = Net::build(scenario, all, layout, hosts, &setup.memory())?;
+        let net = Net::build(scenario, all, &layout, hosts, &setup.memory())?;
 
         let fragile = events::fragile(scenario, all);
         let machine = |member| {

@@ -76,7 +76,7 @@ impl Internet {
     pub fn start(
         scenario: &Scenario,
         all: Arc<Population>,
-        layout: Layout,
+        layout: &Layout,
         hosts: Vec<SocketAddr>,
         wires: HashMap<Wire, Vec<File>>,
         threads: usize,
@@ -95,7 +95,7 @@ impl Internet {
             faults: RwLock::default(),
             shaper: Shaper::new(&all),
             all,
-            layout,
+            layout: layout.clone(),
             wires,
         });
         for place in 0..threads {
@@ -258,7 +258,7 @@ struct Now {
 
 impl Forwarder {
     fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
-        hurry(self.internet.layout);
+        hurry(&self.internet.layout);
         let internet = self.internet.clone();
         let threads = internet.lag_us.len();
         let mine = internet.wires.values().flatten().skip(self.place).step_by(threads);
@@ -426,7 +426,7 @@ impl Now {
 
 /// Wires do not wait their turn for a processor. Where the kernel says no, the lag will show it.
 #[allow(unsafe_code, reason = "the standard library cannot set a thread's priority")]
-fn hurry(layout: Layout) {
+fn hurry(layout: &Layout) {
     // SAFETY: the call takes no pointer. On Linux it affects only the calling thread.
     unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, -15) };
     // Even so, the nodes that it wakes can run ahead of it. A large run has its hosts to itself.

@@ -41,7 +41,7 @@ impl Net {
     pub fn build(
         scenario: &Scenario,
         all: &Arc<Population>,
-        layout: Layout,
+        layout: &Layout,
         hosts: Vec<SocketAddr>,
         folder: &Path,
     ) -> anyhow::Result<Self> {
@@ -61,7 +61,9 @@ impl Net {
             (Wire::Users, shared(first_user, USERS, Self::walled(scenario))),
         ];
         let here = all.members().filter(|&member| layout.has(all, member));
-        plan.extend(here.flat_map(|member| links_of(all, member)));
+        // In a large run a validator's wire is all that its host has, and one thread must not limit it.
+        let validator_queues = if layout.is_large() { threads } else { 1 };
+        plan.extend(here.flat_map(|member| links_of(all, member, validator_queues)));
 
         let build = |(wire, wiring): (Wire, Wiring)| {
             let (link, queues) = Link::build(&wiring)?;
@@ -132,7 +134,7 @@ fn aliases_of(all: &Population, link: usize) -> Vec<Ipv4Addr> {
     sharers.filter_map(|relay| Owner::of_sharer(all, relay)).map(Owner::address).collect()
 }
 
-fn links_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
+fn links_of(all: &Population, member: Member, validator_queues: usize) -> Vec<(Wire, Wiring)> {
     let line = |which, shape: Option<Shape>| Wiring {
         address: Owner::Member(member, which).address(),
         range: None,
@@ -143,7 +145,9 @@ fn links_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
         queues: 1,
     };
     match member {
-        Member::Validator(_) => vec![(Wire::Own(member, 0), line(0, None))],
+        Member::Validator(_) => {
+            vec![(Wire::Own(member, 0), Wiring { queues: validator_queues, ..line(0, None) })]
+        }
         Member::Prober(index) => {
             let mbps = all.probers[index].mbps;
             let shape = Shape {

@@ -16,7 +16,7 @@ fn world(rest: &str) -> Net {
     let scenario = live(&format!("users = 1\nrelays = 1\nprobers = 1\n{rest}"));
     let all = Arc::new(Population::of(&scenario));
     let folder = tempfile::tempdir().unwrap();
-    Net::build(&scenario, &all, Layout { hosts: 1, here: 0 }, Vec::new(), folder.path()).unwrap()
+    Net::build(&scenario, &all, &Layout::even(1, 0), Vec::new(), folder.path()).unwrap()
 }
 
 fn inside<T: Send>(
@@ -84,8 +84,8 @@ fn identities_on_one_link_show_their_own_addresses_and_are_blocked_with_it() {
         ));
         let all = Arc::new(Population::of(&scenario));
         let folder = tempfile::tempdir().unwrap();
-        let layout = Layout { hosts: 1, here: 0 };
-        let net = Net::build(&scenario, &all, layout, Vec::new(), folder.path()).unwrap();
+        let layout = Layout::even(1, 0);
+        let net = Net::build(&scenario, &all, &layout, Vec::new(), folder.path()).unwrap();
         let link = Member::Relay(all.relays[0].link);
         let [first, second] = [0, 1].map(|relay| Owner::of_sharer(&all, relay).unwrap().address());
         assert!(first != second && (first.octets()[..3] == second.octets()[..3]) == same_prefix);

@@ -1,5 +1,5 @@
-//! Puts hosts in order of speed. Rented machines of one size differ by up to a factor of two, and one that
-//! falls behind voids the whole run. Probers are the heaviest members, and go to the fastest.
+//! Times the hosts. Rented machines of one size differ by up to a factor of two, and one that
+//! falls behind voids the whole run.
 
 use std::time::{Duration, Instant};
 
@@ -12,13 +12,12 @@ use super::coordinator::Coordinator;
 
 const TRIAL: Duration = Duration::from_secs(3);
 
-/// Each host's place in the list that it was given, fastest first. The first `reserved` keep their places.
-pub fn by_speed(
+/// Every host's speed, the same on each.
+pub fn of_hosts(
     coordinator: &Coordinator,
-    layout: Layout,
-    reserved: usize,
+    layout: &Layout,
     patience: Duration,
-) -> anyhow::Result<Vec<usize>> {
+) -> anyhow::Result<Vec<u64>> {
     let wait_for_all = |what: &str| {
         let name = |host| format!("{what} of host {host}");
         let absent = coordinator.missing_hosts(layout.hosts, name, patience);
@@ -36,26 +35,17 @@ pub fn by_speed(
     }
     coordinator.agree("trial", || wait_for_all("arrival"))?;
     coordinator.post(&format!("speed of host {}", layout.here), &speed())?;
-    coordinator.agree("ranking", || {
+    coordinator.agree("speeds", || {
         wait_for_all("speed")?;
-        let mut speeds = Vec::new();
-        for host in reserved..layout.hosts {
-            speeds.push((coordinator.read::<u64>(&format!("speed of host {host}"))?, host));
-        }
-        speeds.sort_by(|a, b| b.cmp(a));
-        if let (Some(first), Some(last)) = (speeds.first(), speeds.last()) {
-            let median = speeds[speeds.len() / 2];
-            eprintln!(
-                "hosts made {} to {} keys a second, and half over {}",
-                last.0, first.0, median.0
-            );
-        }
-        let ranked = speeds.into_iter().map(|(_, host)| host);
-        Ok((0..reserved.min(layout.hosts)).chain(ranked).collect())
+        let speed = |host| coordinator.read::<u64>(&format!("speed of host {host}"));
+        let speeds = (0..layout.hosts).map(speed).collect::<anyhow::Result<Vec<_>>>()?;
+        eprintln!("the hosts' speeds are {speeds:?}");
+        Ok(speeds)
     })
 }
 
-/// How many keys all this host's processors make in a second.
+/// The number of this host's processors, times the square root of how many keys each makes in a second.
+/// Other tenants come and go, so only part of a difference in the trial lasts through the run.
 fn speed() -> u64 {
     let began = Instant::now();
     let keys = |_| {
@@ -66,5 +56,7 @@ fn speed() -> u64 {
         }
         count
     };
-    (0..rayon::current_num_threads()).into_par_iter().map(keys).sum::<u64>() / TRIAL.as_secs()
+    let processors = rayon::current_num_threads() as u64;
+    let rate = (0..processors).into_par_iter().map(keys).sum::<u64>() / TRIAL.as_secs();
+    (rate * processors).isqrt()
 }
