@@ -82,7 +82,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? **Superseded** by [paths](paths.md). |
 | [market-attacks](market-attacks.md) | What does a relay gain by reading the client's rule, or by splitting its link? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
-| [spare-paths](spare-paths.md) | Why did a download stall without a spare first hop, how does a first batch find three paths, and what does a standby cost? |
+| [spare-paths](spare-paths.md) | Why did a download stall without a spare first hop, how does a first batch find three paths, and what does a standby cost? **Partly superseded:** its sum of all fees by [spare-contacts](spare-contacts.md). |
+| [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |

@@ -167,11 +167,10 @@ impl Directory {
         now: Timestamp,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
         let dealer = self.dealer()?;
-        let params = self.network.params();
+        let life_ms = self.network.params().pass_life_ms();
         let owner = request.signer();
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
         let (outcome, proved) = pass.verify(&self.network).or(Err(RpcError::Forbidden))?;
-        let life_ms = params.channel_epochs.saturating_mul(params.epoch_ms);
         if outcome.result != TxResult::Pass(owner) || now.ms_since(proved.time) > life_ms {
             return Err(RpcError::Forbidden);
         }

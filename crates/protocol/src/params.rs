@@ -116,6 +116,11 @@ impl Params {
         Epoch(expires.0.saturating_sub(self.channel_epochs))
     }
 
+    /// For how long the directory takes one proof of a pass.
+    pub fn pass_life_ms(&self) -> u64 {
+        self.channel_epochs.saturating_mul(self.epoch_ms)
+    }
+
     /// The first rule that makes no sense, if there is one.
     pub(crate) fn broken_rule(&self) -> Option<&'static str> {
         let lives = [

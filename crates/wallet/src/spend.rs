@@ -13,15 +13,15 @@ use crate::stock;
 pub(crate) const ATTEMPTS: usize = 6;
 
 impl Core {
-    /// Buys something with notes of this size, and returns the slot that names it.
+    /// Buys something with notes of this size, and returns the notes that paid.
     pub(crate) async fn spend(
         &self,
         size: ChannelSize,
         purpose: Purpose,
-    ) -> Result<KeySlot, WalletError> {
+    ) -> Result<Intent, WalletError> {
         for _ in 0..ATTEMPTS {
             match self.try_spend(size, purpose).await {
-                Ok(Some(slot)) => return Ok(slot),
+                Ok(Some(intent)) => return Ok(intent),
                 Ok(None) => {}
                 Err(WalletError::Ledger(CallError::Refused(refusal)))
                     if shows_stale_record(refusal) =>
@@ -39,7 +39,7 @@ impl Core {
         &self,
         size: ChannelSize,
         purpose: Purpose,
-    ) -> Result<Option<KeySlot>, WalletError> {
+    ) -> Result<Option<Intent>, WalletError> {
         let mut ready = self.set_aside(size, purpose);
         if ready.is_none() {
             let _guard = self.account_lock.lock().await;
@@ -49,7 +49,7 @@ impl Core {
         let Some((_reservation, intent)) = ready else { return Ok(None) };
         self.wake_maintenance.notify_one();
         self.conclude(&intent).await?;
-        Ok(Some(intent.first()))
+        Ok(Some(intent))
     }
 
     /// Trades notes for new ones, through a one-time account that nothing links to the wallet's.
@@ -159,11 +159,15 @@ impl Core {
         Some((self.reserve(&mut state, vec![intent.first()]), intent))
     }
 
-    async fn conclude(&self, intent: &Intent) -> Result<Answer, WalletError> {
-        self.save().await?;
+    pub(crate) fn sign_spend(&self, intent: &Intent) -> Spend {
         let notes: Vec<_> =
             intent.notes.iter().map(|(at, note)| (*note, self.note_key(*at))).collect();
-        let spend = Spend::new(self.uplink.network().id(), &notes, intent.purpose);
+        Spend::new(self.uplink.network().id(), &notes, intent.purpose)
+    }
+
+    async fn conclude(&self, intent: &Intent) -> Result<Answer, WalletError> {
+        self.save().await?;
+        let spend = self.sign_spend(intent);
         let is_to_account = intent.purpose == Purpose::Deposit(self.key.id());
         let uplink = if is_to_account { &self.account_uplink } else { &self.uplink };
         let outcome = uplink.submit(Transaction::Spend(spend)).await;

@@ -12,14 +12,14 @@ use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Discover, Epoch, Network, Purpose, RelayId, SecretKey,
-    Signed, Spend,
+    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, Purpose, RelayId, SecretKey, Spend,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
 use crate::gift::Gift;
+use crate::pass::Pass;
 use crate::record::{self, Balance, ChangeTo, ChannelStage};
 use crate::size::ChannelSize;
 use crate::state::{Core, State};
@@ -156,7 +156,7 @@ impl Wallet {
     ) -> Result<Funding, WalletError> {
         let size = size.max(self.least_size());
         for _ in 0..spend::ATTEMPTS {
-            let slot = self.core.spend(size, Purpose::Channel(relay)).await?;
+            let slot = self.core.spend(size, Purpose::Channel(relay)).await?.first();
             let id = self.core.channel_id(slot);
             // An old backup can repeat an opening whose channel has since been closed.
             if let Some(funding) = self.funding(id) {
@@ -202,17 +202,14 @@ impl Wallet {
         self.core.save().await
     }
 
-    /// Buys a pass, and returns the request that shows its relays.
-    pub async fn buy_pass(&self) -> Result<Signed<Discover>, WalletError> {
-        loop {
-            let bought = self.core.state.lock().record.passes.pop_first();
-            if let Some((slot, pass)) = bought {
-                self.core.save_later();
-                let key = self.core.key_of(slot);
-                return Ok(Signed::new(self.network().id(), &key, Discover { pass }));
-            }
-            self.core.spend(self.pass_size(), Purpose::Pass).await?;
-        }
+    /// Buys a pass.
+    pub async fn buy_pass(&self) -> Result<Pass, WalletError> {
+        self.core.buy_pass(self.pass_size()).await
+    }
+
+    /// Has a pass proved afresh, which is free, or notes that it is too old for that.
+    pub async fn renew_pass(&self, pass: &mut Pass) -> Result<(), WalletError> {
+        self.core.renew_pass(pass).await
     }
 
     /// The smallest channel worth opening, of which the fee takes no more than half.

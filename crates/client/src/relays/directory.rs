@@ -1,79 +1,27 @@
-//! Learning of relays, and keeping their scores fresh.
-//!
-//! A pass costs money, so passes already held are asked again first, and purchases back off
-//! exponentially until one leads to a channel. New relays alone do not reset the backoff: on a large
-//! network every pass shows new ones, even to a client that can reach none of them.
+//! Learning of relays, and keeping their scores fresh. [`PassPolicy`] decides when to pay for that.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::rpc::{Request, Response, RpcError};
-use tollgate_protocol::{Discover, Listing, RelayId, Signed, Timestamp};
+use tollgate_protocol::rpc::{Response, RpcError};
+use tollgate_protocol::{Discover, Listing, Params, RelayId, Timestamp};
 use tollgate_session::Liveness;
-use tollgate_session::paths::Discovery;
+use tollgate_session::paths::{Discovery, PassPolicy};
 use tollgate_wallet::Wallet;
 
 use crate::error::ConnectError;
 use crate::path::Paths;
 use crate::treasury::Treasury;
 
-/// When passes were last used. Its lock makes callers that both need a relay buy one pass.
-#[derive(Default)]
-struct Passes {
-    asked: Option<Instant>,
-    bought: Option<Instant>,
-    /// How many times the backoff has doubled since a pass last led to a channel.
-    doublings: u32,
-    /// The relays that the newest pass showed for the first time.
-    revealed: Vec<RelayId>,
-    /// How many passes in a row were answered, and showed no new relay.
-    fruitless: u32,
-}
-
-impl Passes {
-    const FIRST_BACKOFF: Duration = Duration::from_millis(250);
-    /// Four passes a day, at ten-minute epochs.
-    const MAX_BACKOFF_EPOCHS: u32 = 36;
-
-    /// So many fruitless passes are taken to mean that every relay is known.
-    const CONCLUSIVE: u32 = 2;
-
-    fn backoff(&self) -> Duration {
-        Self::FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.doublings))
-    }
-
-    /// Whether to ask the newest pass again, which is free.
-    fn may_ask(&self, now: Instant, max_backoff: Duration) -> bool {
-        self.asked.is_none_or(|asked| now >= asked + self.backoff().min(max_backoff))
-    }
-
-    fn may_buy(&self, now: Instant, epoch: Duration) -> bool {
-        let backoff = self.backoff().min(Self::MAX_BACKOFF_EPOCHS * epoch);
-        self.bought.is_none_or(|bought| now >= bought + backoff)
-    }
-
-    fn record_purchase(&mut self, now: Instant, revealed: Vec<RelayId>) {
-        self.doublings += if revealed.is_empty() { 2 } else { 1 };
-        self.bought = Some(now);
-        self.revealed = revealed;
-    }
-
-    /// Resets the backoff if the newest pass showed a relay that has since been funded.
-    fn record_funded(&mut self, mut funded: impl Iterator<Item = RelayId>) {
-        if funded.any(|relay| self.revealed.contains(&relay)) {
-            self.doublings = 0;
-            self.revealed.clear();
-        }
-    }
-}
-
 /// The client's dealings with the relay directory.
 pub(crate) struct Directory {
     treasury: Arc<Treasury>,
     wallet: Wallet,
     paths: Arc<Paths>,
-    passes: tokio::sync::Mutex<Passes>,
+    /// Its lock makes callers that both need a relay buy one pass.
+    policy: tokio::sync::Mutex<PassPolicy>,
     /// When the passes were last asked again for new descriptors.
     refreshed: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -86,7 +34,9 @@ impl Directory {
 
     pub fn new(treasury: Arc<Treasury>, paths: Arc<Paths>) -> Self {
         let wallet = treasury.wallet.clone();
-        Self { treasury, wallet, paths, passes: Default::default(), refreshed: Default::default() }
+        let fruitless = paths.roster.lock().known.fruitless_passes;
+        let policy = PassPolicy::new(wallet.network().params().clone(), fruitless).into();
+        Self { treasury, wallet, paths, policy, refreshed: Default::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -96,38 +46,30 @@ impl Directory {
     /// Looks for relays that are not known yet, unless that was tried very lately. The first pass is
     /// bought whatever the need, since only a pass brings a relay's new address.
     pub async fn discover(&self, need: Discovery) -> Result<(), ConnectError> {
-        let mut passes = self.passes.lock().await;
-        let epoch = self.epoch();
-        let is_urgent = need == Discovery::Urgent;
-        passes.record_funded(self.wallet.channels().iter().map(|channel| channel.relay));
-        if !passes.may_ask(Instant::now(), if is_urgent { Liveness::MIN_TIMEOUT } else { epoch }) {
+        let mut policy = self.policy.lock().await;
+        policy.handle_funded(self.wallet.channels().iter().map(|channel| channel.relay));
+        if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
         let newest = self.paths.roster.lock().known.passes.first().cloned();
-        if let Some(pass) = newest {
-            let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
-            passes.asked = Some(Instant::now());
+        if let Some(pass) = &newest {
+            let shown = self.wallet.uplink().listings(&pass.request()).await;
+            policy.handle_asked(Instant::now());
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
-            let has_news = shown.as_deref().is_ok_and(|shown| !self.learn(shown).is_empty());
+            let has_news = shown.as_deref().is_ok_and(|shown| self.learn(shown));
             // A pass that is not full has shown the whole network, unless a relay hid some.
             let is_exhausted = shown.is_ok_and(|shown| shown.len() < Discover::RELAYS);
-            if is_exhausted {
+            if is_exhausted || policy.knows_every_relay() {
                 self.paths.set_directory_exhausted(true);
             }
-            if has_news || need < Discovery::Buy || (is_exhausted && !is_urgent) {
+            if has_news || need < Discovery::Buy || (is_exhausted && need < Discovery::Urgent) {
                 return Ok(());
             }
         }
-        if passes.may_buy(Instant::now(), epoch) {
-            let pass = self.buy_pass().await?;
-            let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
-            let news = shown.as_deref().map(|shown| self.learn(shown)).unwrap_or_default();
-            passes.asked = Some(Instant::now());
-            passes.record_purchase(Instant::now(), news);
-            shown?;
-            passes.fruitless = if passes.revealed.is_empty() { passes.fruitless + 1 } else { 0 };
-            self.paths.set_directory_exhausted(passes.fruitless >= Passes::CONCLUSIVE);
+        let is_in_force = newest.is_some_and(|pass| pass.is_in_force(self.params(), self.now()));
+        if policy.may_buy(need, is_in_force, Instant::now()) {
+            self.buy_pass(&mut policy).await?;
         }
         Ok(())
     }
@@ -143,7 +85,7 @@ impl Directory {
             self.discover(Discovery::Ask).await.ok();
         }
         for pass in passes {
-            if let Ok(shown) = self.wallet.uplink().listings(&Request::Discover(pass)).await {
+            if let Ok(shown) = self.wallet.uplink().listings(&pass.request()).await {
                 self.learn(&shown);
             }
         }
@@ -180,13 +122,16 @@ impl Directory {
         }
     }
 
-    /// Every few epochs, asks by every route, since one relay could show only its friends.
+    /// Every few epochs, renews the passes and asks by every route, since one relay could show only
+    /// its friends.
     async fn survey(&self) {
+        let epoch = Duration::from_millis(self.params().epoch_ms);
         loop {
-            sleep(self.epoch().mul_f32(tollgate_runtime::random_range(1.5..4.0))).await;
+            sleep(epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0))).await;
+            self.renew_passes().await;
             let passes = self.paths.roster.lock().known.passes.clone();
             for pass in passes.into_iter().take(Self::SURVEYED_PASSES) {
-                let responses = self.wallet.uplink().ask_all(&Request::Discover(pass)).await;
+                let responses = self.wallet.uplink().ask_all(&pass.request()).await;
                 for response in responses.into_iter().flatten() {
                     if let Response::Listings(listings) = response {
                         self.learn(&listings);
@@ -196,34 +141,71 @@ impl Directory {
         }
     }
 
-    /// Buys a pass now and then while few known relays are likely to outlast an absence. The pause
-    /// doubles each time that a pass shows nothing new, as on a small network.
-    async fn keep_spares(&self) {
-        const PAUSE: Duration = Duration::from_secs(600);
-        const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
-        /// A spare pass never takes more than this part of the credit.
-        const DIVISOR: u64 = 100;
-        let mut pause = PAUSE;
-        loop {
-            sleep(pause.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
-            let is_affordable =
-                self.wallet.pass_size().value().0 <= self.wallet.balance().free().0 / DIVISOR;
-            if !is_affordable || !self.paths.roster.lock().needs_spares(self.now()) {
-                continue;
+    /// Keeps the passes in force for as long as the ledger will renew them, which is free.
+    async fn renew_passes(&self) {
+        let renewal_age = PassPolicy::renewal_age(self.params());
+        let passes = self.paths.roster.lock().known.passes.clone();
+        for mut pass in passes {
+            let is_due = pass.is_renewable() && self.age(pass.proved()) >= renewal_age;
+            if is_due && self.wallet.renew_pass(&mut pass).await.is_ok() {
+                self.paths.roster.lock().update_pass(pass);
+                self.paths.roster_changed.notify_one();
             }
-            let Ok(pass) = self.buy_pass().await else { continue };
-            let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
-            let has_news = shown.is_ok_and(|shown| !self.learn(&shown).is_empty());
-            pause = if has_news { PAUSE } else { (2 * pause).min(LONGEST_PAUSE) };
         }
     }
 
-    async fn buy_pass(&self) -> Result<Signed<Discover>, ConnectError> {
+    /// Buys a pass now and then while few known relays are likely to outlast an absence.
+    async fn keep_spares(&self) {
+        const PAUSE: Duration = Duration::from_secs(600);
+        loop {
+            sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
+            let mut policy = self.policy.lock().await;
+            if self.wants_spare(&policy) {
+                self.buy_pass(&mut policy).await.ok();
+            }
+        }
+    }
+
+    fn wants_spare(&self, policy: &PassPolicy) -> bool {
+        /// A spare pass never takes more than this part of the credit.
+        const DIVISOR: u64 = 100;
+        let is_affordable =
+            self.wallet.pass_size().value().0 <= self.wallet.balance().free().0 / DIVISOR;
+        let epoch = self.wallet.epoch().unwrap_or_default();
+        let recent = self.wallet.channels().into_iter().filter(|channel| channel.expires > epoch);
+        let signed = recent.map(|channel| channel.signed_bytes).sum();
+        let roster = self.paths.roster.lock();
+        let ages = roster.known.passes.iter().map(|pass| self.age(pass.bought()));
+        is_affordable && roster.needs_spares(self.now()) && policy.may_buy_spare(ages, signed)
+    }
+
+    /// Buys a pass, and learns of its relays.
+    async fn buy_pass(&self, policy: &mut PassPolicy) -> Result<(), ConnectError> {
         self.treasury.ready().await?;
         let pass = self.wallet.buy_pass().await?;
-        self.paths.roster.lock().keep_pass(pass.clone());
+        let request = pass.request();
+        self.paths.roster.lock().keep_pass(pass);
         self.paths.roster_changed.notify_one();
-        Ok(pass)
+        let known = self.known_relays();
+        let shown = self.wallet.uplink().listings(&request).await;
+        let revealed = shown.as_ref().ok().map(|shown| {
+            self.learn(shown);
+            self.known_relays().difference(&known).copied().collect()
+        });
+        policy.handle_purchase(revealed, Instant::now());
+        shown?;
+        self.paths.roster.lock().known.fruitless_passes = policy.fruitless();
+        self.paths.roster_changed.notify_one();
+        self.paths.set_directory_exhausted(policy.knows_every_relay());
+        Ok(())
+    }
+
+    fn known_relays(&self) -> BTreeSet<RelayId> {
+        self.paths.roster.lock().known.relays.keys().copied().collect()
+    }
+
+    fn age(&self, since: Timestamp) -> Duration {
+        Duration::from_millis(self.now().ms_since(since))
     }
 
     /// The ledger's time, or this machine's until the ledger has been heard.
@@ -231,12 +213,12 @@ impl Directory {
         self.wallet.uplink().now().unwrap_or_else(tollgate_platform::clock::now)
     }
 
-    fn epoch(&self) -> Duration {
-        Duration::from_millis(self.wallet.network().params().epoch_ms)
+    fn params(&self) -> &Params {
+        self.wallet.network().params()
     }
 
-    /// Adds listings to the roster, and returns the relays that are new or have a new address.
-    fn learn(&self, listings: &[Listing]) -> Vec<RelayId> {
+    /// Adds listings to the roster, and says whether any is new or has a new address.
+    fn learn(&self, listings: &[Listing]) -> bool {
         /// More than any pass shows, and few enough that a liar cannot flush the roster.
         const MOST: usize = 8;
         /// A proof of an older score is genuine, and no longer true.
@@ -244,7 +226,7 @@ impl Directory {
         let network = self.wallet.network();
         let epoch = self.wallet.epoch().unwrap_or_default();
         let now = self.now();
-        let mut news = Vec::new();
+        let mut has_news = false;
         for (descriptor, row) in
             listings.iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
         {
@@ -252,56 +234,13 @@ impl Directory {
             let row = row.filter(|row| {
                 row.measured_epoch.is_some_and(|measured| measured.plus(life) >= epoch)
             });
-            if self.paths.roster.lock().learn(descriptor, row.and_then(|row| row.capacity_bps), now)
-            {
-                news.push(descriptor.contact.relay);
-            }
+            let score = row.and_then(|row| row.capacity_bps);
+            has_news |= self.paths.roster.lock().learn(descriptor, score, now);
         }
-        if !news.is_empty() {
+        if has_news {
             self.paths.roster_changed.notify_one();
             self.paths.wake();
         }
-        news
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const EPOCH: Duration = Duration::from_secs(600);
-    const DAY: u64 = 24 * 60 * 60;
-    const RELAY: RelayId = RelayId([1; 32]);
-
-    /// The seconds at which a client that wants a relay all the time buys a pass.
-    fn purchases(passes: &mut Passes, revealed: &[RelayId], seconds: u64) -> Vec<u64> {
-        let start = passes.bought.unwrap_or_else(Instant::now);
-        let mut bought = Vec::new();
-        for second in 0..seconds {
-            let now = start + Duration::from_secs(second);
-            if passes.may_buy(now, EPOCH) {
-                passes.record_purchase(now, revealed.to_vec());
-                bought.push(second);
-            }
-        }
-        bought
-    }
-
-    #[test]
-    fn a_client_that_reaches_no_relay_tries_hard_and_then_buys_four_passes_a_day() {
-        let bought = purchases(&mut Passes::default(), &[RELAY], 3 * DAY);
-        let between = |from, to| bought.iter().filter(|at| (from..to).contains(*at)).count();
-        assert_eq!([between(0, 60), between(0, DAY), between(DAY, 3 * DAY)], [7, 19, 8]);
-        assert_eq!(purchases(&mut Passes::default(), &[], DAY).len(), 11);
-    }
-
-    #[test]
-    fn only_a_channel_to_a_revealed_relay_resets_the_backoff() {
-        let mut passes = Passes::default();
-        purchases(&mut passes, &[RELAY], DAY);
-        passes.record_funded([RelayId([2; 32])].into_iter());
-        assert!(purchases(&mut passes, &[RELAY], 60).is_empty());
-        passes.record_funded([RELAY].into_iter());
-        assert_eq!(purchases(&mut passes, &[RELAY], 60).len(), 7);
+        has_news
     }
 }

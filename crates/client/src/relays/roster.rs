@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{
-    Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId, Signed, Timestamp,
-};
+use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId, Timestamp};
 use tollgate_session::paths::History;
-use tollgate_wallet::Introduction;
+use tollgate_wallet::{Introduction, Pass};
 
 use super::dial_log::DialLog;
 use crate::relays::FailureReason;
@@ -27,8 +25,10 @@ pub fn choice_weight(score: Option<Rate>) -> f64 {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Known {
     pub relays: BTreeMap<RelayId, Entry>,
-    /// Asking again is free, and brings new addresses and scores.
-    pub passes: Vec<Signed<Discover>>,
+    /// The newest comes first. Asking again is free, and brings new addresses and scores.
+    pub passes: Vec<Pass>,
+    /// How many of the newest showed no relay that was not known, so that a restart does not try again.
+    pub fruitless_passes: u32,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -121,9 +121,16 @@ impl RelayTable {
         }
     }
 
-    pub fn keep_pass(&mut self, pass: Signed<Discover>) {
+    pub fn keep_pass(&mut self, pass: Pass) {
         self.known.passes.insert(0, pass);
         self.known.passes.truncate(Self::MAX_PASSES);
+    }
+
+    /// Puts a renewed pass in the place of its old self.
+    pub fn update_pass(&mut self, pass: Pass) {
+        if let Some(old) = self.known.passes.iter_mut().find(|old| old.key() == pass.key()) {
+            *old = pass;
+        }
     }
 
     fn insert(&mut self, contact: Contact, exit: Option<ExitPolicy>) -> &mut Entry {
@@ -217,22 +224,17 @@ mod tests {
     }
 
     #[test]
-    fn keeping_spares_takes_about_5_passes_a_day_and_makes_a_return_after_two_days_likely() {
+    fn a_table_that_needs_no_spares_makes_a_return_after_two_days_likely() {
         let mut table = RelayTable { known: Known::default(), dial_log: None };
         let mut numbers = 0..=u8::MAX;
-        let mut passes = 0;
         for hour in 0..7 * 24 {
             while table.needs_spares(Timestamp(hour * HOUR_MS)) {
-                passes += 1;
-                for number in numbers.by_ref().take(Discover::RELAYS) {
-                    see(&mut table, number, hour, hour);
-                }
+                see(&mut table, numbers.next().unwrap(), hour, hour);
             }
             let back = Timestamp(hour * HOUR_MS + ABSENCE_MS);
             let all_dead: f64 =
                 table.known.relays.values().map(|entry| 1.0 - entry.survival(back)).product();
             assert!(all_dead < 0.25, "{all_dead} at hour {hour}");
         }
-        assert!((35..56).contains(&passes), "{passes} in a week");
     }
 }

@@ -1,5 +1,6 @@
 //! A client keeps going when relays and the ledger fail it, and pays for exactly what it got.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -145,6 +146,29 @@ async fn a_download_through_a_relay_that_is_cut_off_fails_and_does_not_hang() {
     let (fetched, ()) = tokio::join!(world.fetch(&client, 300_000_000), block);
     assert!(fetched.is_err());
     world.fetch(&client, 1000).await.unwrap();
+}
+
+/// The different spends that have bought a pass, and how often they were sent in all.
+fn passes_bought(world: &World) -> (usize, usize) {
+    let mut log = world.chain.log();
+    log.retain(|tx| matches!(tx, Transaction::Spend(Spend { purpose: Purpose::Pass, .. })));
+    (log.iter().map(Transaction::digest).collect::<BTreeSet<_>>().len(), log.len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_knows_all_four_relays_renews_its_passes_and_stops_buying_more() {
+    let params = Params { channel_epochs: 24, ..Params::for_epoch_ms(1000) };
+    let world = World::under(params, &[true; 4]).await;
+    for member in &world.relays[1..] {
+        *member.wire.barred.lock() = Some([127, 0, 0, 1].into());
+    }
+    let client = world.client(world.config(), 1).await;
+    until("two passes", || passes_bought(&world).0 >= 2).await;
+    // A client that went on buying would have a third pass within seconds, and a pass lasts 24.
+    let later = client.wallet().epoch().unwrap().plus(20);
+    until("20 epochs", || client.wallet().epoch() >= Some(later)).await;
+    let (bought, sent) = passes_bought(&world);
+    assert!(bought == 2 && sent >= 4, "{bought} passes, in {sent} spends");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -39,7 +39,7 @@ impl Funds {
     const BURST: u64 = 4;
     const EVERY_TWO_DAYS: u64 = 3;
     const DAYS: u64 = 7;
-    const BYTES_PER_FEE_BYTE: u64 = 32;
+    pub(super) const BYTES_PER_FEE_BYTE: u64 = 32;
     /// A wallet with less than this many fees free keeps them for the path that it needs.
     const LEAST_FREE_FEES: u64 = 32;
 

@@ -27,6 +27,7 @@ mod delivery;
 mod demand;
 mod funds;
 mod health;
+mod passes;
 mod plan;
 mod reroute;
 #[cfg(test)]
@@ -51,6 +52,7 @@ pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
 use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
+pub use self::passes::PassPolicy;
 use crate::{Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.

@@ -308,9 +308,11 @@ impl Pool {
             .chain(std::iter::once_with(|| self.converted_exits(goal, tally, clock)))
             .find(|steps| !steps.is_empty());
         if steps.is_none() && fees > 0 && tally.prompt == 0 {
+            // New relays are of no use to a client that cannot afford a channel at each hop.
+            let can_use_more = self.settings.hops != Hops::Two || fees >= FEES_PER_PATH;
             let need = match tally.working {
                 0 if goal.to.is_none() => Discovery::Urgent,
-                _ if self.is_busy(clock) && goal.to.is_none() => Discovery::Buy,
+                _ if can_use_more && self.is_busy(clock) && goal.to.is_none() => Discovery::Buy,
                 _ => Discovery::Ask,
             };
             self.discovery = self.discovery.max(need);

@@ -189,6 +189,26 @@ async fn an_opening_whose_answer_is_lost_is_paid_for_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pass_is_renewed_for_nothing_until_the_ledger_will_not() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let params = world.chain.network().params();
+    let life = Duration::from_millis(params.pass_life_ms());
+    let first = wallet.buy_pass().await.unwrap();
+    let mut pass = first.clone();
+    while pass.is_renewable() {
+        sleep(life / 4).await;
+        wallet.renew_pass(&mut pass).await.unwrap();
+    }
+    let gained = Duration::from_millis(pass.proved().ms_since(pass.bought()));
+    assert!((life * 3 / 4..2 * life).contains(&gained), "{gained:?}");
+    let uplink = world.chain.uplink();
+    assert!(uplink.ask_all(&first.request()).await.is_err());
+    assert!(uplink.ask_all(&pass.request()).await.is_ok());
+    assert_eq!(world.audit(&wallet).await, params.pass_fee);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pass_that_expired_before_its_answer_came_does_not_make_the_wallet_show_all_its_notes() {
     let world = World::new(FUNDS).await;
     let uplink = world.chain.uplink_with(|request| match request {

@@ -1,5 +1,6 @@
 //! What users get from the pool, on virtual time.
 
+mod fees;
 mod world;
 
 use std::time::Duration;

@@ -89,6 +89,8 @@ pub struct World {
     /// Each attempt: the relay, and whether it was direct.
     pub dials: Vec<(usize, bool)>,
     pub closings: Vec<(usize, Closing)>,
+    /// The relays that have been found down, or silent.
+    pub failed: BTreeSet<usize>,
     /// Each download's site and exit.
     pub routes: Vec<(String, usize)>,
     /// Bytes that each relay has delivered as an exit.
@@ -104,8 +106,15 @@ pub struct World {
     downloads: Vec<Download>,
 }
 
-fn id(relay: usize) -> RelayId {
-    RelayId([relay as u8; 32])
+/// Ids sort as the relays' numbers do.
+pub fn id(relay: usize) -> RelayId {
+    let mut id = [0; 32];
+    id[..8].copy_from_slice(&(relay as u64).to_be_bytes());
+    RelayId(id)
+}
+
+pub fn number(relay: RelayId) -> usize {
+    u64::from_be_bytes(*relay.0.first_chunk().unwrap()) as usize
 }
 
 impl World {
@@ -123,6 +132,7 @@ impl World {
             now,
             dials: Vec::new(),
             closings: Vec::new(),
+            failed: BTreeSet::new(),
             routes: Vec::new(),
             delivered: BTreeMap::new(),
             exposed: BTreeSet::new(),
@@ -259,7 +269,7 @@ impl World {
         known.map(|(number, relay)| {
             let candidate = Candidate {
                 id: id(number),
-                address: ([10, 0, 0, number as u8], relay.port).into(),
+                address: ([10, 0, (number >> 8) as u8, number as u8], relay.port).into(),
                 exit: relay.is_exit.then(ExitPolicy::default),
                 is_behind_nat: false,
                 weight: 1.0,
@@ -269,11 +279,11 @@ impl World {
         })
     }
 
-    fn epoch(&self) -> Epoch {
+    pub fn epoch(&self) -> Epoch {
         Epoch((self.now - self.start).as_millis() as u64 / self.params.epoch_ms)
     }
 
-    fn step(&mut self, end: Instant) {
+    pub fn step(&mut self, end: Instant) {
         let was_idle = self.downloads.is_empty();
         let epoch = self.epoch();
         for channel in &mut self.channels {
@@ -315,7 +325,7 @@ impl World {
     fn perform(&mut self, action: Action) {
         match action {
             Action::Connect { session, relay, via, .. } => {
-                let relay = usize::from(relay.0[0]);
+                let relay = number(relay);
                 self.dials.push((relay, via.is_none()));
                 self.exposed.extend(via.is_none().then_some(relay));
                 let link = Link {
@@ -405,6 +415,7 @@ impl World {
         let timeout =
             if link.is_connected || link.is_cut { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
         if self.relays[link.relay].state == State::Down || now >= link.heard + timeout {
+            self.failed.insert(link.relay);
             self.links.remove(&session);
             self.pool.handle_ended(session, EndCause::Failed, now);
             return;
