@@ -103,12 +103,37 @@ def search_rules(flows, is_relay):
         print(f"    {rule}: {held_relay[rule]:.1%} of Tollgate's, {held_browser[rule]:.2%} of Chromium's")
 
 
+def search_ranges(flows, is_relay, sizes_of, what):
+    """Finds the range of sizes that catches most on one half of the flows, and judges it on the other."""
+    for direction, side in SIDES.items():
+        sizes = [numpy.array(sorted(set(sizes_of(flow, direction)))) for flow in flows]
+
+        def share(half, wanted, least, most):
+            chosen = [own for own, label in zip(sizes[half::2], is_relay[half::2]) if label == wanted]
+            return numpy.mean([own.searchsorted(most, "right") > own.searchsorted(least) for own in chosen])
+
+        # The candidates are the gaps between the sizes that browsers show.
+        shown = sorted({size for own, label in zip(sizes[::2], is_relay[::2]) if not label for size in own})
+        gaps = [(low + 1, high - 1) for low, high in zip([0, *shown], [*shown, 2**16]) if high - low > 1]
+        for gap in sorted(gaps, key=lambda gap: -share(0, True, *gap))[:2]:
+            print(f"    {side}: {what} of {gap[0]} to {gap[1]} bytes: {share(1, True, *gap):.1%} of Tollgate's, {share(1, False, *gap):.2%} of Chromium's")
+
+
+def records_that_begin_packets(flow, direction):
+    starts = (start for _, way, _, _, start in flow["packets"] if way == direction)
+    return [int(start[6:], 16) for start in starts if start.startswith("170303") and len(start) == 10]
+
+
+def all_records(flow, direction):
+    return [size for _, way, kind, size in flow["records"] if (way, kind) == (direction, 23)]
+
+
 def try_rules(flows, is_relay):
     """Rules that were written by hand."""
     begins = lambda least, most: lambda size, flags, start: f"170303{least:04x}" <= start <= f"170303{most:04x}"
     rules = {
         "user: begins a record of 155 bytes, as every receipt once did": (1, begins(155, 155)),
-        "user: begins a record of 2,140 to 2,720 bytes, as a ledger request does": (1, begins(2140, 2720)),
+        "user: begins a record of 2,140 to 2,720 bytes, as a ledger request once did": (1, begins(2140, 2720)),
         "user: begins a record of 26 bytes, as a browser's SETTINGS acknowledgement does": (1, begins(26, 26)),
         "server: begins a record of 26 bytes": (-1, begins(26, 26)),
         "user: a reset": (1, lambda size, flags, start: flags & RST),
@@ -131,6 +156,9 @@ def main():
     for view in [handshake_sizes, handshake_times, first_packets, whole_flow]:
         train(view, flows, is_relay)
     search_rules(flows, is_relay)
+    print("the best ranges of sizes:")
+    search_ranges(flows, is_relay, records_that_begin_packets, "begins a packet with a record")
+    search_ranges(flows, is_relay, all_records, "sends a record")
     try_rules(flows, is_relay)
 
 

@@ -5,11 +5,14 @@
 //! ```
 //!
 //! As in AnyTLS, the server tells the client the scheme, so an operator can change it without a
-//! release. Nothing is delayed, and no record is added. Padding lies below HTTP/2, so its relay does
-//! not meter it. A first hop would meter a second hop's, so a client leaves that off, and a server
-//! pads only for a client that does.
+//! release. Padding lies below HTTP/2, so its relay does not meter it. A first hop would meter a second
+//! hop's, so a client leaves that off, and a server pads only for a client that does.
+//!
+//! Padding turns a fixed size into a range, and a range that nothing else falls in is still a signature.
+//! So a stream's opening frames are also cut into records of the sizes that short writes have. They
+//! leave in one write to the socket, so nothing is delayed, not even by TCP's initial window.
 
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -18,12 +21,18 @@ use std::task::{Context, Poll, ready};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio_rustls::{client, server};
 use tollgate_runtime::random_range;
 
 const HEADER_BYTES: usize = 5;
 /// Chromium's first write is always HTTP/2's preface, 4 settings and a window update, so ours is as long.
 const BROWSER_PREFACE_BYTES: usize = 24 + (9 + 4 * 6) + (9 + 4);
 const LONGEST_PAYLOAD: usize = (1 << 24) - 1;
+/// An opening write is cut up unless it is longer than this, and so is bulk. Two ledger requests fit.
+const LONGEST_CUT_PAYLOAD: usize = 4608;
+/// A record that is too short for an HTTP/2 frame would be a signature of its own. And each costs 22 bytes,
+/// so this also bounds what a relay's scheme can make a client spend on them.
+const SHORTEST_CUT_RECORD: usize = 64;
 
 /// How both ends blur sizes and times. Each amount of padding is uniform from zero to its bound.
 #[derive(
@@ -66,6 +75,31 @@ impl Padding {
             jitter_percent: self.jitter_percent.min(40),
         }
     }
+
+    /// A length that a short write could have, once it is padded.
+    fn short_record_bytes(self) -> usize {
+        let length =
+            random_range(0..=self.short_write_bytes) + random_range(0..=self.short_padding_bytes);
+        usize::from(length).max(SHORTEST_CUT_RECORD)
+    }
+}
+
+/// A stream that makes a record of each write, and can put several records in one packet.
+pub trait RecordWrite: AsyncWrite {
+    /// Makes a record that will leave with the next write or flush. It takes no bytes if too many wait.
+    fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize>;
+}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> RecordWrite for client::TlsStream<T> {
+    fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.get_mut().1.writer().write_vectored(slices)
+    }
+}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> RecordWrite for server::TlsStream<T> {
+    fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.get_mut().1.writer().write_vectored(slices)
+    }
 }
 
 /// Tells a session's [`Padded`] connections that a stream has opened. Clones share the count.
@@ -96,6 +130,8 @@ pub struct Padded<T> {
     /// What is still to be written of the current frame's header and padding, and of its payload.
     unwritten_prefix: Vec<u8>,
     unwritten_payload: usize,
+    /// Whether the current frame is being cut into short records.
+    is_cut: bool,
     /// What has been read of the next frame's header, and what is still to come of the current frame.
     header: Vec<u8>,
     unread_padding: usize,
@@ -149,28 +185,37 @@ impl<T> Padded<T> {
             mode,
             unwritten_prefix: Vec::new(),
             unwritten_payload: 0,
+            is_cut: false,
             header: Vec::with_capacity(HEADER_BYTES),
             unread_padding: 0,
             unread_payload: 0,
         }
     }
 
-    fn padding_for(&mut self, payload: usize) -> u16 {
-        if self.mode == Mode::Starting {
+    fn begin_frame(&mut self, payload: usize) {
+        let is_on = self.mode == Mode::On;
+        let is_opening = is_on && self.openings.count_write() < self.scheme.opening_writes;
+        let padding = if self.mode == Mode::Starting {
             self.mode = Mode::On;
-            return BROWSER_PREFACE_BYTES.saturating_sub(HEADER_BYTES + payload) as u16;
-        }
-        if self.mode != Mode::On {
-            return 0;
-        }
-        let most = if self.openings.count_write() < self.scheme.opening_writes {
-            self.scheme.opening_padding_bytes
-        } else if payload < self.scheme.short_write_bytes.into() {
-            self.scheme.short_padding_bytes
+            BROWSER_PREFACE_BYTES.saturating_sub(HEADER_BYTES + payload) as u16
+        } else if is_opening {
+            random_range(0..=self.scheme.opening_padding_bytes)
+        } else if is_on && payload < self.scheme.short_write_bytes.into() {
+            random_range(0..=self.scheme.short_padding_bytes)
         } else {
-            return 0;
+            0
         };
-        random_range(0..=most)
+        self.unwritten_prefix = frame_prefix(payload, padding);
+        self.unwritten_payload = payload;
+        self.is_cut = is_opening && payload <= LONGEST_CUT_PAYLOAD;
+    }
+
+    /// Counts bytes of the current frame as written, and returns how many of them were payload.
+    fn advance(&mut self, written: usize) -> usize {
+        let of_prefix = written.min(self.unwritten_prefix.len());
+        self.unwritten_prefix.drain(..of_prefix);
+        self.unwritten_payload -= written - of_prefix;
+        written - of_prefix
     }
 }
 
@@ -235,7 +280,7 @@ impl<T: AsyncBufRead + Unpin> AsyncRead for Padded<T> {
     }
 }
 
-impl<T: AsyncWrite + Unpin> AsyncWrite for Padded<T> {
+impl<T: RecordWrite + Unpin> AsyncWrite for Padded<T> {
     /// Padding comes before its payload, so none is left to write when the caller's bytes are taken.
     fn poll_write(
         self: Pin<&mut Self>,
@@ -247,19 +292,34 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for Padded<T> {
             return Poll::Ready(Ok(0));
         }
         if this.unwritten_payload == 0 {
-            this.unwritten_payload = bytes.len().min(LONGEST_PAYLOAD);
-            this.unwritten_prefix =
-                frame_prefix(this.unwritten_payload, this.padding_for(bytes.len()));
+            this.begin_frame(bytes.len().min(LONGEST_PAYLOAD));
         }
-        let payload = &bytes[..bytes.len().min(this.unwritten_payload)];
+        let mut payload = &bytes[..bytes.len().min(this.unwritten_payload)];
+        let mut taken = 0;
+        // All of a cut frame's records are made in this call, since a caller may flush between calls.
+        while this.is_cut {
+            let record = this.scheme.short_record_bytes();
+            if record + SHORTEST_CUT_RECORD > this.unwritten_prefix.len() + payload.len() {
+                break;
+            }
+            let prefix = &this.unwritten_prefix[..record.min(this.unwritten_prefix.len())];
+            let slices = [IoSlice::new(prefix), IoSlice::new(&payload[..record - prefix.len()])];
+            let queued = this.inner.queue_record(&slices)?;
+            let of_payload = this.advance(queued);
+            payload = &payload[of_payload..];
+            taken += of_payload;
+            this.is_cut = queued == record;
+        }
         loop {
             let slices = [IoSlice::new(&this.unwritten_prefix), IoSlice::new(payload)];
-            let written = ready!(Pin::new(&mut this.inner).poll_write_vectored(cx, &slices))?;
-            let of_prefix = written.min(this.unwritten_prefix.len());
-            this.unwritten_prefix.drain(..of_prefix);
-            this.unwritten_payload -= written - of_prefix;
-            if written == 0 || written > of_prefix {
-                return Poll::Ready(Ok(written - of_prefix));
+            let written = match Pin::new(&mut this.inner).poll_write_vectored(cx, &slices)? {
+                Poll::Ready(written) => written,
+                Poll::Pending if taken > 0 => 0,
+                Poll::Pending => return Poll::Pending,
+            };
+            taken += this.advance(written);
+            if written == 0 || taken > 0 {
+                return Poll::Ready(Ok(taken));
             }
         }
     }
@@ -280,6 +340,19 @@ mod tests {
     use tokio::io::{AsyncReadExt, BufReader};
 
     use super::*;
+
+    impl RecordWrite for Vec<u8> {
+        fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+            Write::write_vectored(self, slices)
+        }
+    }
+
+    /// Like TLS with a full buffer, it queues nothing.
+    impl RecordWrite for tokio::io::DuplexStream {
+        fn queue_record(&mut self, _: &[IoSlice<'_>]) -> io::Result<usize> {
+            Ok(0)
+        }
+    }
 
     /// What each of these writes adds on the wire.
     async fn overheads(

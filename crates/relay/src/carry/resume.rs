@@ -11,7 +11,7 @@ use tokio::io::{AsyncBufRead, AsyncWriteExt};
 use tollgate_protocol::{ByteCount, Digest};
 use tollgate_session::{Resume, Sequence};
 use tollgate_transport::Transport;
-use tollgate_transport::padding::{Padded, StreamOpenings};
+use tollgate_transport::padding::{Padded, RecordWrite, StreamOpenings};
 use tollgate_transport::resume::{Legs, REFUSED, Resumable};
 use tollgate_transport::wire::Binding;
 
@@ -33,7 +33,7 @@ pub(super) struct ResumeEntry {
 impl Tickets {
     /// Reads a new connection's preamble. It returns the stream for a new session, and nothing if the
     /// connection belonged to an older one.
-    pub(super) async fn receive<T: Transport + AsyncBufRead>(
+    pub(super) async fn receive<T: Transport + AsyncBufRead + RecordWrite>(
         &self,
         mut stream: Padded<T>,
         binding: Binding,

@@ -194,17 +194,17 @@ async fn ledger_requests_and_their_answers_have_no_fixed_size() {
     let world = World::new().await;
     let relay = world.relay().await;
     let [sent, received] = recorded(&relay, async |tunnel| {
-        for _ in 0..30 {
+        for _ in 0..120 {
             tunnel.rpc(vec![0; 2048].into()).await.unwrap();
         }
     })
     .await;
-    let requests: BTreeSet<_> =
-        record_sizes(&sent).into_iter().filter(|size| *size > 2048).collect();
-    assert!(requests.len() > 15, "{requests:?}");
+    // Only the hello is longer than a padded short write.
+    let requests: BTreeSet<_> = record_sizes(&sent).into_iter().skip(1).collect();
+    assert!(requests.len() > 60 && requests.last() < Some(&900), "{requests:?}");
     // Without the padding that follows an opening, no short record grows by more than 256 bytes.
     let answers = record_sizes(&received);
-    assert!(answers[answers.len() - 30..].iter().any(|size| *size > 450), "{answers:?}");
+    assert!(answers[answers.len() - 120..].iter().any(|size| *size > 450), "{answers:?}");
 }
 
 #[tokio::test]

@@ -1,7 +1,15 @@
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex};
+use parking_lot::Mutex;
+use tokio::io::{
+    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf, ReadHalf, WriteHalf,
+    duplex,
+};
 use tollgate_protocol::{BrowserId, Digest, Disguise, SecretKey};
 use tollgate_session::wire::Binding;
 
@@ -102,6 +110,84 @@ async fn survives(sender: Sender, number: usize, change: impl Fn(&mut Vec<u8>)) 
         }
     };
     meet(&identity, identity.info, &shape, &middlebox).await.0.is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_request_leaves_in_short_records_and_in_one_write() {
+    let identity = identity(BrowserId::CHROMIUM);
+    let (client_wire, mut server_wire) = duplex(1 << 17);
+    let client_wire = Tap { inner: client_wire, writes: Arc::default() };
+    let writes = client_wire.writes.clone();
+    let request = [7; 2200];
+    let client = async {
+        let (mut stream, _) = connect(client_wire, identity.info).await.unwrap();
+        stream.start_padding();
+        stream.write_u8(7).await.unwrap();
+        writes.lock().clear();
+        assert_eq!(stream.write(&request).await.unwrap(), request.len());
+        stream
+    };
+    let server = async {
+        let mut received = Vec::new();
+        let hello = loop {
+            server_wire.read_buf(&mut received).await.unwrap();
+            if let Recognition::Proved(hello) = identity.recognize(&received) {
+                break hello;
+            }
+        };
+        let shape = shape(0x1301, X25519, &FLIGHT);
+        let accepted = identity.accept(server_wire, hello, &shape, Padding::default()).await;
+        let mut received = [0; 2201];
+        accepted.unwrap().0.read_exact(&mut received).await.unwrap();
+        assert_eq!(received, [7; 2201]);
+    };
+    tokio::join!(client, server);
+
+    let [written] = writes.lock().clone().try_into().unwrap();
+    let mut written = &written[..];
+    while let Ok(record) = read_record(&mut written).await {
+        // A record also holds its content type and a tag.
+        let carried = record.len() - HEADER_BYTES - 17;
+        assert!((64..512 + 256 + 64).contains(&carried), "{carried} bytes");
+    }
+    assert!(written.is_empty());
+}
+
+/// Keeps each write that passes through it.
+struct Tap {
+    inner: DuplexStream,
+    writes: Arc<Mutex<Vec<Vec<u8>>>>,
+}
+
+impl AsyncRead for Tap {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Tap {
+    crate::write_through_vectored!();
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.writes.lock().push(slices.iter().flat_map(|slice| slice.to_vec()).collect());
+        Pin::new(&mut self.inner).poll_write_vectored(cx, slices)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
 }
 
 #[tokio::test(start_paused = true)]
