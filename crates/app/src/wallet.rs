@@ -12,8 +12,10 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
+use tokio::time::Instant;
 use tollgate_client::{Access, Config};
 use tollgate_platform::files::{self, FileError};
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
 };
@@ -484,10 +486,13 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
     }
     let owner = Owner::of(config, output).await?;
     let wallet = Wallet::open(key, &config.data, owner.uplink().clone())?;
-    let progress = spinner("Looking for notes, channels and change");
-    wallet.restore().await?;
+    // The wallet has been told to restore itself, and each try goes on from what the last one found.
+    let catch_up = async || match wallet.catch_up().await {
+        Err(WalletError::Ledger(error)) => Err(error),
+        outcome => Ok(outcome),
+    };
+    retry("Looking for notes, channels and change", catch_up).await??;
     wallet.stop().await?;
-    drop(progress);
     owner.balance(Some(&config.data)).await
 }
 
@@ -518,20 +523,48 @@ fn describe_bonds(account: &AccountState, uplink: &Uplink) -> impl Iterator<Item
     })
 }
 
-/// Repeats a call for a while, unless the ledger itself refuses it.
+/// Repeats a call for a while, unless the ledger itself refuses it. A rate limit passes by itself, and
+/// shows that someone is there, so it is waited out for much longer than silence is.
 async fn retry<T, F>(doing: &'static str, call: impl Fn() -> F) -> Result<T, CallError>
 where
     F: Future<Output = Result<T, CallError>>,
 {
     const TIMEOUT: Duration = Duration::from_secs(20);
-    let progress = spinner(doing);
+    const RATE_LIMIT_TIMEOUT: Duration = Duration::from_secs(600);
+    let _progress = spinner(doing);
+    let began = Instant::now();
+    let mut deadline = began + TIMEOUT;
     let mut backoff = Backoff::default();
     loop {
-        match call().await {
-            Err(CallError::Unanswered(_) | CallError::Forged) if progress.elapsed() < TIMEOUT => {
+        let outcome = call().await;
+        let now = Instant::now();
+        if matches!(outcome, Err(CallError::Unanswered(RpcError::Busy))) {
+            deadline = (now + TIMEOUT).min(began + RATE_LIMIT_TIMEOUT);
+        }
+        match outcome {
+            Err(CallError::Unanswered(_) | CallError::Forged) if now < deadline => {
                 backoff.pause().await;
             }
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Retries a call that fails in this way for so many seconds.
+    async fn outlasts(error: RpcError, seconds: u64) -> bool {
+        let over = Instant::now() + Duration::from_secs(seconds);
+        let call = async || if Instant::now() < over { Err(error.clone().into()) } else { Ok(()) };
+        retry("", call).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rate_limit_is_waited_out_for_minutes_and_silence_for_seconds() {
+        assert!(outlasts(RpcError::Busy, 300).await && !outlasts(RpcError::Busy, 700).await);
+        assert!(outlasts(RpcError::Unreachable, 10).await);
+        assert!(!outlasts(RpcError::Unreachable, 30).await);
     }
 }
