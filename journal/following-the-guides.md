@@ -32,6 +32,8 @@ do nothing and report success, so it refuses. It knows only this machine's histo
 
 - **A failed join blocks a restore.** A spent invitation, pasted without the seed phrase, leaves a new key. The phrase is then refused, with advice to use `--dir`, which
   someone who only clicks the program cannot easily follow. The guide now warns of it. Replacing a key needs proof that nothing was ever sent to it, so it was not done in passing.
+  **Since mended.** A key is now made only after a relay has answered. If the ledger then shows the gift to be spent, a key that this same start made is renamed, never deleted, and no list of relays is saved, so the page asks again.
+  Any other key stays, as does one whose gift got no answer, since that gift may have arrived.
 - `relay explain` showed probers measuring 200 Mbps of a relay that "never goes over" 50, and did not say why.
 - A prober's page showed no credit in its first epoch, with 300 GB in its account. It was right in the next.
 - A second copy of a running relay or client says "port in use", and not that it is already running.

@@ -1,13 +1,14 @@
 //! A running client: a wallet, a few paths kept ready, and whatever listens for applications.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
-use tollgate_platform::files;
-use tollgate_protocol::{Endpoint, Network, SecretKey};
+use tollgate_platform::files::{self, FileError};
+use tollgate_protocol::{AccountId, Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_transport::TunnelOptions;
@@ -46,20 +47,30 @@ pub struct Addresses {
 impl Client {
     /// Starts a client from its files. It returns once any gift has been taken; connections made
     /// before there is a path wait for one.
+    ///
+    /// If there is no key yet it makes one. A join that fails before any credit can have come leaves
+    /// none in its place, so that a seed phrase can still be given.
     pub async fn start(config: Config) -> Result<Self, StartError> {
-        if let Some(folder) = config.key.parent()
-            && folder != ""
-        {
-            files::create_folder(folder)?;
-        }
-        let key = files::read_or_create_key(&config.key)?;
-        Self::start_with(config, key, None, Hooks::default()).await
+        let key = match files::read_key(&config.key) {
+            Err(error) if error.is_missing() => None,
+            key => Some(key?),
+        };
+        Self::launch(config, key, None, Hooks::default()).await
     }
 
     /// The same, with the key and perhaps the network from elsewhere than the configuration's files.
     pub async fn start_with(
         config: Config,
         key: SecretKey,
+        network: Option<(Network, Vec<Endpoint>)>,
+        hooks: Hooks,
+    ) -> Result<Self, StartError> {
+        Self::launch(config, Some(key), network, hooks).await
+    }
+
+    async fn launch(
+        config: Config,
+        key: Option<SecretKey>,
         network: Option<(Network, Vec<Endpoint>)>,
         hooks: Hooks,
     ) -> Result<Self, StartError> {
@@ -73,12 +84,17 @@ impl Client {
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
         let access = Arc::new(Access::find(&config, network, hooks.route.clone()).await?);
+        let is_new = key.is_none();
+        let key = key.unwrap_or_else(SecretKey::generate);
         let wallet = Wallet::open_with_account_uplink(
-            key,
+            key.clone(),
             &config.data,
             access.uplink().clone(),
             access.bank().clone(),
         )?;
+        if is_new {
+            save_new_key(&config.key, &key)?;
+        }
         let (tasks, running) = Tasks::new();
         let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
         let roster = access.roster.clone();
@@ -94,12 +110,18 @@ impl Client {
         };
 
         // Relays are dialled while the gift is being taken.
-        tasks.serve(access.clone().keep_saved(paths.clone()));
         tasks.serve(Arc::new(supervisor).run());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
-            treasury.take_gift(gift).await?;
+            let taken = treasury.take_gift(gift).await;
+            if is_new && matches!(taken, Err(WalletError::SpentGift)) {
+                wallet.discard().await?;
+                set_key_aside(&config.key, wallet.account())?;
+            }
+            taken?;
         }
+        // Saved relays are the sign that it has joined, after which its page asks for no invitation.
+        tasks.serve(access.clone().keep_saved(paths.clone()));
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());
@@ -177,4 +199,17 @@ impl Client {
         self.access.save().await;
         self.wallet().stop().await
     }
+}
+
+fn save_new_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    if let Some(folder) = path.parent().filter(|folder| *folder != "") {
+        files::create_folder(folder)?;
+    }
+    files::write_key(path, key)
+}
+
+/// The ledger has shown that the key has nothing. It is kept all the same, since a key cannot be made again.
+fn set_key_aside(path: &Path, account: AccountId) -> Result<(), FileError> {
+    let aside = path.with_added_extension(format!("unused-{account:.8}"));
+    std::fs::rename(path, aside).map_err(FileError::at(path))
 }

@@ -103,6 +103,16 @@ impl Store {
         Ok(written.inspect_err(|_| self.save_later()).map_err(Arc::new)?)
     }
 
+    /// Removes the file. Later saves write nothing.
+    pub async fn remove(&self) -> Result<(), FileError> {
+        let mut file = self.file.lock().await;
+        file.covered = u64::MAX;
+        match std::fs::remove_file(&file.path).map_err(FileError::at(&file.path)) {
+            Err(error) if error.is_missing() => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// For changes that the ledger or a relay would tell again.
     pub fn save_later(&self) {
         self.unsaved.store(true, SeqCst);

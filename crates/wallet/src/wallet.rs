@@ -337,6 +337,13 @@ impl Wallet {
         self.core.stop.cancel();
         self.core.save().await
     }
+
+    /// Stops, and removes the record, so that the folder can serve another key. Whatever this key owns
+    /// can still be [restored](Self::restore).
+    pub async fn discard(&self) -> Result<(), WalletError> {
+        self.core.stop.cancel();
+        Ok(self.core.store.remove().await.map_err(Arc::new)?)
+    }
 }
 
 fn channels_of(record: &record::WalletRecord) -> Vec<ChannelRecord> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_client::{Access, Client, Config, Hooks, StartError};
+use tollgate_platform::files::{self, FolderLock};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, NetworkId, RelayId, SecretKey};
 use tollgate_uplink::Route;
@@ -62,6 +63,37 @@ async fn a_spent_invitation_is_named() {
     let error = world.try_client(Config { data: folder.path().into(), ..config }).await.err();
     assert!(matches!(error, Some(StartError::Wallet(WalletError::SpentGift))), "{error:?}");
     world.fetch(&first, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_that_brought_no_credit_leaves_the_folder_free_for_a_seed_phrase() {
+    let world = World::new(&[true]).await;
+    let first = world.client(world.config(), 1).await;
+    let folder = tempfile::tempdir().unwrap();
+    let key = folder.path().join("wallet.key");
+    let config = Config { data: folder.path().join("data"), key: key.clone(), ..world.config() };
+
+    let mut dead_end = config.clone();
+    dead_end.invite.as_mut().unwrap().relays[0].contact.address.set_port(1);
+    let error = Client::start(dead_end).await.err();
+    assert!(matches!(error, Some(StartError::Unanswered(_))) && !key.exists(), "{error:?}");
+
+    until("the gift to be taken", || {
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0 == 0
+    })
+    .await;
+    first.stop().await.unwrap();
+    let error = Client::start(config.clone()).await.err();
+    assert!(matches!(error, Some(StartError::Wallet(WalletError::SpentGift))), "{error:?}");
+    assert!(!key.exists() && !Access::has_joined(&config.data));
+    let names = std::fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.filter(|name| name.to_string_lossy().contains("key.unused")).count(), 1);
+
+    until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
+    files::write_key(&key, &world.key).unwrap();
+    let restored = Client::start(config).await.unwrap();
+    world.fetch(&restored, 1000).await.unwrap();
+    assert_eq!(files::read_key(&key).unwrap().public(), world.key.public());
 }
 
 #[tokio::test(flavor = "multi_thread")]
