@@ -78,9 +78,10 @@ impl Padding {
 
     /// A length that a short write could have, once it is padded.
     fn short_record_bytes(self) -> usize {
-        let length =
-            random_range(0..=self.short_write_bytes) + random_range(0..=self.short_padding_bytes);
-        usize::from(length).max(SHORTEST_CUT_RECORD)
+        // Raising short draws to the least length would make that length common.
+        let longest = usize::from(self.short_write_bytes).max(SHORTEST_CUT_RECORD);
+        random_range(SHORTEST_CUT_RECORD..=longest)
+            + usize::from(random_range(0..=self.short_padding_bytes))
     }
 }
 
@@ -381,6 +382,15 @@ mod tests {
         openings.record();
         assert!(overheads(&mut stream, 1800, 6).await.len() > 2);
         assert_eq!(overheads(&mut stream, 1800, 1).await, [0].into());
+    }
+
+    #[test]
+    fn no_length_of_a_cut_record_is_common() {
+        let mut counts = [0; 512 + 256 + 1];
+        for _ in 0..100_000 {
+            counts[Padding::default().short_record_bytes()] += 1;
+        }
+        assert!(counts.iter().all(|count| *count < 400), "{counts:?}");
     }
 
     #[tokio::test]
