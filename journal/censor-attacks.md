@@ -117,3 +117,32 @@ Someone who had not written those fixes read them against BoringSSL's source, an
 | A warning and then junk behind the client's hello | Only Tollgate | Neither |
 
 Two readers in one day each found such differences, so expect more. Also left: a hello that comes a byte at a time is parsed again for each byte, which only the limit on a prefix's CPU time bounds.
+
+## Cutting up ledger requests
+
+The rule on 2,140 to 2,720 bytes is gone. **The censor is no worse off against these visitors: another rule on size catches 99.8%.**
+
+A stream's opening frames, of up to 4,608 bytes, are now cut into records of the sizes that padded short writes have. Nothing changes for the receiver.
+
+| Option | Why not, or why |
+| --- | --- |
+| More padding | It widens the range, and Chromium sent no record above 510 bytes at all. |
+| A write to the socket for each record | A request would take 6 packets and not 2. Two at once would exceed TCP's initial window, and wait a round trip. |
+| **Several records in one write** | Chosen. It costs 22 bytes a record, and a rule that reads fixed offsets sees only the first. |
+| Only the sizes that Chromium sent | Most are under 187 bytes, so a request would be 20 records. That fits these visitors, who have no cookies and upload nothing, and not the web. Not built. |
+
+`classify.py` now also searches for the best range of sizes, on one half of the flows, and judges it on the other. Before: 1,730 flows of Tollgate's and 1,100 of Chromium's. After: 1,130 and 720.
+No rule below matched more than 1 of the Chromium flows that judged it, but so few cannot show a rate under about 0.3%.
+
+| A packet begins with a record of | Before | After |
+| --- | ---: | ---: |
+| 2,140 to 2,720 bytes, from the user | 99.0% | **0%** |
+| About 510 bytes or more, from the user | 100% | 79% |
+| 187 to 447 bytes, from the user | 98.4% | **99.8%** |
+| 435 to 510 bytes, from the server | 73% | 73% |
+| The best single size (599 bytes, from the server) | 6% | 7% |
+
+So the old rule had never been the only one. What is left matches padded receipts, pings and requests alike. We expect browsers with cookies to send such records far more often than the old range, but have not measured that.
+The classifier still catches 99.9% from the first 30 packets, and 100% from the rest. TCP's payload on 120 MB of HTTPS downloads was 0.77% over their size, both before and after, in one run each.
+
+Our first two tries each made a new signature. The last piece could be shorter than any HTTP/2 frame, and 20% of flows had a user's record under 27 bytes. And raising short draws to 64 bytes made that size common: it caught 13.5%.

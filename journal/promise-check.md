@@ -130,9 +130,9 @@ Again by someone who wrote none of the code, with seeds chosen beforehand, on a 
 | Failure | What we know |
 | --- | --- |
 | Seed 6303: a client exited as it started | It had only an invitation, its `relays` file was garbled, and all four relays were down for 2.6 s. It gave up after four retries, in about 2 s, with `none of the invitation's relays answered`. Started again, it worked. |
-| Seed 6303: a client bought 9 passes, where the check allows 8 | It was never hurt, and the network has only four relays. The purchases that we traced came while it was avoiding a relay that had failed. Each costs 1 MiB. |
+| Seed 6303: a client bought 9 passes, where the check allows 8 | It was never hurt, and the network has only four relays. The purchases that we traced came while it was avoiding a relay that had failed. Each costs 1 MiB. [Since fixed](spare-contacts.md#passes-that-could-tell-nothing). |
 | The flood, with the generator and four validators on one machine of 8 cores | 117,560 receipts a second against 200,000, at 4.1 times bare verification against 2.5, with no violation. [The published figures](../docs/performance.md) had 32 cores, and we did not repeat them. We also alternated it with the older program, on a machine too noisy to tell: 87,000 and 52,000 for that, and 49,000 for this. |
-| The rehearsal on separate machines, with a slightly earlier build | Of 12 runs of `wallet restore` at once from one address, one exited with `too many requests; try again shortly`. It does not wait out a rate limit. The same workload passed at df48fde, but nothing was changed to make it. |
+| The rehearsal on separate machines, with a slightly earlier build | Of 12 runs of `wallet restore` at once from one address, one exited with `too many requests; try again shortly`. It does not wait out a rate limit. The same workload passed at df48fde, but nothing was changed to make it. It now waits for up to 10 minutes; the rehearsal has not been repeated. |
 
 ### On separate machines, with power cuts
 

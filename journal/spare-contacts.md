@@ -62,4 +62,6 @@ The client took a pass with under 4 relays to mean that it knew them all. On a n
 
 Now two passes in a row that show no unknown relay end the purchases, for as long as a pass is in force. That count is kept on disk. With five relays it can be bad luck, so a client with no path at all still buys one every 36 epochs.
 
+Seed 6303 was then run once, and passed. The client that is never hurt bought 5 passes. The other five bought 7 to 12, which the check allows for the faults that they suffer; we did not trace those. A pass's proof lasts 90 s there.
+
 The model found a second case. A two-hop user whose allowance had room for one channel, where a path needs two, bought a pass at every burst of traffic: 13 or 14 on its first day. The pool now asks for relays only if it could pay them.
