@@ -5,6 +5,9 @@
 //! nowhere is left out. Every prober uses the same order, so when all run short they leave out the same
 //! relays, and the rest keep their quorums.
 //!
+//! A short probe that needs most of the link may find it free at no time, though it is mostly idle. It is
+//! then *narrowed* to the most room that there is, so that a fast relay gets a lower score and not none.
+//!
 //! Two probes that overlap at one relay would each read half of its link. That is rare, except in an
 //! epoch for which the ledger has ordered pulls. Such an epoch is cut into equal parts: one for each pull,
 //! and one for everyone else's short probes.
@@ -39,7 +42,8 @@ pub struct Plan {
 /// A probe to all the relays in one IP prefix, at once. Times count from the epoch's start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlannedProbe {
-    /// Whom to measure. For a limited pull, each one's claim is lowered to its limit.
+    /// Whom to measure. For a limited pull, each one's claim is lowered to its limit. For a narrowed
+    /// probe, what is expected of each is lowered to fit the room.
     pub relays: Vec<RosterRelay>,
     /// When to open channels and connect.
     pub connect_ms: u64,
@@ -51,6 +55,8 @@ pub struct PlannedProbe {
     pub pull: Option<PullKind>,
     /// Whether that pull asks for less than is expected of the relays.
     pub is_limited: bool,
+    /// Whether its short probe has less room than the relays need.
+    pub is_narrowed: bool,
     /// When it gives its room back, if it need not keep that to its end.
     pub lease_ms: Option<u64>,
     /// How long to stay connected afterwards.
@@ -135,12 +141,8 @@ impl Plan {
                 plan.probes.push(assignment.probe(params, &times, link, start_ms, Some(kind)));
             }
         }
-        for (assignment, _) in assignments.iter().zip(is_booked).filter(|(_, booked)| !booked) {
-            let part = assignment.part(&times, assignment.group.pulls.into());
-            let start_ms = schedule.book(assignment, times.probe_ms, part, false);
-            match start_ms
-                .or_else(|| schedule.book(assignment, times.probe_ms, times.span.clone(), false))
-            {
+        for (assignment, _) in assignments.iter_mut().zip(is_booked).filter(|(_, booked)| !booked) {
+            match schedule.book_probe(assignment, &times) {
                 Some(start_ms) => {
                     plan.probes.push(assignment.probe(params, &times, link, start_ms, None))
                 }
@@ -155,9 +157,12 @@ impl Plan {
 impl PlannedProbe {
     /// What to report, given what was read. A pull that reached its limit is only a floor, so its short
     /// probe is reported as no faster. The ledger then sees the rest of the committee's as a rise, and
-    /// orders pulls again.
+    /// orders pulls again. A narrowed probe that filled its room is a floor too, and so no failure.
     pub fn report(&self, read: Report) -> Report {
         let relay = self.relays.iter().find(|relay| relay.id == read.relay);
+        if self.is_narrowed && relay.is_some_and(|relay| read.bps >= confirming(relay.expected)) {
+            return Report { status: ProbeStatus::ProberLimited, ..read };
+        }
         let limit = relay.map(|relay| relay.claim).filter(|_| self.is_limited);
         match limit.zip(read.pull_bps) {
             Some((limit, pull_bps)) if pull_bps >= confirming(limit) && read.bps > pull_bps => {
@@ -287,6 +292,7 @@ struct Assignment<'a> {
     pull: Option<PullKind>,
     /// The most that its pull asks of all the relays together.
     limit: Option<Rate>,
+    is_narrowed: bool,
     /// Random, and the same for every prober. It breaks ties, and orders the parts of an epoch.
     public_random: u64,
     /// Random, and this prober's secret: for when it starts, connects and leaves.
@@ -322,6 +328,7 @@ fn assignments<'a>(
                 relays,
                 pull,
                 limit: None,
+                is_narrowed: false,
                 public_random,
                 secret_random,
             });
@@ -350,6 +357,15 @@ impl Assignment<'_> {
         let Some(limit) = self.limit else { return times.pull_ms };
         let window_ms = times.pull_ms - times.probe_ms;
         times.probe_ms + window_ms.saturating_mul(limit.0) / expected(&self.relays).0
+    }
+
+    /// Expects only so much of the relays that they need no more than this [`room`].
+    fn narrow(&mut self, room: Rate) {
+        self.is_narrowed = true;
+        let whole = expected(&self.relays);
+        for relay in &mut self.relays {
+            relay.expected = relay.expected.part(Rate(room.0 / 9 * 8), whole);
+        }
     }
 
     /// The part of the epoch for the pull from this place, or past those, for short probes. The parts'
@@ -392,6 +408,7 @@ impl Assignment<'_> {
         PlannedProbe {
             relays,
             is_limited: limit.is_some(),
+            is_narrowed: self.is_narrowed,
             lease_ms: lease_ms.filter(|_| is_small),
             connect_ms: times.connect_ms + self.secret_random[1] % (spare_ms + 1),
             open_ms: start_ms - pause_ms(params) - times.latency_ms,
@@ -439,6 +456,33 @@ impl LinkSchedule {
         }
     }
 
+    /// Books a short probe, and narrows it if it must.
+    fn book_probe(&mut self, assignment: &mut Assignment, times: &Times) -> Option<u64> {
+        let own_part = assignment.part(times, assignment.group.pulls.into());
+        for part in [own_part, times.span.clone()] {
+            if let Some(start_ms) = self.book(assignment, times.probe_ms, part, false) {
+                return Some(start_ms);
+            }
+        }
+        // Pulls leave this much. With less the prober has run short, and would read everyone low.
+        let least = Rate(self.link.0 / 3);
+        if room(&assignment.relays) <= least {
+            return None;
+        }
+        assignment.narrow(self.most_room(times.probe_ms).filter(|&most| most >= least)?);
+        self.book(assignment, times.probe_ms, times.span.clone(), false)
+    }
+
+    /// The most of the link that is free for so long at a stretch.
+    fn most_room(&self, length_ms: u64) -> Option<Rate> {
+        let stretches = self.booked.windows(Self::slots(length_ms));
+        Some(self.link - *stretches.filter_map(|slots| slots.iter().max()).min()?)
+    }
+
+    fn slots(length_ms: u64) -> usize {
+        (length_ms / Self::SLOT_MS).max(1) as usize
+    }
+
     /// Books a probe within a part of the epoch, and returns when it starts. `aligned` probes start at
     /// multiples of their length, so that a crowd of them leaves no gaps.
     fn book(
@@ -449,7 +493,7 @@ impl LinkSchedule {
         aligned: bool,
     ) -> Option<u64> {
         let room = room(&assignment.relays).min(self.link);
-        let length = (length_ms / Self::SLOT_MS).max(1) as usize;
+        let length = Self::slots(length_ms);
         let first = (part.start.saturating_sub(self.start_ms) / Self::SLOT_MS) as usize;
         let end = part.end.saturating_sub(self.start_ms).div_ceil(Self::SLOT_MS) as usize;
         let part = self.booked.get(first..end.min(self.booked.len()))?;
@@ -578,6 +622,67 @@ mod tests {
             let plan = Plan::new(&params, &draw, &key(index), 2_000, |_| true);
             assert!(20 * plan.left_out < plan.probes.len(), "{}", plan.left_out);
         }
+    }
+
+    /// The epochs, of 10, in which a relay of 1 Gbps that has earned least is probed by too few, and the
+    /// least that a majority books for it otherwise. There are 20 probers.
+    fn gigabit_relay(epoch_ms: u64, others: u128, links: [u64; 2], pulls: u8) -> (usize, Rate) {
+        const MBPS: [u64; 10] = [20, 28, 38, 49, 63, 78, 99, 128, 178, 370];
+        let params = Params::for_epoch_ms(epoch_ms);
+        let relay = |index: u128| {
+            let id = RelayId(std::array::from_fn(|place| index.to_be_bytes()[place % 16]));
+            let claim = Rate::mbps(if index == 0 { 1000 } else { MBPS[index as usize % 10] });
+            let relay = RosterRelay::new(id, claim, AddressTag(index.to_be_bytes()));
+            let pulls = if index == 0 { 0 } else { pulls };
+            RosterRelay { newcomer: false, pulls, priority: (index > 0).into(), ..relay }
+        };
+        let link = |id: u8| Rate::mbps(links[usize::from(id) % 2]);
+        let prober = |id| RosterProber::new(key(id).id(), Amount(1), link(id));
+        let mut probers: Vec<_> = (0..20).map(prober).collect();
+        probers.sort_by_key(|prober| prober.id);
+        let roster = Roster { epoch: Epoch(1), relays: (0..=others).map(relay).collect(), probers };
+        let mut majorities = Vec::new();
+        for epoch in 0..10 {
+            let draw = Draw::new(&params, roster.clone(), Digest([epoch; 32]));
+            let plans = (0..20).map(|id| Plan::new(&params, &draw, &key(id), 3_000, |_| true));
+            let probed = plans.flat_map(|plan| plan.probes).map(|probe| probe.relays[0]);
+            let mut booked: Vec<_> = probed.filter(|probed| probed.id == relay(0).id).collect();
+            booked.sort_by_key(|relay| Reverse(relay.expected));
+            majorities.push(booked.get(4).map(|relay| relay.expected));
+        }
+        let lowest = majorities.iter().flatten().min().copied().unwrap_or_default();
+        (majorities.iter().filter(|majority| majority.is_none()).count(), lowest)
+    }
+
+    #[test]
+    fn a_relay_as_fast_as_its_probers_keeps_its_quorum_though_it_is_booked_last() {
+        let surge = gigabit_relay(60_000, 270, [1000, 1000], 0);
+        let driftway = gigabit_relay(600_000, 2_000, [300, 1000], 0);
+        let after_a_launch = gigabit_relay(600_000, 2_000, [300, 1000], 3);
+        assert!(surge.0 == 0 && surge.1 > Rate::mbps(700), "{surge:?}");
+        assert!(driftway.0 == 0 && driftway.1 > Rate::mbps(700), "{driftway:?}");
+        assert_eq!(after_a_launch.0, 0);
+    }
+
+    #[test]
+    fn a_narrowed_probe_fits_the_link_and_is_reported_as_a_floor_if_it_fills_its_room() {
+        let mut roster = draw(70, 0, 100).roster().clone();
+        for relay in &mut roster.relays[1..] {
+            relay.priority = 1;
+        }
+        roster.relays[0].expected = Rate::mbps(100);
+        let plan = plan(&Draw::new(&PARAMS(), roster, Digest([3; 32])), 0);
+        let probe = plan.probes.iter().find(|probe| probe.is_narrowed).unwrap();
+        let during = plan.probes.iter().filter(|other| busy(other).contains(&probe.start_ms));
+        assert!(during.map(|other| room(&other.relays)).sum::<Rate>() <= Rate::mbps(100));
+        let RosterRelay { id: relay, expected, .. } = probe.relays[0];
+        let status = |bps| {
+            probe
+                .report(Report { relay, bps, status: ProbeStatus::Measured, pull_bps: None })
+                .status
+        };
+        assert_eq!(status(expected), ProbeStatus::ProberLimited);
+        assert_eq!(status(Rate(expected.0 / 2)), ProbeStatus::Measured);
     }
 
     /// 300 s epochs, and a hundred relays for each prober of 150 Mbps. One in ten claims 250 Mbps.
