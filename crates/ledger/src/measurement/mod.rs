@@ -16,6 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Lottery, LotteryTicket, Measurement,
     Params, ProbeStatus, ProberId, ProberReport, Rate, Reason, Refusal, RelayId, Report, Roster,
+    RosterRelay,
 };
 
 use self::pulls::Budgets;
@@ -191,7 +192,6 @@ impl Scorer {
                     for (place, prober) in draw.committee(group).enumerate() {
                         let Some(stored) = reports[place] else { continue };
                         evidence.reports.push(stored.by(prober));
-                        // A pull that got nothing cost nothing.
                         if stored.pull_bps > Some(Rate::ZERO) {
                             pulled.insert((group.tag, place));
                         }
@@ -204,18 +204,20 @@ impl Scorer {
                 (draw.roster(), results)
             }
         };
-        Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
         let mut scored = Scored::default();
         let mut records = BTreeMap::new();
         for ((row, history), relay) in results.into_iter().zip(&roster.relays) {
-            records.insert(
-                row.relay,
-                RelayRecord::after(&row, relay.tag, history, self.records.get(&row.relay)),
-            );
+            let record = RelayRecord::after(&row, relay.tag, history, self.records.get(&row.relay));
+            // An empty pull took a prober's time too. But a stranger must not spend a prefix's budget.
+            if record.is_known_in(relay.tag) {
+                pulled.extend(ordered_pulls(&row, relay).map(|place| (relay.tag, place)));
+            }
+            records.insert(row.relay, record);
             scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, roster.epoch))));
             scored.measurements.push(row);
         }
         self.records = Arc::new(records);
+        Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
         if let Phase::Drawn(draw, _) = &phase {
             Arc::make_mut(&mut self.scrutiny).update(params, draw, &scored.measurements);
         }
@@ -241,6 +243,15 @@ impl Scorer {
             record.carried = Rate(signed.0.saturating_mul(8_000) / length_ms.max(1));
         }
     }
+}
+
+/// The places in a relay's committee of those who report a pull that was ordered of it.
+fn ordered_pulls(row: &Measurement, relay: &RosterRelay) -> impl Iterator<Item = usize> {
+    let has_pulled = |prober: &ProberId| {
+        row.reports.iter().any(|report| report.prober == *prober && report.pull_bps.is_some())
+    };
+    let ordered = row.committee.iter().take(relay.pulls.into()).enumerate();
+    ordered.filter(move |(_, prober)| has_pulled(prober)).map(|(place, _)| place)
 }
 
 impl StoredReport {

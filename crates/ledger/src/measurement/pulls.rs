@@ -43,7 +43,7 @@ impl Budgets {
     /// how often a cheat can draw again for colluding probers.
     const LEAK: u64 = 2;
 
-    /// Ends an epoch, given the prefix of each pull that carried anything.
+    /// Ends an epoch, given the prefix of each pull that carried anything, or that a relay there stalled.
     pub fn charge(&mut self, params: &Params, pulls: impl Iterator<Item = AddressTag>) {
         self.levels.retain(|_, level| {
             *level = level.saturating_sub(Self::LEAK);

@@ -29,6 +29,8 @@ pub(super) struct RelayRecord {
     left_out: u8,
     /// Whether the last committee with a quorum got anything through it, if there has been one.
     answered: Option<bool>,
+    /// The IP prefix in which a committee last got anything through it.
+    answered_in: Option<AddressTag>,
     /// The IP prefix that it was in at its last pull.
     pulled_in: Option<AddressTag>,
 }
@@ -53,6 +55,10 @@ impl RelayRecord {
             Reason::Failed | Reason::OpenProbeChannels => Some(false),
             _ => Some(true),
         };
+        let has_answered =
+            answered == Some(true) && !matches!(row.reason, Reason::NoQuorum | Reason::NoCommittee);
+        let answered_in =
+            has_answered.then_some(tag).or(before.and_then(|record| record.answered_in));
         let was_pulled = row.reports.iter().any(|report| report.pull_bps.is_some());
         let pulled_in = was_pulled.then_some(tag).or(before.and_then(|record| record.pulled_in));
         Self {
@@ -61,8 +67,14 @@ impl RelayRecord {
             carried: Rate::ZERO,
             left_out,
             answered,
+            answered_in,
             pulled_in,
         }
+    }
+
+    /// Whether probers last found it in this prefix. Anyone can register under any tag.
+    pub fn is_known_in(&self, tag: AddressTag) -> bool {
+        self.answered_in == Some(tag)
     }
 }
 
@@ -90,11 +102,13 @@ pub(super) fn fill_in(
         } else {
             pulls::wanted(params, history, relay.claim, record.carried)
         };
-        relay.pulls = if may_order { budgets.allow(params, relay.tag, wanted) } else { 0 };
-
         let mut found = pulls::sustained(history);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.
         relay.newcomer = found == Rate::ZERO;
+        // Otherwise it could answer in one prefix, and then order empty pulls in another for nothing.
+        let has_strayed = relay.newcomer && record.answered_in.is_some_and(|tag| tag != relay.tag);
+        relay.pulls =
+            if may_order && !has_strayed { budgets.allow(params, relay.tag, wanted) } else { 0 };
         if relay.newcomer || relay.pulls > 0 {
             found = found.max(history.majority_bps);
         }

@@ -322,6 +322,46 @@ fn a_neighbour_that_drops_its_pulls_or_changes_its_key_cannot_overspend_the_pref
     assert!(count <= 12 + 2 * 240 / 24, "{count}");
 }
 
+/// The pulls that a lone newcomer is given in 240 epochs, if all are empty. `answers` says which short
+/// probes it serves, given whether the epoch has pulls and the prober's place. `tag` is its prefix.
+fn empty_pulls(answers: fn(bool, usize) -> bool, tag: fn(u8) -> u8) -> usize {
+    let mut world = World::new(&[0]);
+    let mut count = 0;
+    for epoch in 0..240 {
+        world.roster.relays[0].tag = AddressTag([tag(epoch); 16]);
+        let is_pulled = world.begin().roster().relays[0].pulls > 0;
+        let say = |_, place| Some(report(if answers(is_pulled, place) { 100 } else { 0 }, 0));
+        count += pulls(&world.epoch(say).measurements[0]);
+    }
+    count
+}
+
+#[test]
+fn a_newcomer_that_stalls_every_pull_soon_has_spent_its_prefixs_budget() {
+    let counts = [
+        empty_pulls(|_, _| true, |_| 0),
+        empty_pulls(|_, place| place >= 3, |_| 0),
+        empty_pulls(|is_pulled, _| !is_pulled, |_| 0),
+        empty_pulls(|is_pulled, _| !is_pulled, |epoch| epoch % 2),
+    ];
+    assert!(counts.iter().all(|&count| count <= 3 + 15 + 2 * 240 / 24), "{counts:?}");
+}
+
+#[test]
+fn a_relay_that_names_a_prefix_which_it_is_not_in_spends_none_of_that_budget() {
+    let mut world = World::established();
+    let away = AddressTag([1; 16]);
+    for home in 2..22 {
+        world.roster.relays[0].tag = away;
+        assert_eq!(pulls(&world.link(0, 0)), 3);
+        world.roster.relays[0].tag = AddressTag([home; 16]);
+        world.link(100, 100);
+        world.link(100, 100);
+    }
+    world.roster.relays = vec![RosterRelay::new(RelayId([1; 32]), Rate::mbps(1000), away)];
+    assert_eq!(verdict(&world.link(100, 100)).0, Some(100));
+}
+
 #[test]
 fn a_rate_that_a_bad_spell_has_lowered_rises_again_at_once_though_the_budget_is_spent() {
     let mut world = World::established();
