@@ -92,8 +92,11 @@ struct Entry {
     unsaved: Unsaved,
     touched: Timestamp,
     is_due: bool,
-    /// The highest total that is on its way, and the epoch of the first receipt beyond it.
-    sent: Option<(ByteCount, Option<Epoch>)>,
+    /// The highest total that is on its way.
+    sent: Option<ByteCount>,
+    /// Each epoch after `unsaved.since` in which it had a receipt, and its total when that epoch began.
+    /// A channel expires, so they are few.
+    later: Vec<(Epoch, ByteCount)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +115,7 @@ impl PendingClaims {
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
         let [high, low, ..] = Digest::of("tollgate/sweep/1", &relay).0;
         let entry = |unsaved: Unsaved| {
-            (unsaved.channel, Entry { unsaved, touched: Timestamp(0), is_due: true, sent: None })
+            (unsaved.channel, Entry { is_due: true, ..Entry::new(unsaved, Timestamp(0)) })
         };
         Self {
             epoch_ms: params.epoch_ms,
@@ -134,12 +137,15 @@ impl PendingClaims {
         if entry.unsaved.receipt.is_some_and(|held| held.total >= receipt.total) {
             return;
         }
-        entry.unsaved.receipt = Some(receipt);
+        let epoch = time.current_epoch();
+        let newest = entry.later.last().map_or(entry.unsaved.since, |(epoch, _)| *epoch);
+        match entry.unsaved.receipt.replace(receipt) {
+            None => entry.unsaved.since = epoch,
+            Some(held) if epoch > newest => entry.later.push((epoch, held.total)),
+            Some(_) => {}
+        }
         entry.unsaved.bytes += more;
         entry.touched = time.now;
-        if let Some((_, beyond)) = &mut entry.sent {
-            beyond.get_or_insert(time.current_epoch());
-        }
     }
 
     /// The relay is done with a channel, and its owner should get the change.
@@ -172,7 +178,7 @@ impl PendingClaims {
             claims.receipts.extend(receipt);
             claims.close.extend(close.then_some(channel));
             entry.is_due = false;
-            entry.sent = receipt.map(|receipt| (receipt.total, None));
+            entry.sent = receipt.map(|receipt| receipt.total);
         }
         (!claims.receipts.is_empty() || !claims.close.is_empty()).then_some(claims)
     }
@@ -200,8 +206,9 @@ impl PendingClaims {
             outcome.since =
                 Some(outcome.since.map_or(unsaved.since, |since| since.min(unsaved.since)));
             unsaved.bytes = unsaved.bytes.min(beyond);
-            if let Some((_, since)) = entry.sent.take_if(|(total, _)| *total == receipt.total) {
-                unsaved.since = since.unwrap_or(unsaved.since);
+            entry.sent.take_if(|total| *total == receipt.total);
+            for (epoch, _) in entry.later.extract_if(.., |(_, before)| *before <= receipt.total) {
+                unsaved.since = epoch;
             }
             if beyond.0 == 0 {
                 unsaved.receipt = None;
@@ -230,7 +237,7 @@ impl PendingClaims {
         for (channel, total) in receipts.chain(claims.close.iter().map(|channel| (channel, None))) {
             // A newer receipt that is on its way has its own answer coming.
             let overtaken =
-                |entry: &Entry| entry.sent.zip(total).is_some_and(|((sent, _), lost)| sent > lost);
+                |entry: &Entry| entry.sent.zip(total).is_some_and(|(sent, lost)| sent > lost);
             if let Some(entry) =
                 self.entries.get_mut(channel).filter(|entry| !entry.is_due && !overtaken(entry))
             {
@@ -255,8 +262,7 @@ impl PendingClaims {
         let bytes = ByteCount::ZERO;
         let since = time.current_epoch();
         let unsaved = Unsaved { channel, receipt: None, bytes, since, close: false };
-        let entry = Entry { unsaved, touched: time.now, is_due: false, sent: None };
-        self.entries.entry(channel).or_insert(entry)
+        self.entries.entry(channel).or_insert(Entry::new(unsaved, time.now))
     }
 
     /// The sweeps of the newest checkpoint's epoch. They begin with the end of the one before, which
@@ -288,12 +294,18 @@ impl PendingClaims {
                 Sweep::All => true,
             };
             let is_sent =
-                receipt.zip(entry.sent).is_some_and(|(newest, (sent, _))| newest.total == sent);
+                receipt.zip(entry.sent).is_some_and(|(newest, sent)| newest.total == sent);
             if is_wanted && !is_sent && !entry.is_due {
                 entry.is_due = true;
                 self.due.push(*channel);
             }
         }
+    }
+}
+
+impl Entry {
+    fn new(unsaved: Unsaved, touched: Timestamp) -> Self {
+        Self { unsaved, touched, is_due: false, sent: None, later: Vec::new() }
     }
 }
 
@@ -378,6 +390,18 @@ mod tests {
     }
 
     #[test]
+    fn a_sweep_before_the_last_one_is_answered_does_not_make_the_next_epochs_receipts_seem_late() {
+        let mut book = book(1);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+        let last = book.poll_claims(at(EPOCH_MS)).unwrap();
+        book.handle_receipt(receipt(1, 9), ByteCount(4), at(EPOCH_MS + 1_000));
+        book.handle_close(ChannelId([1; 32]), at(EPOCH_MS + 1_000));
+        let next = book.poll_claims(at(EPOCH_MS + EPOCH_MS / 4)).unwrap();
+        let since = [last, next].map(|claims| book.handle_saved(&claims, &[]).since);
+        assert_eq!(since, [Some(Epoch(0)), Some(Epoch(1))]);
+    }
+
+    #[test]
     fn relays_do_not_sweep_together() {
         let moments = (0..100).map(|relay| book(relay).poll_timeout(at(1)).unwrap().0 / 1_000);
         assert!(moments.collect::<std::collections::BTreeSet<_>>().len() >= 9);
@@ -434,6 +458,7 @@ mod tests {
     let mut signed = [0; 5];
     let mut saved = [0; 5];
     let mut counted = 0;
+                let mut history = Vec::new();
                 let mut save = |book: &mut PendingClaims, claims: Claims| {
                     for receipt in &claims.receipts {
                         let total = &mut saved[usize::from(receipt.channel.0[0])];
@@ -450,7 +475,15 @@ mod tests {
                         _ => {
                             signed[place] += bytes;
                             book.handle_receipt(receipt(which, signed[place]), ByteCount(bytes), at(now));
+                            history.push((receipt(which, signed[place]), at(now).epoch));
                         }
+                    }
+                    for unsaved in book.unsaved() {
+                        let saved = unsaved.receipt.unwrap().total - unsaved.bytes;
+                        let oldest = history.iter().find(|(receipt, _)| {
+                            receipt.channel == unsaved.channel && receipt.total > saved
+                        });
+                        prop_assert_eq!(unsaved.since, oldest.unwrap().1);
                     }
                     flying.extend(book.poll_claims(at(now)));
                 }
