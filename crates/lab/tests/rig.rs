@@ -37,6 +37,17 @@ fn a_small_world_with_cheats_a_liar_and_a_killed_validator_pays_the_honest() {
 }
 
 #[test]
+fn a_validator_that_vouches_for_forged_receipts_gets_none_saved() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/false-voucher.toml");
+    let report = lab(&["run", scenario, "--form", "full"]);
+    assert!(report.by_adversary["lying_settlement_node"].get("false_vouches").unwrap() > 0.0);
+    let forgers = &report.by_adversary["poison_submissions"];
+    assert!(forgers.get("tricks_tried").unwrap() > 0.0);
+    assert_eq!(forgers.get("tricks_worked"), Some(0.0));
+    assert!(report.measures.get("honest_pay_share").unwrap() >= 0.99);
+}
+
+#[test]
 fn a_small_swarm_is_listed_and_gets_payouts_though_the_leader_is_killed() {
     let report = lab(&["swarm", "--relays", "30", "--epoch-s", "8", "--epochs", "3"]);
     assert_eq!(report.measures.get("listed_share"), Some(1.0));

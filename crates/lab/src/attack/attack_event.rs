@@ -184,6 +184,7 @@ fn measure_of(lie: Lie) -> &'static str {
         Lie::Equivocate => "double_votes",
         Lie::ServeFalsePayouts => "false_payouts",
         Lie::ForgeBatches => "forged_batches",
+        Lie::VouchFalsely => "false_vouches",
     }
 }
 

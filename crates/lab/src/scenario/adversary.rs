@@ -173,6 +173,7 @@ pub enum Lie {
     Equivocate,
     ServeFalsePayouts,
     ForgeBatches,
+    VouchFalsely,
 }
 
 impl Adversary {

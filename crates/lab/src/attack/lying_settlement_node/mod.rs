@@ -3,6 +3,7 @@
 mod batches;
 mod peers;
 mod public;
+mod vouches;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -57,10 +58,10 @@ impl Liar {
         public::front(self.clone(), api)
     }
 
-    /// With no acts named, it does them all.
+    /// With no acts named, it does them all, but for false vouching, which would have it check every batch twice.
     fn does(&self, lie: Lie) -> bool {
         matches!(&*self.turned.lock(), Some(Adversary { kind: Attack::LyingSettlementNode { acts, .. }, .. })
-            if acts.is_empty() || acts.contains(&lie))
+            if (acts.is_empty() && lie != Lie::VouchFalsely) || acts.contains(&lie))
     }
 
     /// It spends its share of victims on the first relays that bring it claims, which it can hurt.

@@ -20,6 +20,7 @@ use tollgate_engine::wire::{Framed, Interceptor, Scheme, Topic, Transport, Vote}
 use tollgate_engine::{Committee, Timing};
 use tollgate_protocol::ValidatorId;
 
+use super::vouches::FalseVoucher;
 use super::{Liar, batches};
 use crate::scenario::Lie;
 
@@ -33,11 +34,13 @@ pub(super) struct TwoFaced {
     runtime: Handle,
     /// Its own blocks, each with its twin.
     twins: Arc<Mutex<VecDeque<(Digest, Digest)>>>,
+    voucher: Arc<FalseVoucher>,
 }
 
 impl TwoFaced {
     pub fn new(liar: Arc<Liar>) -> Self {
-        Self { liar, runtime: Handle::current(), twins: Arc::default() }
+        let voucher = Arc::new(FalseVoucher::new(liar.clone()));
+        Self { liar, runtime: Handle::current(), twins: Arc::default(), voucher }
     }
 
     fn twin_block(&self, body: &Bytes) -> Option<Bytes> {
@@ -93,6 +96,7 @@ impl TwoFaced {
 
 impl Interceptor for TwoFaced {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        self.voucher.outgoing(topic, to, &body, wire);
         if topic == Topic::Blocks
             && self.liar.does(Lie::ForgeBatches)
             && let Ok(Framed { block, .. }) = Framed::decode(Copying(&body))
@@ -125,5 +129,10 @@ impl Interceptor for TwoFaced {
             }
             wire.send(topic, &to, body);
         });
+    }
+
+    fn incoming(&self, topic: Topic, _: ValidatorId, body: &Bytes) -> bool {
+        self.voucher.see(topic, body);
+        true
     }
 }
