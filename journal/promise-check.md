@@ -165,7 +165,7 @@ Within a second of five epochs' ends in a row, we killed the leader, cut all fou
 | f863186 | 893 | 4.4 million | 0 | 4.7 s, 6.1 s | 1.000 |
 | df48fde | 993 | 3.8 million | 0 | 6.2 s, **68.5 s** | **0.9895** |
 
-Every validator's `vouched_batches` rose, and no forged receipt was saved. The liar does not vouch falsely, so only the validator's own tests cover that. Two things in the second run are unexplained:
+Every validator's `vouched_batches` rose, and no forged receipt was saved. The liar does not vouch falsely, so only the validator's own tests cover that. Two things in the second run were unexplained, and [have since been traced](late-pay.md):
 
 - **16 relays were paid an epoch late,** all in the epoch at whose end a validator was paused.
 - **One honest relay of 1 Gbps had no score in 7 epochs of 10,** of which the first two had no fault. All the missing pay is its own, 18 GB that was still held at the end. The probers' links were no faster than its own.

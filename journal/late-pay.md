@@ -1,0 +1,75 @@
+# Honest relays that lost pay, or seemed to get it late
+
+[The check of df48fde](promise-check.md#vouching-under-faults) left these unexplained. Two were faults in the program, and one is a stated limit. We also closed two gaps that reading had found.
+
+We ran `surge` in the full form at 0.2 to 0.5 of its size, with epochs of 24 to 40 s, no newcomers, the flood and the liar from epoch 1, and a validator paused within a second of every epoch's end.
+The machine was overloaded, so the waits mean nothing. The relays logged when each claim left, whom it went to, and the epoch that it counted in.
+
+## A fast relay with no score
+
+It was the prober's timetable. A relay as fast as its prober needs the whole link for 1.5 s. The probes before it are scattered at secret times, so a link that was under half booked was never wholly free, and the relay was left out.
+With no score its pay is held, and those that earn least are booked last, which can keep it out.
+
+| Option | Verdict |
+| --- | --- |
+| Book the widest probes first | Does nothing where pulls cover the epoch, and lets a fast bond go before those that earn. Not built. |
+| Book it anyway, and let it wait for its room | It would wait up to 35 s behind a pull, with every other probe behind it. Not built. |
+| **Narrow it to the most room that there is, if that is a third of the link** | Chosen. It changes only what used to be left out. |
+
+A relay of 1 Gbps that is booked last, in 10 draws of `a_relay_as_fast_as_its_probers_keeps_its_quorum_though_it_is_booked_last`:
+
+| Probers | Draws with no majority, before | Now | The least that a majority expects of it |
+| --- | ---: | ---: | ---: |
+| `surge`'s, with 60 s epochs | 10 | 0 | 763 Mbps |
+| Driftway's, of 300 and 1,000 Mbps | 0 | 0 | 1,000 Mbps |
+| The same, with pulls ordered of every other relay | 10 | 0 | 148 Mbps |
+
+In the lab, with one run each of 21 epochs, that relay had no score in 9 epochs before and in 3 after. Over half of the network had none in those 3, since the pauses cost probers their channels.
+The lab's probe reads the whole link whatever room it has. We have not run a narrowed probe on real links, where it competes for a moment with the probes beside it.
+
+## Payouts that were not late
+
+We guessed at the third hedge, which leaves after the cutoff, and then at a batch that the paused validator had sent to only one peer. It was neither.
+In three runs 44 honest payouts read an epoch late. **For all 44, the claim sent at the epoch's end had been saved in that epoch.**
+
+The fault was in how a relay dates its unsaved receipts. It noted where the next epoch began only beside the one claim that was on its way. When an answer took over 3 s, the next sweep sent the channel again and overwrote that note.
+The new epoch's bytes then kept the old epoch's date, and so the payout did not seem to cover it. No pay was delayed. The relay now keeps each channel's total as of each epoch's start, and a property test holds the date to the oldest unsaved byte's.
+
+In one run with that change, none read late in 18 of 19 busy epochs. In the other the load generator stalled for about 2 s, and 38 did. Those that we traced had given up on their claims after 6 s, and sent them again.
+A relay cannot tell whether such a claim was logged in time, so it still counts as late.
+
+We did not repeat live `stampede`, where one relay of 5 Mbps waited 82 s. Its answers are slow, so it may have been this fault. Or its claim really missed the grace, which [a full link allows](../docs/relay.md#from-receipts-to-pay).
+
+## The checker's lost receipts
+
+Two of the three runs also reported over 10 lost receipts each. A channel is forgotten 6 or 7 epochs after it closes, and the checker counts those from the first acknowledgement that it heard.
+In a fourth run we printed all 12 such channels. Each was a flooding relay's, whose claims waited in the slow queue for longer than it waited for answers. It had first asked to close the channel in epochs 12 to 14, first heard an answer in 16 to 19, and the channel was gone in 22.
+So the checker is wrong there, and no receipt was lost. It should count from the first request to close, if that is earlier.
+
+## A megabyte that was never saved
+
+In the experiment with no quorum, it was not the wiped disks: clients show their newest receipt when they connect, and that restored all of it. We repeated it and read the channels after each fault.
+The relays were killed just as the two-hop client's download ended, within the second before its first hop would have synced. The client then used another first hop. When we made it go back, the missing 0.6 MB was saved.
+
+That is [the stated limit](../docs/relay.md#from-receipts-to-pay): a crash leaves 1 s of receipts to their clients' return. The cure would be a sync before each grant of credit, and we left it.
+
+## Relays that stall every pull
+
+A pull that got nothing was free, so that a stranger could not spend a prefix's budget by registering under its tag. But a newcomer that answered short probes and stalled pulls was then pulled in every epoch.
+
+Charging only when the puller's own short probe worked would not do, since the pullers' times are public. Nor would charging only in an epoch in which the relay answers, since it can answer in the others.
+So the ledger remembers the prefix in which a relay last answered, and charges that prefix for its empty pulls there. A newcomer that moves orders none until it has answered in its new prefix.
+
+| In 240 epochs, the relay answers | Pulls before | Now, at most |
+| --- | ---: | ---: |
+| Every short probe, or all but the pullers' | 720 | 38 |
+| Only in epochs with no pulls, in one prefix or moving between two | 360 | 38 |
+
+## A validator that vouches falsely
+
+Only a test with one hand-made batch covered [vouching](flood-cost.md#second-attempt-carry-less-twice-and-check-less) by liars. The lab's liar can now vouch for every batch on sight, several times over.
+
+    tollgate-lab run scenarios/false-voucher.toml --form full --out /tmp/false-voucher
+
+It vouched for 48 batches with forged receipts, and none was saved. With validators altered to take one member's word, the ledger stopped settling epochs. One run each.
+The run is too small for the log to be busy, so it does not test the wait for a batch's checkers.
