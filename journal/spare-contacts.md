@@ -65,3 +65,9 @@ Now two passes in a row that show no unknown relay end the purchases, for as lon
 Seed 6303 was then run once, and passed. The client that is never hurt bought 5 passes. The other five bought 7 to 12, which the check allows for the faults that they suffer; we did not trace those. A pass's proof lasts 90 s there.
 
 The model found a second case. A two-hop user whose allowance had room for one channel, where a path needs two, bought a pass at every burst of traffic: 13 or 14 on its first day. The pool now asks for relays only if it could pay them.
+
+## From a review
+
+- Passes were renewed only after 15 to 40 minutes online, so a user back after 25 hours bought a pass when she could have renewed one. The newest is now renewed when it is found to have run out.
+- All that were due were renewed together, which linked them in the log. Now it is one at a time. The model above renews each on time, and was not changed.
+- A first hop that answered two purchases with known relays could end discovery for as long as a pass lasted. Any new relay, learnt by any route, now starts the count again. That has no test of its own.

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::{Response, RpcError};
 use tollgate_protocol::{Discover, Listing, Params, RelayId, Timestamp};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Discovery, PassPolicy};
-use tollgate_wallet::Wallet;
+use tollgate_wallet::{Pass, Wallet};
 
 use crate::error::ConnectError;
 use crate::path::Paths;
@@ -46,12 +47,12 @@ impl Directory {
     /// Looks for relays that are not known yet, unless that was tried very lately. The first pass is
     /// bought whatever the need, since only a pass brings a relay's new address.
     pub async fn discover(&self, need: Discovery) -> Result<(), ConnectError> {
-        let mut policy = self.policy.lock().await;
+        let mut policy = self.policy().await;
         policy.handle_funded(self.wallet.channels().iter().map(|channel| channel.relay));
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
-        let newest = self.paths.roster.lock().known.passes.first().cloned();
+        let newest = self.newest_pass().await;
         if let Some(pass) = &newest {
             let shown = self.wallet.uplink().listings(&pass.request()).await;
             policy.handle_asked(Instant::now());
@@ -122,13 +123,13 @@ impl Directory {
         }
     }
 
-    /// Every few epochs, renews the passes and asks by every route, since one relay could show only
+    /// Every few epochs, renews a pass and asks by every route, since one relay could show only
     /// its friends.
     async fn survey(&self) {
         let epoch = Duration::from_millis(self.params().epoch_ms);
         loop {
             sleep(epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0))).await;
-            self.renew_passes().await;
+            self.renew_one_pass().await;
             let passes = self.paths.roster.lock().known.passes.clone();
             for pass in passes.into_iter().take(Self::SURVEYED_PASSES) {
                 let responses = self.wallet.uplink().ask_all(&pass.request()).await;
@@ -141,17 +142,40 @@ impl Directory {
         }
     }
 
-    /// Keeps the passes in force for as long as the ledger will renew them, which is free.
-    async fn renew_passes(&self) {
+    /// Renews the pass that has been due for longest, which is free. Renewals are in the public log, so
+    /// several at once would show that they have one owner.
+    async fn renew_one_pass(&self) {
         let renewal_age = PassPolicy::renewal_age(self.params());
+        let is_due = |pass: &Pass| pass.is_renewable() && self.age(pass.proved()) >= renewal_age;
         let passes = self.paths.roster.lock().known.passes.clone();
-        for mut pass in passes {
-            let is_due = pass.is_renewable() && self.age(pass.proved()) >= renewal_age;
-            if is_due && self.wallet.renew_pass(&mut pass).await.is_ok() {
-                self.paths.roster.lock().update_pass(pass);
-                self.paths.roster_changed.notify_one();
-            }
+        if let Some(mut pass) = passes.into_iter().filter(is_due).min_by_key(Pass::proved) {
+            self.renew(&mut pass).await;
         }
+    }
+
+    async fn renew(&self, pass: &mut Pass) {
+        if self.wallet.renew_pass(pass).await.is_ok() {
+            self.paths.roster.lock().update_pass(pass.clone());
+            self.paths.roster_changed.notify_one();
+        }
+    }
+
+    /// The newest pass, renewed first if it ran out while the client was off.
+    async fn newest_pass(&self) -> Option<Pass> {
+        let mut pass = self.paths.roster.lock().known.passes.first().cloned()?;
+        if !pass.is_in_force(self.params(), self.now()) {
+            self.renew(&mut pass).await;
+        }
+        Some(pass)
+    }
+
+    /// Locks the policy, and tells it if a relay has turned up since its last fruitless pass.
+    async fn policy(&self) -> MutexGuard<'_, PassPolicy> {
+        let mut policy = self.policy.lock().await;
+        if self.paths.roster.lock().known.fruitless_passes == 0 {
+            policy.handle_new_relay();
+        }
+        policy
     }
 
     /// Buys a pass now and then while few known relays are likely to outlast an absence.
@@ -159,7 +183,7 @@ impl Directory {
         const PAUSE: Duration = Duration::from_secs(600);
         loop {
             sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
-            let mut policy = self.policy.lock().await;
+            let mut policy = self.policy().await;
             if self.wants_spare(&policy) {
                 self.buy_pass(&mut policy).await.ok();
             }

@@ -106,6 +106,9 @@ impl RelayTable {
         let earlier =
             old.filter(|old| old.contact == descriptor.contact).and_then(|old| old.sightings);
         let first = earlier.map_or(now, |earlier| earlier.first);
+        if old.is_none() {
+            self.known.fruitless_passes = 0;
+        }
         let entry = self.insert(descriptor.contact.clone(), descriptor.exit.clone());
         entry.sightings = Some(Sightings { first, last });
         entry.serial = Some(descriptor.serial);

@@ -172,6 +172,26 @@ async fn a_client_that_knows_all_four_relays_renews_its_passes_and_stops_buying_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_client_whose_passes_ran_out_while_it_was_off_renews_one_before_it_would_buy() {
+    let params = Params { channel_epochs: 24, ..Params::for_epoch_ms(1000) };
+    let pass_life = Duration::from_millis(params.pass_life_ms());
+    let world = World::under(params, &[true; 4]).await;
+    for member in &world.relays[1..] {
+        *member.wire.barred.lock() = Some([127, 0, 0, 1].into());
+    }
+    let config = world.config();
+    let client = world.client(config.clone(), 1).await;
+    until("two passes", || passes_bought(&world).0 >= 2).await;
+    client.stop().await.unwrap();
+    drop(client);
+    tokio::time::sleep(pass_life + Duration::from_secs(2)).await;
+    let (_, sent_before) = passes_bought(&world);
+    let _client = world.client(config, 1).await;
+    until("another spend", || passes_bought(&world).1 > sent_before).await;
+    assert_eq!(passes_bought(&world).0, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn when_every_invited_relay_but_one_is_blocked_others_are_found() {
     let world = World::new(&[true; 4]).await;
     let mut config = world.config();

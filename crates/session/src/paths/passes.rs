@@ -112,6 +112,12 @@ impl PassPolicy {
         self.bought = Some(now);
     }
 
+    /// A relay has turned up that was not known. So not every relay was, whatever the passes seemed to
+    /// show: a first hop may have hidden their news.
+    pub fn handle_new_relay(&mut self) {
+        self.fruitless = 0;
+    }
+
     /// Resets the backoff if the newest pass showed a relay that has since been funded.
     pub fn handle_funded(&mut self, mut funded: impl Iterator<Item = RelayId>) {
         if funded.any(|relay| self.revealed.contains(&relay)) {
