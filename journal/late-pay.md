@@ -27,6 +27,19 @@ A relay of 1 Gbps that is booked last, in 10 draws of `a_relay_as_fast_as_its_pr
 In the lab, with one run each of 21 epochs, that relay had no score in 9 epochs before and in 3 after. Over half of the network had none in those 3, since the pauses cost probers their channels.
 The lab's probe reads the whole link whatever room it has. We have not run a narrowed probe on real links, where it competes for a moment with the probes beside it.
 
+### A floor is not a fall
+
+A review found that the ledger took narrowed probes for a fall. When a majority read 400 Mbps of a 1 Gbps relay, it ordered three pulls, which confirmed 1 Gbps, and then ordered three more. That spent an honest prefix's budget, and the time of probers that were already short.
+
+| Option | Verdict |
+| --- | --- |
+| Leave floors out, and take the majority of the rest | Among 8 floors, one liar would order the pulls. Not built. |
+| No check if a majority gave floors | Four slow probers and one colluder would hide a fall that four others measured. Not built. |
+| **As before, but a third of the committee must have measured the fall** | Chosen. Two liars cannot order pulls, and hiding a fall takes 7 of 9. |
+
+Floors still hold the score down. What is left: a relay that has slowed, but whose bursts still fill the room of 7 probers, waits for a routine pull, 24 epochs on average.
+So does any relay whose bursts hold up its short probes.
+
 ## Payouts that were not late
 
 We guessed at the third hedge, which leaves after the cutoff, and then at a batch that the paused validator had sent to only one peer. It was neither.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AddressTag, Params, Pull, Rate, ScoreHistory};
+use tollgate_protocol::{AddressTag, Measurement, Params, ProbeStatus, Pull, Rate, ScoreHistory};
 
 /// A majority of those kept.
 pub(super) const QUORUM: u8 = ScoreHistory::PULLS as u8 / 2 + 1;
@@ -101,12 +101,23 @@ pub(super) fn majority(figures: impl Iterator<Item = Rate>, members: usize) -> R
     figures.get(members / 2).copied().unwrap_or(Rate::ZERO)
 }
 
-/// The pulls that a relay needs, given its history, its claim and the rate that it has just carried.
+/// The lowest rate that a third of the committee found the relay to be no faster than. A prober whose own
+/// link was full found only a floor. A third is more than may lie, and too few for colluders to silence.
+pub(super) fn upper_bound(row: &Measurement) -> Option<Rate> {
+    let measured = row.reports.iter().filter(|report| report.status != ProbeStatus::ProberLimited);
+    let mut figures: Vec<_> = measured.map(|report| report.bps).collect();
+    figures.sort_unstable();
+    figures.get(row.committee.len().saturating_sub(1) / 3).copied()
+}
+
+/// The pulls that a relay needs, given its history, its claim, the rate that it has just carried, and the
+/// [`upper_bound`] of its last short probes.
 pub(super) fn wanted(
     params: &Params,
     history: &ScoreHistory,
     claim: Rate,
     carried: Rate,
+    upper_bound: Option<Rate>,
 ) -> Wanted {
     let sustained = sustained(history);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
@@ -122,7 +133,8 @@ pub(super) fn wanted(
     // Short probes have lowered the score already, but they read a slow link high. If some failed, the
     // relay is more likely overloaded, and pulls would only make its low score outlast the crowd.
     let is_steady = now > Rate::ZERO && history.failures[0] == 0;
-    if is_steady && now.0 < then.min(sustained).min(claim).0 / 4 * 3 {
+    let fallen = then.min(sustained).min(claim).0 / 4 * 3;
+    if is_steady && upper_bound.is_some_and(|bound| now.max(bound).0 < fallen) {
         return Wanted::Check(QUORUM);
     }
     // Honest pulls err on the low side, so one that is higher says more.

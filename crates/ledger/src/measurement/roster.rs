@@ -25,6 +25,8 @@ pub(super) struct RelayRecord {
     pub earned: ByteCount,
     /// The mean rate that its users signed for in the last epoch.
     pub carried: Rate,
+    /// The [`pulls::upper_bound`] of the last epoch.
+    upper_bound: Option<Rate>,
     /// For how many epochs running too few probers have reported on it.
     left_out: u8,
     /// Whether the last committee with a quorum got anything through it, if there has been one.
@@ -65,6 +67,7 @@ impl RelayRecord {
             history,
             earned: ByteCount::ZERO,
             carried: Rate::ZERO,
+            upper_bound: pulls::upper_bound(row),
             left_out,
             answered,
             answered_in,
@@ -100,7 +103,7 @@ pub(super) fn fill_in(
         let wanted = if has_moved {
             Wanted::Urgent(pulls::QUORUM)
         } else {
-            pulls::wanted(params, history, relay.claim, record.carried)
+            pulls::wanted(params, history, relay.claim, record.carried, record.upper_bound)
         };
         let mut found = pulls::sustained(history);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.

@@ -416,6 +416,56 @@ fn a_score_that_slow_probers_hold_down_is_explained_as_theirs() {
     );
 }
 
+/// An epoch of a relay whose pulls read so. The first probers' short probes read these, and the rest are
+/// narrowed to 400 Mbps, or are silent from the place `silent` on.
+fn narrowed(world: &mut World, measured: &[u64], silent: usize, pull_mbps: u64) -> Measurement {
+    let floor = Report { status: ProbeStatus::ProberLimited, ..report(400, pull_mbps) };
+    let say = |_, place| {
+        let measured = measured.get(place).map(|&mbps| report(mbps, pull_mbps));
+        (place < silent).then_some(measured.unwrap_or(floor))
+    };
+    world.epoch(say).measurements.remove(0)
+}
+
+fn gigabit() -> World {
+    let mut world = World::new(&[0]);
+    // A newcomer's readings are capped, so its score takes some epochs to settle.
+    let rows = [(); 4].map(|()| world.link(1000, 1000));
+    assert_eq!((pulls(&rows[3]), verdict(&rows[3]).0), (0, Some(1000)));
+    world
+}
+
+#[test]
+fn narrowed_probes_lower_a_score_but_order_no_pulls_even_with_two_liars() {
+    for (measured, silent) in [(&[1000; 3][..], 9), (&[], 9), (&[], 5), (&[300, 300], 9)] {
+        let mut world = gigabit();
+        for _ in 0..10 {
+            let row = narrowed(&mut world, measured, silent, 1000);
+            assert_eq!(pulls(&row), 0, "{measured:?}");
+            assert!(row.capacity_bps <= Some(Rate::mbps(400)));
+        }
+        assert_eq!(verdict(&world.link(1000, 1000)).0, Some(1000));
+    }
+}
+
+#[test]
+fn a_fall_that_three_probers_measure_is_checked_whatever_the_rest_call_theirs() {
+    for measured in [&[400; 3][..], &[400, 400, 400, 1000, 1000, 1000, 1000]] {
+        let mut world = gigabit();
+        let rows = [(); 2].map(|()| narrowed(&mut world, measured, 9, 20));
+        assert_eq!((pulls(&rows[1]), verdict(&rows[1]).0), (3, Some(20)));
+    }
+}
+
+#[test]
+fn a_fall_that_only_floors_cover_is_found_by_routine_pulls() {
+    let mut world = gigabit();
+    world.has_lottery = true;
+    let mut rows = (0..100).map(|_| narrowed(&mut world, &[], 9, 20));
+    rows.find(|row| pulls(row) > 0).unwrap();
+    assert_eq!(verdict(&rows.next().unwrap()).0, Some(20));
+}
+
 #[test]
 fn a_relay_that_moves_to_another_prefix_is_pulled_again() {
     let mut world = World::established();
