@@ -18,7 +18,7 @@ use crate::storage::disk::{Disk, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
 
 const DIR: &str = "snapshots";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {
