@@ -1,6 +1,7 @@
 //! From the settled epochs and the members' counts to the relays' histories and the run's measures.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tollgate_protocol::{Epoch, EpochSummary, Payout, Timestamp};
 
@@ -70,6 +71,7 @@ impl Judge {
             bytes.map_or(f64::NAN, |bytes| bytes / GIB),
             counters.late_wakings.get(),
         );
+        tokio::spawn(show_waits(self.world.clone(), settled.summary.clone()));
         let relays = self.world.relays.iter();
         self.delivered
             .push(relays.map(|relay| (relay.delivered.get(), relay.indirect.get())).collect());
@@ -271,4 +273,25 @@ impl Judge {
         let mut samples = (0..=20).map(|step| from + f64::from(step) / 20.0);
         samples.all(|at| world.relays[index].is_running_at(world, at) && reaches(at))
     }
+}
+
+/// Prints how long relays took to verify an epoch's payouts, since a run may last an hour and its
+/// report has only one figure for all epochs. Cheaters count here, and those who still wait do not.
+async fn show_waits(world: Arc<World>, summary: EpochSummary) {
+    tokio::time::sleep(world.epochs(0.2).min(Duration::from_secs(10))).await;
+    let epoch = summary.epoch;
+    let wait_s = |identity: &Arc<Identity>| {
+        let paid_at = *identity.receipt_state.lock().paid_at.get(&epoch)?;
+        Some(paid_at.ms_since(summary.end_ms) as f64 / 1e3)
+    };
+    let identities: Vec<_> = world.identities.read().values().cloned().collect();
+    let waits: Vec<_> = identities.iter().filter_map(wait_s).collect();
+    let [first, median, most, last] =
+        [0.0, 0.5, 0.99, 1.0].map(|share| quantile(&waits, share).unwrap_or(f64::NAN));
+    eprintln!(
+        "{:6.2}  epoch {epoch} paid to {} relays: the first after {first:.2} s, half after \
+         {median:.2}, 99% after {most:.2}, the last after {last:.2}",
+        world.now(),
+        waits.len(),
+    );
 }

@@ -222,7 +222,7 @@ impl Cursor<'_> {
         let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
         drop(admission.claim(lost));
         for event in events {
-            self.act_on(event, &ledger);
+            self.act_on(event, &ledger, context.now() - began);
         }
         self.log.acknowledge(&ledger.nominees());
         self.publish(&ledger);
@@ -241,7 +241,7 @@ impl Cursor<'_> {
         }
     }
 
-    fn act_on(&self, event: Event, ledger: &Ledger) {
+    fn act_on(&self, event: Event, ledger: &Ledger, took: Duration) {
         let Executor { context, archive, draws, .. } = self.executor;
         match event {
             Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
@@ -250,7 +250,7 @@ impl Cursor<'_> {
                 let epoch = settlement.summary.epoch;
                 let relays = settlement.payouts.len();
                 if context.engine.status().caught_up {
-                    tracing::info!(%epoch, relays, "settled");
+                    tracing::info!(%epoch, relays, took_ms = took.as_millis(), "settled");
                 }
                 archive.add(*settlement, draws.current());
             }
