@@ -63,8 +63,11 @@ fn found(network: &Network) -> Ledger {
         let relay = key("relay", number).into();
         preload.relay(relay, SPEED, AddressTag(u128::from(number).to_be_bytes()));
         preload.score(relay, SPEED);
-        let terms = |id, epoch| {
-            ChannelTerms { id, relay, deposit: ByteCount(1 << 30), expires: params.expiry(epoch) }
+        let terms = |id, epoch| ChannelTerms {
+            id,
+            relay,
+            deposit: ByteCount(1 << 30),
+            expires: params.expiry(epoch),
         };
         preload.channel(terms(user(relay).id(), Epoch(0)));
         for epoch in (0..EPOCHS).map(Epoch) {
@@ -89,8 +92,11 @@ fn traffic(network: &Network, ledger: &Ledger) -> Vec<Transaction> {
             let total = ByteCount((epoch.0 + 1) << 26);
             let receipts = vec![*Receipt::sign(network.id(), &user(relay), total)];
             let close = channels.clone().take(5).collect();
-            transactions.push(Transaction::Claims(unsigned(relay.key(), Claims { receipts, close })));
-            for (place, (prober, channel)) in draw.committee(group).zip(channels.clone()).enumerate() {
+            transactions
+                .push(Transaction::Claims(unsigned(relay.key(), Claims { receipts, close })));
+            for (place, (prober, channel)) in
+                draw.committee(group).zip(channels.clone()).enumerate()
+            {
                 let pull_bps = group.orders_pull(place).then_some(SPEED);
                 let report = Report { relay, bps: SPEED, status: ProbeStatus::Measured, pull_bps };
                 let signature = Signature([0; 64]);
@@ -99,8 +105,12 @@ fn traffic(network: &Network, ledger: &Ledger) -> Vec<Transaction> {
                     signature,
                     delivery: Some(unsigned(relay.key(), Delivery { channel, bytes: PROBE_BYTES })),
                 };
-                let reports =
-                    Reports { epoch, ticket: None, reports: vec![report], channels: vec![disclosed] };
+                let reports = Reports {
+                    epoch,
+                    ticket: None,
+                    reports: vec![report],
+                    channels: vec![disclosed],
+                };
                 transactions.push(Transaction::Reports(unsigned(prober.key(), reports)));
             }
             let close = channels.take(group.committee.len()).collect();

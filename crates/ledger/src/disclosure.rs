@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelState, ChannelTerms, Denomination, Epoch, Measurement, Payout,
-    ProbeChannel, ProberId, RelayId, Role,
+    ProbeChannel, ProberId, RelayId, Role, parallel,
 };
 
 use crate::execute::BlockRun;
@@ -118,18 +118,19 @@ impl BlockRun<'_> {
     /// Tells each relay of the channels that were disclosed before this epoch, and are still open.
     pub fn list_open_probe_channels(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
         let State { probes, channels, earnings, .. } = self.state;
-        probes.open.retain(|&(disclosed, relay, id)| {
-            if disclosed == epoch {
-                return true;
-            }
-            let open = channels.state(earnings, id).is_some_and(|channel| !channel.closed);
-            if open
+        let are_kept = parallel::map(&probes.open, |&(disclosed, _, id)| {
+            disclosed == epoch
+                || channels.state(earnings, id).is_some_and(|channel| !channel.closed)
+        });
+        let mut are_kept = are_kept.into_iter();
+        probes.open.retain(|_| are_kept.next() == Some(true));
+        for &(disclosed, relay, id) in &probes.open {
+            if disclosed != epoch
                 && let Ok(place) = rows.binary_search_by_key(&relay, |row| row.relay)
                 && rows[place].open_probe_channels.len() < Probes::MAX_LISTED
             {
                 rows[place].open_probe_channels.push(id);
             }
-            open
-        });
+        }
     }
 }

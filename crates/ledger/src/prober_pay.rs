@@ -20,24 +20,16 @@ use tollgate_protocol::{Amount, ProberId, Rate};
 
 /// One epoch's assignments and proved probes, for each prober.
 #[derive(Default)]
-pub struct Shares(BTreeMap<ProberId, Work>);
+pub struct Shares(pub BTreeMap<ProberId, Work>);
 
-#[derive(Default)]
-struct Work {
+/// The scores of the relays that one prober was assigned, and of those whose probes it proved.
+#[derive(Clone, Default)]
+pub struct Work {
     assigned: u128,
     proved: u128,
 }
 
 impl Shares {
-    /// Counts one assignment, at a relay with this score.
-    pub fn count(&mut self, prober: ProberId, score: Rate, proved: bool) {
-        let work = self.0.entry(prober).or_default();
-        work.assigned += u128::from(score.0);
-        if proved {
-            work.proved += u128::from(score.0);
-        }
-    }
-
     /// Each prober's pay. The sum is at most `fees`.
     pub fn divide(&self, fees: Amount) -> impl Iterator<Item = (ProberId, Amount)> {
         let all: u128 = self.0.values().map(Work::share).sum();
@@ -49,6 +41,14 @@ impl Shares {
 }
 
 impl Work {
+    /// Counts one assignment, at a relay with this score.
+    pub fn count(&mut self, score: Rate, proved: bool) {
+        self.assigned += u128::from(score.0);
+        if proved {
+            self.proved += u128::from(score.0);
+        }
+    }
+
     /// The module's formula, times 5.
     fn share(&self) -> u128 {
         (5 * self.proved).saturating_sub(self.assigned).min(3 * self.assigned)
@@ -64,7 +64,11 @@ mod tests {
         let mut shares = Shares::default();
         for (prober, &proved) in (0..).zip(proved) {
             for probe in 0..100 {
-                shares.count(ProberId([prober; 32]), Rate::mbps(50), probe < proved);
+                shares
+                    .0
+                    .entry(ProberId([prober; 32]))
+                    .or_default()
+                    .count(Rate::mbps(50), probe < proved);
             }
         }
         let mut paid = vec![0; proved.len()];
@@ -90,9 +94,10 @@ mod tests {
         let diligent = ProberId([1; 32]);
         let mut shares = Shares::default();
         for prober in [idle, diligent] {
-            shares.count(prober, Rate::mbps(50), prober == diligent);
+            let work = shares.0.entry(prober).or_default();
+            work.count(Rate::mbps(50), prober == diligent);
             for _ in 0..10 {
-                shares.count(prober, Rate::mbps(1), prober == idle);
+                work.count(Rate::mbps(1), prober == idle);
             }
         }
         assert_eq!(Vec::from_iter(shares.divide(Amount(1_000))), [(diligent, Amount(1_000))]);

@@ -18,12 +18,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, ProberId, RelayId, Reports,
-    Roster,
+    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, PrefixGroup, ProberId, Rate,
+    RelayId, Reports, Roster, parallel,
 };
 
 use crate::measurement::Scorer;
-use crate::prober_pay::Shares;
+use crate::prober_pay::{Shares, Work};
 
 state! {
     /// What probers may still disclose, and what relays owe for what they have disclosed.
@@ -49,6 +49,15 @@ state! {
     }
 }
 
+/// How one group's probers did in an epoch.
+#[derive(Default)]
+struct Review {
+    /// The allowances that disclosed nothing.
+    unused: Vec<(RelayId, ProberId, Allowance)>,
+    /// A prober's place in the roster, a relay's score, and whether that probe was proved.
+    assignments: Vec<(u32, Rate, bool)>,
+}
+
 impl Probes {
     /// For how many more epochs an unused allowance keeps.
     const KEPT_EPOCHS: u64 = 12;
@@ -68,34 +77,20 @@ impl Probes {
     ) -> Shares {
         let drawn = std::mem::take(&mut self.drawn);
         self.kept.retain(|&(.., of), _| of.plus(Self::KEPT_EPOCHS) > epoch);
-        let mut shares = Shares::default();
-        let Some(draw) = draw else { return shares };
-        for group in draw.groups() {
-            for (&index, relay) in group.members.iter().zip(draw.members(group)) {
-                let row = &rows[index as usize];
-                let first = index as usize * params.committee_size as usize;
-                for (place, prober) in draw.committee(group).enumerate() {
-                    let used = drawn.get(first + place).copied().flatten();
-                    if !relay.barred && used.is_none() {
-                        let bytes = relay.allowance(params, group.orders_pull(place));
-                        self.kept.insert((relay.id, prober, epoch), Allowance::of(bytes));
-                    }
-                    // Nobody can prove a probe of a relay that is down.
-                    let Some(score) = row.capacity_bps else { continue };
-                    let report = row.reports.iter().find(|report| report.prober == prober);
-                    let reported = report.is_some();
-                    let with_pull = group.orders_pull(place)
-                        || report.is_some_and(|report| report.pull_bps.is_some());
-                    let least = relay.least_probe(params, score, with_pull);
-                    shares.count(
-                        prober,
-                        score,
-                        reported && used.is_some_and(|used| used.delivered > least),
-                    );
-                }
+        let Some(draw) = draw else { return Shares::default() };
+        let reviewed =
+            parallel::map(draw.groups(), |group| review(params, draw, group, rows, &drawn));
+        let probers = &draw.roster().probers;
+        let mut work = vec![Work::default(); probers.len()];
+        for Review { unused, assignments } in reviewed {
+            for (relay, prober, allowance) in unused {
+                self.kept.insert((relay, prober, epoch), allowance);
+            }
+            for (prober, score, is_proved) in assignments {
+                work[prober as usize].count(score, is_proved);
             }
         }
-        shares
+        Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
     }
 
     /// The opening fees that probers may still ask back.
@@ -152,4 +147,35 @@ impl Allowance {
     fn of(bytes: ByteCount) -> Self {
         Self { bytes, channels: Self::CHANNELS, delivered: ByteCount::ZERO }
     }
+}
+
+fn review(
+    params: &Params,
+    draw: &Draw,
+    group: &PrefixGroup,
+    rows: &[Measurement],
+    drawn: &[Option<Allowance>],
+) -> Review {
+    let mut review = Review::default();
+    review.assignments.reserve_exact(group.members.len() * group.committee.len());
+    for (&index, relay) in group.members.iter().zip(draw.members(group)) {
+        let row = &rows[index as usize];
+        let first = index as usize * params.committee_size as usize;
+        for (place, prober) in draw.committee(group).enumerate() {
+            let used = drawn.get(first + place).copied().flatten();
+            if !relay.barred && used.is_none() {
+                let bytes = relay.allowance(params, group.orders_pull(place));
+                review.unused.push((relay.id, prober, Allowance::of(bytes)));
+            }
+            // Nobody can prove a probe of a relay that is down.
+            let Some(score) = row.capacity_bps else { continue };
+            let report = row.reports.iter().find(|report| report.prober == prober);
+            let with_pull =
+                group.orders_pull(place) || report.is_some_and(|report| report.pull_bps.is_some());
+            let least = relay.least_probe(params, score, with_pull);
+            let is_proved = report.is_some() && used.is_some_and(|used| used.delivered > least);
+            review.assignments.push((group.committee[place], score, is_proved));
+        }
+    }
+    review
 }

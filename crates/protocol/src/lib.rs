@@ -28,6 +28,7 @@ pub mod merkle;
 mod network;
 mod note;
 mod outcome;
+pub mod parallel;
 mod params;
 mod receipt;
 mod report;

@@ -5,7 +5,7 @@
 
 use borsh::BorshSerialize;
 
-use crate::Digest;
+use crate::{Digest, parallel};
 
 /// Every level of a tree, leaves first.
 #[derive(Clone, Debug)]
@@ -21,17 +21,7 @@ impl Tree {
 
     /// The same tree, hashed on several threads if it is large. For when everyone waits for it.
     pub fn new_parallel<T: BorshSerialize + Sync>(items: &[T]) -> Self {
-        const THREADS: usize = 8;
-        const LEAST_EACH: usize = 2048;
-        if items.len() <= LEAST_EACH {
-            return Self::new(items);
-        }
-        Self::over(std::thread::scope(|scope| {
-            let parts = items.chunks(items.len().div_ceil(THREADS).max(LEAST_EACH));
-            let hash = |part: &[T]| part.iter().map(leaf).collect::<Vec<_>>();
-            let parts: Vec<_> = parts.map(|part| scope.spawn(move || hash(part))).collect();
-            parts.into_iter().flat_map(|part| part.join().expect("hashing cannot fail")).collect()
-        }))
+        Self::over(parallel::map(items, leaf))
     }
 
     /// What a certificate signs.

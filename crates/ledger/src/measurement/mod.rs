@@ -75,7 +75,7 @@ impl Scored {
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
-        roster::fill_in(params, &mut roster.relays, &self.records, &self.budgets);
+        roster.relays = roster::fill_in(params, &roster.relays, &self.records, &self.budgets);
         for relay in &mut roster.relays {
             relay.scrutiny = self.scrutiny.level(relay.tag);
         }
@@ -185,16 +185,26 @@ impl Scorer {
             Phase::Settled => return Scored::default(),
             Phase::Frozen(roster, _) => (&**roster, score::undrawn(roster, history)),
             Phase::Drawn(draw, reports) => {
+                let reports_on = |relay: usize| &reports[relay * params.committee_size as usize..];
+                for group in draw.groups() {
+                    for place in 0..group.committee.len() {
+                        let got_some = |&relay: &u32| {
+                            let report = reports_on(relay as usize)[place];
+                            report.is_some_and(|report| report.pull_bps > Some(Rate::ZERO))
+                        };
+                        if group.members.iter().any(got_some) {
+                            pulled.insert((group.tag, place));
+                        }
+                    }
+                }
                 let results = score::epoch(draw, |relay, group| {
-                    let reports = &reports[relay * params.committee_size as usize..];
+                    let reports = reports_on(relay);
                     let before = history(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
+                    evidence.reports.reserve_exact(group.committee.len());
                     for (place, prober) in draw.committee(group).enumerate() {
                         let Some(stored) = reports[place] else { continue };
                         evidence.reports.push(stored.by(prober));
-                        if stored.pull_bps > Some(Rate::ZERO) {
-                            pulled.insert((group.tag, place));
-                        }
                         if stored.pull_bps.is_some() && !group.orders_pull(place) {
                             evidence.tickets.push((prober, lotteries[&prober].ticket()));
                         }
@@ -204,19 +214,22 @@ impl Scorer {
                 (draw.roster(), results)
             }
         };
-        let mut scored = Scored::default();
-        let mut records = BTreeMap::new();
+        let mut measurements = Vec::with_capacity(results.len());
+        let mut records = Vec::with_capacity(results.len());
+        let mut scores = Vec::with_capacity(results.len());
         for ((row, history), relay) in results.into_iter().zip(&roster.relays) {
             let record = RelayRecord::after(&row, relay.tag, history, self.records.get(&row.relay));
             // An empty pull took a prober's time too. But a stranger must not spend a prefix's budget.
             if record.is_known_in(relay.tag) {
                 pulled.extend(ordered_pulls(&row, relay).map(|place| (relay.tag, place)));
             }
-            records.insert(row.relay, record);
-            scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, roster.epoch))));
-            scored.measurements.push(row);
+            records.push((row.relay, record));
+            scores.extend(row.capacity_bps.map(|score| (row.relay, (score, roster.epoch))));
+            measurements.push(row);
         }
-        self.records = Arc::new(records);
+        // Keys that come in order fill a map without a search for each.
+        self.records = Arc::new(BTreeMap::from_iter(records));
+        let scored = Scored { measurements, scores: BTreeMap::from_iter(scores) };
         Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
         if let Phase::Drawn(draw, _) = &phase {
             Arc::make_mut(&mut self.scrutiny).update(params, draw, &scored.measurements);

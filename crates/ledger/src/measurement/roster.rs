@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AddressTag, ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, ScoreHistory,
+    parallel,
 };
 
 use super::pulls::{self, Budgets, Wanted};
@@ -83,16 +84,16 @@ impl RelayRecord {
 
 pub(super) fn fill_in(
     params: &Params,
-    relays: &mut [RosterRelay],
+    relays: &[RosterRelay],
     records: &BTreeMap<RelayId, RelayRecord>,
     budgets: &Budgets,
-) {
+) -> Vec<RosterRelay> {
     let unknown = RelayRecord::default();
     let record = |relay: &RosterRelay| records.get(&relay.id).unwrap_or(&unknown);
     let working = relays.iter().filter(|relay| record(relay).answered == Some(true));
     let occupied: BTreeSet<_> = working.map(|relay| relay.tag).collect();
-    for relay in relays {
-        let record = record(relay);
+    parallel::map(relays, |&(mut relay)| {
+        let record = record(&relay);
         relay.claim = relay.claim.min(FASTEST);
         // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
         // a relay that has answered orders one, or a newcomer that has its prefix to itself.
@@ -118,7 +119,8 @@ pub(super) fn fill_in(
         let expected = if found == Rate::ZERO { FASTEST_NEWCOMER } else { found };
         relay.expected = expected.max(SLOWEST).min(relay.claim);
         relay.priority = priority(record);
-    }
+        relay
+    })
 }
 
 /// Big earners come first, and bonds that answer nobody last. Each epoch of being left out counts as

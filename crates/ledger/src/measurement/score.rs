@@ -11,7 +11,7 @@
 
 use tollgate_protocol::{
     Draw, Lottery, LotteryTicket, Measurement, Params, PrefixGroup, ProbeStatus, ProberId,
-    ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory,
+    ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory, parallel,
 };
 
 use super::pulls::{self, majority};
@@ -91,24 +91,29 @@ fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId)
 /// the roster, and its group.
 pub(super) fn epoch(
     draw: &Draw,
-    mut evidence: impl FnMut(usize, &PrefixGroup) -> Evidence,
+    evidence: impl Fn(usize, &PrefixGroup) -> Evidence + Sync,
 ) -> Vec<(Measurement, ScoreHistory)> {
-    let mut results = Vec::with_capacity(draw.roster().relays.len());
-    for group in draw.groups() {
+    let by_group = parallel::map(draw.groups(), |group| {
         let committee: Vec<_> = draw.committee(group).collect();
         let mut rows = Vec::with_capacity(group.members.len());
         for (&place, relay) in group.members.iter().zip(draw.members(group)) {
             rows.push(unscored(relay, committee.clone(), evidence(place as usize, group)));
         }
         let prefix_pulls = prefix_pulls(&committee, &rows);
-        let first = results.len();
+        let mut results = Vec::with_capacity(rows.len());
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
             results.push(score(row, relay.ceiling(), &prefix_pulls));
         }
-        share_link(&mut results[first..]);
+        share_link(&mut results);
+        results
+    });
+    let mut by_place = vec![None; draw.roster().relays.len()];
+    for (group, results) in draw.groups().iter().zip(by_group) {
+        for (&place, result) in group.members.iter().zip(results) {
+            by_place[place as usize] = Some(result);
+        }
     }
-    results.sort_unstable_by_key(|(row, _)| row.relay);
-    results
+    by_place.into_iter().map(|result| result.expect("every relay is in a group")).collect()
 }
 
 /// The rows of an epoch that ended before its beacon came.

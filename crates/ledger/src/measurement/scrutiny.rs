@@ -9,7 +9,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AddressTag, Draw, Epoch, Measurement, Params, PrefixGroup, Rate};
+use tollgate_protocol::{
+    AddressTag, Draw, Epoch, Measurement, Params, PrefixGroup, Rate, parallel,
+};
 
 /// The prefixes that have had a routine pull lately.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -37,13 +39,16 @@ impl Scrutiny {
     /// Ends an epoch. `rows` are in the order of the draw's roster.
     pub fn update(&mut self, params: &Params, draw: &Draw, rows: &[Measurement]) {
         let epoch = draw.roster().epoch;
-        for group in draw.groups() {
+        let findings = parallel::map(draw.groups(), |group| {
             let rows: Vec<_> = group.members.iter().map(|&place| &rows[place as usize]).collect();
-            if let Some(bps) = routine_pull(draw, group, &rows) {
+            let scores: Rate = rows.iter().filter_map(|row| row.capacity_bps).sum();
+            (routine_pull(draw, group, &rows), scores)
+        });
+        for (group, (pulled, scores)) in draw.groups().iter().zip(findings) {
+            if let Some(bps) = pulled {
                 let level = self.level(group.tag).saturating_sub(1);
                 self.0.insert(group.tag, LastPull { epoch, bps, level });
             }
-            let scores: Rate = rows.iter().filter_map(|row| row.capacity_bps).sum();
             if let Some(last) = self.0.get_mut(&group.tag)
                 && last.bps.0 < scores.0 / 5 * 4
             {
