@@ -56,7 +56,7 @@ state! {
         of: Span,
         /// For how long the log has run since the end.
         ran_ms: u64,
-        /// Until `ran_ms` reaches this, no proposer's word counts.
+        /// It does not end before `ran_ms` reaches this.
         least_ms: u64,
         satisfied: BTreeSet<ValidatorId>,
     }
@@ -120,21 +120,21 @@ impl Clock {
     /// Weighs a block that saved so many receipts anew, and returns the epoch that it settles.
     pub fn conclude(&mut self, params: &Params, block: &Block, saved: usize) -> Option<Span> {
         let grace = self.grace.as_mut()?;
-        if block.backlog && saved >= BACKLOG_RECEIPTS {
-            // One proposer can do this with receipts of its own making, so it can only double the grace.
-            let wanted_ms = (grace.ran_ms + params.grace_ms / 4).min(2 * params.grace_ms);
+        let is_overdue = grace.ran_ms >= params.max_grace_ms;
+        // One proposer can do this with receipts of its own making, so it can only double the grace.
+        let wanted_ms = (grace.ran_ms + params.grace_ms / 4).min(2 * params.grace_ms);
+        if block.backlog && saved >= BACKLOG_RECEIPTS && grace.ran_ms < wanted_ms && !is_overdue {
             grace.least_ms = grace.least_ms.max(wanted_ms);
-        }
-        let is_due = grace.ran_ms >= grace.least_ms;
-        if grace.ran_ms >= params.max_grace_ms || (is_due && !block.backlog) {
-            grace.satisfied.insert(block.proposer);
-        } else if is_due {
-            grace.satisfied.remove(&block.proposer);
-        } else {
             grace.satisfied.clear();
         }
+        if is_overdue || (grace.ran_ms >= params.grace_ms && !block.backlog) {
+            grace.satisfied.insert(block.proposer);
+        } else {
+            grace.satisfied.remove(&block.proposer);
+        }
         let may_lie = block.committee.saturating_sub(1) / 3;
-        let concluded = self.grace.take_if(|grace| grace.satisfied.len() > may_lie)?;
+        let is_due = is_overdue || grace.ran_ms >= grace.least_ms;
+        let concluded = self.grace.take_if(|grace| is_due && grace.satisfied.len() > may_lie)?;
         self.outages = Outages::default();
         Some(concluded.of)
     }

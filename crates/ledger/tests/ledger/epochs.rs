@@ -90,6 +90,21 @@ fn one_validators_real_backlog_drains_although_the_others_have_none() {
 }
 
 #[test]
+fn proposers_words_count_while_a_real_backlog_holds_the_grace_open() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let mut ran_ms = 0;
+    let lasted = grace_ms(world, |world, by| {
+        ran_ms += 100;
+        let has_backlog = ran_ms == params().grace_ms;
+        let receipts = (1..=256).map(|total| world.receipt(&key, total));
+        let claims = has_backlog.then(|| world.claims(&relay(0), receipts.collect(), &[]));
+        world.block_by(by, has_backlog, claims.into_iter().collect());
+    });
+    assert_eq!(lasted, (params().grace_ms * 5 / 4).next_multiple_of(100));
+}
+
+#[test]
 fn the_grace_starts_again_after_a_lost_leader_but_only_once() {
     let params = Params { max_grace_ms: 10_000, ..params() };
     let lasted = grace_ms(World::with(params.clone()), |world, by| match by {
