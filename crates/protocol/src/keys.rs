@@ -253,40 +253,91 @@ impl SignatureBatch {
     }
 
     fn all_hold(checks: &[Check]) -> bool {
-        signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            checks,
-            |_, check| BatchEntry {
-                namespace: check.domain.as_bytes(),
-                message: &check.message,
-                public_key: &check.key,
-                signature: &check.signature,
-            },
-            &Sequential,
-        )
+        Library::fastest().all_hold(checks)
     }
 }
 
 struct Check {
-    key: signing::VerifyingKey,
+    key: PublicKey,
     domain: &'static str,
     message: Vec<u8>,
-    signature: signing::Signature,
+    signature: Signature,
 }
 
 impl Check {
     fn new<T: Statement>(key: PublicKey, network: NetworkId, said: &T, by: &Signature) -> Self {
-        const LAZY: &str = "points are only parsed when they are verified";
-        Self {
-            key: signing::VerifyingKey::decode_fixed(key.0).expect(LAZY),
-            domain: T::DOMAIN,
-            message: said.message(network),
-            signature: signing::Signature::decode_fixed(by.0).expect(LAZY),
-        }
+        Self { key, domain: T::DOMAIN, message: said.message(network), signature: *by }
     }
 
     fn holds(&self) -> bool {
-        self.key.verify(self.domain.as_bytes(), &self.message, &self.signature)
+        Library::fastest().holds(self)
+    }
+
+    fn for_commonware(&self) -> (signing::VerifyingKey, signing::Signature) {
+        const LAZY: &str = "points are only parsed when they are verified";
+        let key = signing::VerifyingKey::decode_fixed(self.key.0).expect(LAZY);
+        (key, signing::Signature::decode_fixed(self.signature.0).expect(LAZY))
+    }
+
+    fn for_zebra(&self) -> ed25519_zebra::batch::Item {
+        let message = union_unique(self.domain.as_bytes(), &self.message);
+        let signature = ed25519_zebra::Signature::from_bytes(&self.signature.0);
+        (self.key.0.into(), signature, &message).into()
+    }
+}
+
+/// Two implementations of ZIP-215, which give the same verdicts at different speeds.
+#[derive(Clone, Copy, Debug)]
+enum Library {
+    /// It has vector arithmetic for AVX-512 IFMA and for NEON, and is slow without.
+    Commonware,
+    /// The reference implementation. It has vector arithmetic for AVX2.
+    Zebra,
+}
+
+impl Library {
+    fn fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        let suits_commonware = is_x86_feature_detected!("avx512ifma");
+        #[cfg(not(target_arch = "x86_64"))]
+        let suits_commonware = cfg!(target_arch = "aarch64");
+        if suits_commonware { Self::Commonware } else { Self::Zebra }
+    }
+
+    fn holds(self, check: &Check) -> bool {
+        match self {
+            Self::Commonware => {
+                let (key, signature) = check.for_commonware();
+                key.verify(check.domain.as_bytes(), &check.message, &signature)
+            }
+            Self::Zebra => check.for_zebra().verify_single().is_ok(),
+        }
+    }
+
+    fn all_hold(self, checks: &[Check]) -> bool {
+        match self {
+            Self::Commonware => {
+                let parsed = checks.iter().map(|check| (check, check.for_commonware()));
+                signing::VerifyingKey::verify_batch(
+                    &mut rand::rng(),
+                    &Vec::from_iter(parsed),
+                    |_, (check, (public_key, signature))| BatchEntry {
+                        namespace: check.domain.as_bytes(),
+                        message: &check.message,
+                        public_key,
+                        signature,
+                    },
+                    &Sequential,
+                )
+            }
+            Self::Zebra => {
+                let mut verifier = ed25519_zebra::batch::Verifier::new();
+                for check in checks {
+                    verifier.queue(check.for_zebra());
+                }
+                verifier.verify(rand::rng()).is_ok()
+            }
+        }
     }
 }
 
@@ -294,6 +345,24 @@ impl Check {
 mod tests {
     use super::*;
     use crate::{ByteCount, Receipt};
+
+    #[test]
+    fn both_libraries_give_the_same_verdicts_whichever_this_processor_uses() {
+        let network = NetworkId([1; 32]);
+        let key = SecretKey::generate();
+        let said = crate::Delivery { channel: key.id(), bytes: ByteCount(1) };
+        let check = |signature| Check::new(key.public(), network, &said, &signature);
+        let good = key.sign(network, &said);
+        for library in [Library::Commonware, Library::Zebra] {
+            assert!(library.holds(&check(good)) && library.all_hold(&[check(good), check(good)]));
+            for byte in 0..64 {
+                let mut forged = good;
+                forged.0[byte] ^= 0x80;
+                assert!(!library.holds(&check(forged)), "{library:?}, byte {byte}");
+                assert!(!library.all_hold(&[check(good), check(forged)]), "{library:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_bound_key_signs_for_the_public_key_that_anyone_can_derive_and_for_no_other() {
