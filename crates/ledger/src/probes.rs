@@ -82,14 +82,17 @@ impl Probes {
             parallel::map(draw.groups(), |group| review(params, draw, group, rows, &drawn));
         let probers = &draw.roster().probers;
         let mut work = vec![Work::default(); probers.len()];
+        let mut kept = Vec::new();
         for Review { unused, assignments } in reviewed {
             for (relay, prober, allowance) in unused {
-                self.kept.insert((relay, prober, epoch), allowance);
+                kept.push(((relay, prober, epoch), allowance));
             }
             for (prober, score, is_proved) in assignments {
                 work[prober as usize].count(score, is_proved);
             }
         }
+        // If probers were cut off there are 360,000, which are merged much faster than inserted.
+        self.kept.append(&mut BTreeMap::from_iter(kept));
         Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
     }
 
