@@ -5,6 +5,9 @@
 //!
 //! A runtime serves its tasks in turn, and a flood is a hundred thousand tasks. So attackers have a runtime
 //! to themselves, as they would have machines: nobody else's task or connection waits in its queue.
+//!
+//! Members' proofs of work get one thread on each runtime. Real users do them on machines of their own, and
+//! Tokio's 512 threads would take the processors from the validators just when those are behind.
 
 use std::io;
 
@@ -27,8 +30,10 @@ impl Runtimes {
 
     pub fn new() -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let runtime =
-            |_| Builder::new_multi_thread().worker_threads(Self::THREADS_EACH).enable_all().build();
+        let runtime = |_| {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(Self::THREADS_EACH).max_blocking_threads(1).enable_all().build()
+        };
         let members =
             (0..cores.div_ceil(Self::THREADS_EACH)).map(runtime).collect::<Result<_, _>>()?;
         Ok(Self { members, attackers: Some(Runtime::new()?) })
