@@ -1,6 +1,6 @@
 //! Holds Tollgate's signature checks to `ed25519-zebra`, the reference implementation of ZIP-215.
 //!
-//! The library that checks signatures picks its arithmetic by processor: AVX-512 IFMA, NEON or portable.
+//! Commonware checks signatures with AVX-512 IFMA or NEON, and zebra itself on other processors.
 //! Two validators that disagreed on one signature would fork the ledger. This test exercises the
 //! arithmetic of the machine that it runs on; `scripts/ed25519-backends` runs it on all three.
 //!
