@@ -86,3 +86,8 @@ Only a test with one hand-made batch covered [vouching](flood-cost.md#second-att
 
 It vouched for 48 batches with forged receipts, and none was saved. With validators altered to take one member's word, the ledger stopped settling epochs. One run each.
 The run is too small for the log to be busy, so it does not test the wait for a batch's checkers.
+
+## Being barred, to dodge pulls
+
+Found by reading. A relay that leaves probe channels open is barred for an epoch, and that counted as not answering, so no pull was ordered in the next. By being barred in every other epoch it could keep the score of a fast link
+on a slow one, until routine pulls found it. It gave up half its cap for that, so it gained only by inflating more than twice. Now a barred epoch changes nothing that orders a pull, and orders none itself.

@@ -26,7 +26,7 @@ pub(super) struct RelayRecord {
     pub earned: ByteCount,
     /// The mean rate that its users signed for in the last epoch.
     pub carried: Rate,
-    /// The [`pulls::upper_bound`] of the last epoch.
+    /// The [`pulls::upper_bound`] of the last epoch in which it was not barred.
     upper_bound: Option<Rate>,
     /// For how many epochs running too few probers have reported on it.
     left_out: u8,
@@ -53,13 +53,17 @@ impl RelayRecord {
             Reason::NoQuorum => before.map_or(0, |record| record.left_out).saturating_add(1),
             _ => 0,
         };
-        let answered = match row.reason {
-            Reason::NoQuorum | Reason::NoCommittee => before.and_then(|record| record.answered),
-            Reason::Failed | Reason::OpenProbeChannels => Some(false),
-            _ => Some(true),
+        // A relay can choose to be barred, so that must wipe out nothing that would order a pull.
+        let is_barred = row.reason == Reason::OpenProbeChannels;
+        let is_unheard = is_barred || matches!(row.reason, Reason::NoQuorum | Reason::NoCommittee);
+        let has_answered = !is_unheard && row.reason != Reason::Failed;
+        let answered =
+            if is_unheard { before.and_then(|record| record.answered) } else { Some(has_answered) };
+        let upper_bound = if is_barred {
+            before.and_then(|record| record.upper_bound)
+        } else {
+            pulls::upper_bound(row)
         };
-        let has_answered =
-            answered == Some(true) && !matches!(row.reason, Reason::NoQuorum | Reason::NoCommittee);
         let answered_in =
             has_answered.then_some(tag).or(before.and_then(|record| record.answered_in));
         let was_pulled = row.reports.iter().any(|report| report.pull_bps.is_some());
@@ -68,7 +72,7 @@ impl RelayRecord {
             history,
             earned: ByteCount::ZERO,
             carried: Rate::ZERO,
-            upper_bound: pulls::upper_bound(row),
+            upper_bound,
             left_out,
             answered,
             answered_in,
@@ -97,7 +101,7 @@ pub(super) fn fill_in(
         relay.claim = relay.claim.min(FASTEST);
         // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
         // a relay that has answered orders one, or a newcomer that has its prefix to itself.
-        let may_order = record.answered.unwrap_or(!occupied.contains(&relay.tag));
+        let may_order = !relay.barred && record.answered.unwrap_or(!occupied.contains(&relay.tag));
         let history = &record.history;
         // Otherwise one fast link could qualify identities for any number of slow ones.
         let has_moved = record.pulled_in.is_some_and(|tag| tag != relay.tag);

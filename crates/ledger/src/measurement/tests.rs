@@ -348,6 +348,23 @@ fn a_newcomer_that_stalls_every_pull_soon_has_spent_its_prefixs_budget() {
 }
 
 #[test]
+fn being_barred_for_an_epoch_only_puts_off_the_pulls_that_a_move_or_a_fall_orders() {
+    for has_moved in [false, true] {
+        let mut world = World::established();
+        if has_moved {
+            world.roster.relays[0].tag = AddressTag([1; 16]);
+        } else {
+            world.link(20, 20);
+        }
+        world.roster.relays[0].barred = true;
+        assert_eq!(world.begin().roster().relays[0].pulls, 0);
+        world.epoch(|_, _| None);
+        world.roster.relays[0].barred = false;
+        assert_eq!(pulls(&world.link(20, 20)), 3, "has_moved: {has_moved}");
+    }
+}
+
+#[test]
 fn a_relay_that_names_a_prefix_which_it_is_not_in_spends_none_of_that_budget() {
     let mut world = World::established();
     let away = AddressTag([1; 16]);
