@@ -9,7 +9,7 @@ use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId};
 use tollgate_session::Liveness;
 use tollgate_uplink::Backoff;
-use tollgate_wallet::Invitation;
+use tollgate_wallet::{Introduction, Invitation};
 
 use super::links::LinkCache;
 use crate::error::StartError;
@@ -24,7 +24,6 @@ pub(super) struct Greeting {
 
 /// Asks all of an invitation's relays at once, and takes the first true answer. A client that
 /// `spares_exits` asks them in turn, exits last, since one that it has dialled cannot be its exit.
-/// Of several exits, it never asks the last.
 pub(super) async fn greet(
     invitation: &Invitation,
     links: &LinkCache,
@@ -51,9 +50,9 @@ pub(super) async fn greet(
     };
     let mut asked = FuturesUnordered::new();
     let mut relays: Vec<_> = invitation.relays.iter().collect();
-    relays.sort_by_key(|relay| spares_exits && relay.exit);
-    if spares_exits && relays.iter().filter(|relay| relay.exit).count() > 1 {
-        relays.pop();
+    if spares_exits {
+        let is_hidden = |relay: &Introduction| !links.has_dialled(relay.contact.relay);
+        spare_an_exit(&mut relays, |relay| relay.exit, |relay| is_hidden(relay));
     }
     for (rank, relay) in (0..).zip(relays) {
         asked.push(persist(&relay.contact, rank));
@@ -71,6 +70,19 @@ pub(super) async fn greet(
     };
     let first = timeout(TIMEOUT, first).await;
     first.ok().flatten().ok_or(failure)
+}
+
+/// Puts undialled exits last, and of several exits leaves one of those out. An earlier start that
+/// failed may have dialled any of them.
+fn spare_an_exit<T>(
+    relays: &mut Vec<T>,
+    is_exit: impl Fn(&T) -> bool,
+    is_hidden: impl Fn(&T) -> bool,
+) {
+    relays.sort_by_key(|relay| (is_exit(relay), is_exit(relay) && is_hidden(relay)));
+    if relays.iter().filter(|relay| is_exit(relay)).count() > 1 {
+        relays.pop_if(|relay| is_hidden(relay));
+    }
 }
 
 async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Greeting, StartError> {
@@ -97,4 +109,22 @@ async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Gree
 
 fn unanswered(why: impl ToString) -> StartError {
     StartError::Unanswered(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_greeting_spares_the_exit_that_the_first_start_left_undialled() {
+        let asked = |dialled: &[u8]| {
+            // Relay 3 is not an exit.
+            let mut relays = vec![0, 1, 2, 3];
+            spare_an_exit(&mut relays, |relay| *relay < 3, |relay| !dialled.contains(relay));
+            relays
+        };
+        assert_eq!(asked(&[]), [3, 0, 1]);
+        assert_eq!(asked(&[0, 2]), [3, 0, 2]);
+        assert_eq!(asked(&[0, 1, 2]), [3, 0, 1, 2]);
+    }
 }

@@ -72,6 +72,11 @@ impl LinkCache {
             .map(|(_, relay, link)| (relay, link))
     }
 
+    /// Whether the log has a dial of this relay, from this run or an earlier one.
+    pub fn has_dialled(&self, relay: RelayId) -> bool {
+        self.dial_log.as_ref().is_some_and(|log| log.contains(relay))
+    }
+
     pub fn is_any_up(&self) -> bool {
         self.ready(|_| ()).is_some()
     }
