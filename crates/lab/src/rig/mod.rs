@@ -29,7 +29,7 @@ use tollgate_protocol::{
 pub use self::connections::{Connections, RoundTrip, retry};
 pub use self::liar::Lies;
 use self::node::Update;
-pub use self::node::serve;
+pub use self::node::{Machines, serve};
 pub use self::wan::Paths;
 use crate::api::{self, Status};
 use crate::attack::AttackEvent;
@@ -121,6 +121,7 @@ impl Rig {
     const FOUNDING: &str = "founding";
     const GENESIS: &str = "genesis";
     const UNLIMITED: &str = "unlimited";
+    const MACHINES: &str = "machines.json";
 
     /// Founds a network in the folder `rig` under `out`, replacing any that was there.
     pub fn found(
@@ -203,6 +204,11 @@ impl Rig {
     /// Has validators that are started from now on ask for no proof of work, whatever the load.
     pub fn lift_allowances(&self) -> std::io::Result<()> {
         fs::write(self.folder.join(Self::UNLIMITED), [])
+    }
+
+    /// Gives validators that are started from now on less than the whole host.
+    pub fn confine(&self, machines: Machines) -> std::io::Result<()> {
+        fs::write(self.folder.join(Self::MACHINES), json(&machines))
     }
 
     /// Replaces the genesis, before any validator has started.

@@ -1,13 +1,15 @@
 //! A rig's validator: the real one, with a [`Wan`] between it and the others.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use axum::routing::get;
 use axum::{Json, Router};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
 use tollgate_platform::files;
 use tollgate_validator::{Config, Hooks, RateLimits};
 
@@ -25,6 +27,15 @@ pub(super) const USAGE: &str = "/lab/usage";
 pub(super) enum Update {
     Paths(Paths),
     Condition(Condition),
+}
+
+/// What each validator has of its host, where that is not all.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Machines {
+    /// Cores of its own.
+    pub cores: Option<NonZeroUsize>,
+    /// Sockets for its public port.
+    pub sockets: Option<NonZeroU32>,
 }
 
 /// Runs a validator of the rig in this folder. One that is `attended` reads news of its
@@ -58,6 +69,11 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         for limit in [work_us_per_s, all_work_us_per_s, all_port_us_per_s] {
             *limit = NonZeroU32::MAX;
         }
+    }
+    if let Ok(machines) = std::fs::read(folder.join(Rig::MACHINES)) {
+        let Machines { cores, sockets } = serde_json::from_slice(&machines)?;
+        config.rate_limits.connections = sockets.unwrap_or(config.rate_limits.connections);
+        cores.map(|cores| pin(place, cores.get())).transpose()?;
     }
     let runtime = tokio::runtime::Runtime::new()?;
     let wan = Arc::new(Wan::new(runtime.handle().clone()));
@@ -93,6 +109,18 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         }
         bail!("the validator stopped: {}", validator.stopped().await)
     })
+}
+
+/// Keeps this thread, and those that it starts, to one validator's cores.
+fn pin(place: usize, cores: usize) -> anyhow::Result<()> {
+    const THIS_THREAD: Pid = Pid::from_raw(0);
+    let allowed = sched_getaffinity(THIS_THREAD)?;
+    let last_first = (0..CpuSet::count()).rev().filter(|&core| allowed.is_set(core) == Ok(true));
+    let mut own = CpuSet::new();
+    for core in last_first.skip(place * cores).take(cores) {
+        own.set(core)?;
+    }
+    sched_setaffinity(THIS_THREAD, &own).context("there are too few cores")
 }
 
 pub(super) fn identity(folder: &Path, place: usize) -> PathBuf {

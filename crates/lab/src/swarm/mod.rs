@@ -3,10 +3,14 @@
 //! Every relay is the real library, with its own /24 on loopback and its own connections. It bonds,
 //! announces itself, follows the ledger and verifies its payouts. Nobody uses it, so the lab claims one
 //! receipt for it as each epoch ends. The leader is killed a second before the last epoch but one ends.
+//! Users and probers, if there are any, are only their wallets.
 
+mod batch;
 mod relays;
+mod wallets;
 
 use std::io::{BufRead, BufReader};
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::{Child, ExitCode, Stdio};
 use std::sync::mpsc;
@@ -18,17 +22,15 @@ use tokio::time::sleep;
 use tollgate_checker::system_time;
 use tollgate_protocol::{Allocation, Amount, Params};
 
-pub use self::relays::Batch;
-use self::relays::Event;
+pub use self::batch::Batch;
+use self::batch::{Event, Role};
 use crate::api;
 use crate::measures::quantile;
 use crate::report::Report;
-use crate::rig::{GenesisSpec, Paths, Placement, Rig};
+use crate::rig::{GenesisSpec, Machines, Paths, Placement, Rig};
 use crate::scenario::Targets;
 use crate::usage::GIB;
 
-/// A relay has 3 files open, and a socket for each validator: 15,000 files with 12 validators.
-const RELAYS_PER_PROCESS: usize = 1_000;
 /// 127.1.0.0/24 to 127.254.255.0/24.
 const MAX_RELAYS: usize = 254 * 256;
 
@@ -38,13 +40,28 @@ pub struct Swarm {
     /// How many relays to start.
     #[arg(long)]
     relays: usize,
+    /// They start within this time. The default is half an epoch.
+    #[arg(long)]
+    joining_s: Option<u64>,
+    /// How many new users buy notes, a pass and two channels, during the first epoch and a half.
+    #[arg(long, default_value_t = 0)]
+    users: usize,
+    /// How many probers open 900 channels in each epoch but the first.
+    #[arg(long, default_value_t = 0)]
+    probers: usize,
+    /// Pin each validator to so many cores of its own, from the last that the lab may use.
+    #[arg(long)]
+    validator_cores: Option<NonZeroUsize>,
+    /// Give each validator only so many sockets.
+    #[arg(long)]
+    validator_sockets: Option<NonZeroU32>,
     /// How many validators to start.
     #[arg(long, default_value_t = 4)]
     validators: usize,
     /// The epoch's length.
     #[arg(long, default_value_t = 300)]
     epoch_s: u64,
-    /// How many epochs to run. The relays start during the first half of the first.
+    /// How many epochs to run.
     #[arg(long, default_value_t = 3)]
     epochs: u64,
     /// Where the report and the logs go.
@@ -56,19 +73,26 @@ impl Swarm {
     /// Runs it, and writes the report.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         ensure!((1..=MAX_RELAYS).contains(&self.relays), "a swarm has 1 to {MAX_RELAYS} relays");
+        ensure!(self.users.max(self.probers) <= MAX_RELAYS, "there are too few addresses");
         let secret = format!("{:032x}", rand::random::<u128>());
         let placement = Placement { secret: Some(secret.clone()), ..Placement::default() };
         let keys = placement.keys();
         let params = Params::for_epoch_ms(self.epoch_s * 1_000);
-        let amount = Amount(2 * params.relay_stake.0);
-        let allocation = |index| Allocation { account: keys.of("relay", index).id(), amount };
-        let accounts = (0..self.relays).into_par_iter().map(allocation).collect();
+        let members =
+            [(Role::Relay, self.relays), (Role::User, self.users), (Role::Prober, self.probers)];
+        let mut accounts = Vec::new();
+        for (role, count) in members {
+            let amount = Amount((2 * params.relay_stake.0).max(1 << 40));
+            let account = |index| Allocation { account: keys.of(role.name(), index).id(), amount };
+            accounts.par_extend((0..count).into_par_iter().map(account));
+        }
         let spec = GenesisSpec { params, validators: self.validators, accounts };
         let mut rig = Rig::found(&self.out, &placement, &keys, spec, |preload| {
             for index in 0..self.relays {
                 preload.channel(relays::channel(&keys, index));
             }
         })?;
+        rig.confine(Machines { cores: self.validator_cores, sockets: self.validator_sockets })?;
         for place in 0..self.validators {
             rig.start(place, &Paths::default())?;
         }
@@ -77,14 +101,18 @@ impl Swarm {
 
         let (sender, events) = mpsc::channel();
         let mut processes = Vec::new();
-        for first in (0..self.relays).step_by(RELAYS_PER_PROCESS) {
-            let batch = Batch {
-                network: rig.network_file(),
-                data: self.out.join("relays"),
-                secret: secret.clone(),
-                relays: first..self.relays.min(first + RELAYS_PER_PROCESS),
-            };
-            processes.push(spawn(&batch, sender.clone())?);
+        for (role, count) in members {
+            for first in (0..count).step_by(role.per_process()) {
+                let batch = Batch {
+                    network: rig.network_file(),
+                    data: self.out.join("relays"),
+                    secret: secret.clone(),
+                    role,
+                    members: first..count.min(first + role.per_process()),
+                    joining: Duration::from_secs(self.joining_s.unwrap_or(self.epoch_s / 2)),
+                };
+                processes.push(spawn(&batch, sender.clone())?);
+            }
         }
         drop(sender);
         let mut report = Report::default();
@@ -134,10 +162,14 @@ impl Swarm {
 
     fn measure(&self, events: &[Event], report: &mut Report) {
         let mut listings = Vec::new();
+        let mut users = Vec::new();
+        let mut openings = Vec::new();
         let mut waits = vec![Vec::new(); self.epochs as usize];
         for event in events {
             match *event {
                 Event::Listed { after_s } => listings.push(after_s),
+                Event::Served { after_s } => users.push(after_s),
+                Event::Opened { after_s } => openings.push(after_s),
                 Event::Paid { epoch, wait_s } => {
                     if let Some(waits) = waits.get_mut(epoch.0 as usize) {
                         waits.push(wait_s);
@@ -149,6 +181,16 @@ impl Swarm {
         measures.set("listed_share", listings.len() as f64 / self.relays as f64);
         measures.set("listed_p50_s", quantile(&listings, 0.5));
         measures.set("listed_max_s", quantile(&listings, 1.0));
+        if self.users > 0 {
+            measures.set("served_share", users.len() as f64 / self.users as f64);
+            measures.set("served_p50_s", quantile(&users, 0.5));
+            measures.set("served_p99_s", quantile(&users, 0.99));
+        }
+        if self.probers > 0 {
+            measures.set("probe_channels", openings.len() as f64);
+            measures.set("probe_channel_p50_s", quantile(&openings, 0.5));
+            measures.set("probe_channel_p99_s", quantile(&openings, 0.99));
+        }
         for (epoch, waits) in waits.iter().enumerate() {
             let name = |what| format!("epoch_{epoch}_{what}");
             measures.set(&name("paid_share"), waits.len() as f64 / self.relays as f64);
@@ -159,7 +201,7 @@ impl Swarm {
     }
 }
 
-/// Starts a process for some relays. It ends with its input, and so with this process.
+/// Starts a process for a batch. It ends with its input, and so with this process.
 fn spawn(batch: &Batch, events: mpsc::Sender<Event>) -> anyhow::Result<Child> {
     let mut command = crate::child::node();
     command.arg("swarm-relays").arg(serde_json::to_string(batch)?);
