@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    BadListing, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate,
-    Network, Payout, ProberId, RelayId, Signed, Statement, Timestamp, Transaction, TxResult,
+    Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate, Network,
+    Payout, ProberId, RelayId, RoutedPrefix, Signed, Statement, Timestamp, Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
@@ -52,7 +52,8 @@ struct Announcement {
 #[derive(Debug)]
 pub struct News {
     descriptor: Signed<Descriptor>,
-    has_same_address: bool,
+    /// A certificate that needs no checking, if the descriptor has the same.
+    genuine: Option<Certified<RoutedPrefix>>,
 }
 
 /// One that has been verified.
@@ -60,13 +61,14 @@ pub struct News {
 pub struct VerifiedNews(Signed<Descriptor>);
 
 impl News {
-    /// Checks the signature, and for a new address the prefix's certificate, which takes a pairing.
+    /// Spares the pairing, if the descriptor has this certificate, which the caller knows to be genuine.
+    pub fn given(self, genuine: Option<Certified<RoutedPrefix>>) -> Self {
+        Self { genuine: genuine.or(self.genuine), ..self }
+    }
+
+    /// Checks the descriptor. A certificate that is new takes a pairing.
     pub fn verify(self, network: &Network) -> Result<VerifiedNews, RpcError> {
-        let verified = if self.has_same_address {
-            self.descriptor.verify(network.id()).map_err(|_| BadListing::Descriptor)
-        } else {
-            self.descriptor.verify_descriptor(network)
-        };
+        let verified = self.descriptor.verify_descriptor_given(network, self.genuine.as_ref());
         verified.map_err(|error| RpcError::Malformed(error.to_string()))?;
         Ok(VerifiedNews(self.descriptor))
     }
@@ -127,13 +129,11 @@ impl Directory {
     /// The first step of [`Self::announce`], for a caller that verifies without holding the directory.
     /// Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
     pub fn news(&self, descriptor: Signed<Descriptor>) -> Option<News> {
-        let new = descriptor.unverified();
-        let has_same_address = match self.known_descriptor(descriptor.signer()) {
-            Some(known) if known.serial >= new.serial => return None,
-            Some(known) => known.contact == new.contact && known.prefix == new.prefix,
-            None => false,
-        };
-        Some(News { descriptor, has_same_address })
+        let known = self.known_descriptor(descriptor.signer());
+        if known.is_some_and(|known| known.serial >= descriptor.unverified().serial) {
+            return None;
+        }
+        Some(News { descriptor, genuine: known.map(|known| known.prefix.clone()) })
     }
 
     /// The last step. A newer descriptor may have come meanwhile, and then stays.
@@ -213,6 +213,11 @@ impl Directory {
         let prober = request.signer();
         Ok(self
             .descriptors(relays.iter().copied().filter(|&relay| is_drawn(prober, *epoch, relay))))
+    }
+
+    /// The certificates of the listed relays' IP prefixes.
+    pub fn prefixes(&self) -> impl Iterator<Item = &Certified<RoutedPrefix>> {
+        self.entries.values().map(|entry| &entry.descriptor.unverified().prefix)
     }
 
     /// How many relays' addresses are known.

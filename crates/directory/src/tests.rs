@@ -174,3 +174,22 @@ fn every_pass_shows_a_relay_on_port_443_though_only_one_is() {
         assert_eq!((shown.len(), on_443.count()), (Discover::RELAYS, 1));
     }
 }
+
+#[test]
+fn only_the_very_certificate_that_is_known_to_be_genuine_goes_unchecked() {
+    let mut world = World::new();
+    let relay = world.relays[0].clone();
+    let honest = Descriptor { serial: 2, ..world.descriptor(&relay) };
+    let signature = world.authority.certify(DirectorySecret).signature();
+    let forged = Certified::new(*honest.prefix.unverified(), signature);
+    let mut moved = honest.clone();
+    moved.contact.address = SocketAddr::from(([192, 0, 3, 1], 443));
+    for bad in [Descriptor { prefix: forged.clone(), ..honest.clone() }, moved] {
+        let bad = world.sign(&relay, bad);
+        assert!(world.directory.announce(bad, |_| true, NOW).is_err());
+    }
+    // That a forgery passes when the caller vouches for it shows that no pairing is made.
+    let vouched = world.sign(&relay, Descriptor { prefix: forged.clone(), ..honest });
+    let news = world.directory.news(vouched).unwrap().given(Some(forged));
+    assert!(news.verify(world.authority.network()).is_ok());
+}

@@ -48,6 +48,12 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
+    /// Whether strangers can have statements like this signed in any number. Those share a few threads,
+    /// so that they hold up no others, and may be [declined](crate::Engine::sign_unless_busy).
+    fn is_on_request(&self, _subject: &Subject) -> bool {
+        false
+    }
+
     /// Whether this validator, once it has executed the log, has all else that a member needs. A
     /// nominee accepts no key shares until then, and so is not admitted.
     fn is_ready_to_join(&self) -> bool {

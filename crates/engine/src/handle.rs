@@ -73,6 +73,17 @@ impl Engine {
         Certified::new(statement, signatures.expect("every statement hashes to a point")[0])
     }
 
+    /// The same, for a statement that is signed [on request](crate::Application::is_on_request). With too many
+    /// of those waiting for a thread, it returns `None` at once. This validator has still agreed to the statement,
+    /// and helps any other that collects its signature. So each may decline different ones, and none is left
+    /// waiting for a quorum.
+    pub async fn sign_unless_busy<T: Statement>(&self, statement: T) -> Option<Certified<T>> {
+        if self.0.signer.declines(&Subject::of(self.0.network.id(), &statement)) {
+            return None;
+        }
+        Some(self.sign(statement).await)
+    }
+
     /// Has the mint sign notes that this validator knows to be paid for. The others sign if their
     /// [`endorse`](crate::Application::endorse) agrees with the evidence, so put a time limit on it.
     /// The signatures are checked, and in the order of the requests.

@@ -33,6 +33,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// Runs work that computes or blocks, where it holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// How many threads can compute at once. A simulated machine has as many as a validator should.
+    fn cores(&self) -> usize {
+        8
+    }
 }
 
 impl dyn Host {
@@ -119,6 +124,10 @@ impl Host for TokioHost {
             work();
             drop(running);
         });
+    }
+
+    fn cores(&self) -> usize {
+        std::thread::available_parallelism().map_or(1, usize::from)
     }
 }
 

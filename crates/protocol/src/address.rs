@@ -152,6 +152,15 @@ impl Certified<RoutedPrefix> {
 impl Signed<Descriptor> {
     /// The descriptor, if the relay that it names signed it, and its address is in its prefix.
     pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
+        self.verify_descriptor_given(network, None)
+    }
+
+    /// The same, without a pairing if its prefix's certificate is one that is known to be `genuine`.
+    pub fn verify_descriptor_given(
+        &self,
+        network: &Network,
+        genuine: Option<&Certified<RoutedPrefix>>,
+    ) -> Result<&Descriptor, BadListing> {
         let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
         if descriptor.contact.relay != self.signer() {
             return Err(BadListing::Descriptor);
@@ -159,8 +168,9 @@ impl Signed<Descriptor> {
         if descriptor.exit.as_ref().is_some_and(|policy| !policy.fits()) {
             return Err(BadListing::Policy);
         }
-        if descriptor.prefix.verify(network)
-            != Ok(&RoutedPrefix::of(descriptor.contact.address.ip()))
+        let prefix = &descriptor.prefix;
+        if *prefix.unverified() != RoutedPrefix::of(descriptor.contact.address.ip())
+            || (genuine != Some(prefix) && prefix.verify(network).is_err())
         {
             return Err(BadListing::RoutedPrefix);
         }

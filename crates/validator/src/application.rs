@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
-use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, Statement, ValidatorList};
+use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, RoutedPrefix, Statement, ValidatorList};
 
 use crate::storage::snapshot::SnapshotDigest;
 use crate::validator::Validator;
@@ -93,6 +93,10 @@ impl Application for EngineAdapter {
             ValidatorList::DOMAIN,
         ]
         .contains(&domain.as_str())
+    }
+
+    fn is_on_request(&self, subject: &Subject) -> bool {
+        matches!(subject, Subject::Statement { domain, .. } if domain == RoutedPrefix::DOMAIN)
     }
 
     fn is_ready_to_join(&self) -> bool {

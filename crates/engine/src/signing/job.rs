@@ -21,7 +21,7 @@ use crate::Subject;
 use crate::keys::{KEY_COUNT, KeyRing};
 
 /// The most notes in one request, which fit in a message with room for evidence.
-const MAX_NOTES: usize = 2048;
+pub(super) const MAX_NOTES: usize = 2048;
 
 /// Notes that no mint could sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,12 +46,24 @@ pub(super) enum Attempt {
 pub(super) struct Job {
     /// Each point, and the place of the key that signs it.
     points: Vec<(usize, G1)>,
+    /// Each point's [name](names).
+    pub names: Vec<Digest>,
     /// The part that was made here, encoded and as it was. Decoding a point costs almost as much as signing it.
     own: Mutex<Option<(Vec<ThresholdSignature>, Vec<G1>)>>,
 }
 
 pub(super) fn id(subject: &Subject) -> Digest {
     Digest::of("tollgate/subject/1", subject)
+}
+
+/// A name for each of a subject's points, which is the same in any other subject that has that point.
+pub(super) fn names(subject: &Subject) -> Vec<Digest> {
+    match subject {
+        Subject::Statement { .. } => vec![id(subject)],
+        Subject::Notes(notes) => {
+            notes.iter().map(|note| Digest::of("tollgate/subject-note/1", note)).collect()
+        }
+    }
 }
 
 /// What to try next, leaving out those who lied before.
@@ -103,21 +115,17 @@ impl Job {
                 .collect::<Option<_>>()
                 .ok_or(BadNotes)?,
         };
-        Ok(Self { points, own: Mutex::default() })
-    }
-
-    pub fn is_notes(&self) -> bool {
-        self.points[0].0 != 0
+        Ok(Self { points, names: names(subject), own: Mutex::default() })
     }
 
     /// This validator's part, if it holds shares.
-    pub fn part(&self, ring: &KeyRing) -> Option<Reply> {
+    pub fn part(&self, ring: &KeyRing) -> Option<Vec<ThresholdSignature>> {
         let shares = ring.shares.as_ref()?;
         let sign = |&(key, point): &(usize, G1)| shares[key].private.expose(|share| point * share);
         let signed: Vec<_> = self.points.iter().map(sign).collect();
         let values: Vec<_> = signed.iter().copied().map(Into::into).collect();
         *self.own.lock() = Some((values.clone(), signed));
-        Some(Reply::Part { round: ring.round, values })
+        Some(values)
     }
 
     /// The checked signatures, or those whose replies were bad: at least one.

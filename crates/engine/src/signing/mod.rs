@@ -8,9 +8,14 @@
 //! is repaired in the same way: the asker asks again, with the whole subject. A peer answers with
 //! the signature if it has it, with its part if it remembers agreeing, and otherwise asks its
 //! application.
+//!
+//! Overload makes everyone ask again, so asking again must be cheap: a validator remembers the [parts](parts)
+//! that it has made. And work waits for a thread in a [lane](lane), where it is dropped if its caller goes.
 
 mod job;
 mod lagrange;
+mod lane;
+mod parts;
 mod recent;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +29,8 @@ use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId, codec};
 
 pub use self::job::BadNotes;
 use self::job::{Job, Reply};
+use self::lane::{Kind, Lane};
+use self::parts::OwnParts;
 use self::recent::Recent;
 use crate::keys::KeyRing;
 use crate::net::{Inbound, Mux, Topic};
@@ -36,9 +43,7 @@ const ENDORSE_WITHIN: Duration = Duration::from_secs(2);
 /// Several minutes of checkpoints, at the log's fastest.
 const REMEMBERED_STATEMENTS: usize = 16_384;
 const EARLY_PARTS_PER_PEER: usize = 1024;
-/// Notes are signed on at most this many threads, so that a crowd cannot starve the checkpoints.
-const MINT_THREADS: usize = 8;
-/// For notes, and as many for statements. Any peer can ask for old ones again and again.
+/// For each [`Kind`] of subject. Any peer can ask for old ones again and again.
 const THREADS_PER_PEER: usize = 3;
 
 /// Who wants a signature.
@@ -65,7 +70,9 @@ pub(crate) struct Signer {
     /// Empty until the shares have been opened.
     pub ring: Watch<Option<Arc<KeyRing>>>,
     state: Mutex<State>,
-    mint_threads: Semaphore,
+    parts: Arc<OwnParts>,
+    /// One for each [`Kind`].
+    lanes: [Lane; 3],
 }
 
 struct State {
@@ -75,8 +82,8 @@ struct State {
     /// Parts from validators who reached a statement before this one did.
     early: BTreeMap<ValidatorId, Recent<Digest, Reply>>,
     answering: BTreeSet<(ValidatorId, Digest)>,
-    /// For each peer with questions in hand, and whether they are about notes.
-    turns: BTreeMap<(ValidatorId, bool), Arc<Semaphore>>,
+    /// For each peer with questions in hand, and what they are about.
+    turns: BTreeMap<(ValidatorId, Kind), Arc<Semaphore>>,
 }
 
 /// Each validator's latest word on one subject.
@@ -110,8 +117,14 @@ impl Signer {
             turns: BTreeMap::new(),
         });
         let ring = Watch::default();
-        let mint_threads = Semaphore::new(MINT_THREADS);
-        Self { me, host, mux, application, ring, state, mint_threads }
+        let lanes = Kind::ALL.map(|kind| Lane::new(host.clone(), kind));
+        Self { me, host, mux, application, ring, state, parts: Arc::default(), lanes }
+    }
+
+    /// Agrees to a common statement, and says whether there is no time to collect its signature here.
+    pub fn declines(&self, subject: &Subject) -> bool {
+        let is_signed = self.state.lock().agreed.or_insert(job::id(subject), None).is_some();
+        !is_signed && self.lane(subject).is_congested()
     }
 
     /// One signature for a statement, or one for each note.
@@ -131,7 +144,7 @@ impl Signer {
             return Ok(vec![signature]);
         }
         let ask = codec::encode(&Message::Ask { subject: subject.clone(), evidence }).into();
-        let minting = matches!(subject, Subject::Notes(_));
+        let lane = self.lane(&subject);
         let audience = if !common {
             Audience::Nobody
         } else if self.application.is_confidential(&subject) {
@@ -139,14 +152,14 @@ impl Signer {
         } else {
             Audience::AllPeers
         };
-        let job = Arc::new(self.compute(minting, move || Job::new(&subject)).await?);
+        let job = Arc::new(lane.compute(move || Job::new(&subject)).await?);
         let signatures = loop {
             let ring = self.ring.find(Option::clone).await;
             tokio::select! {
                 biased;
                 () = self.ring.until(|now| now.as_ref().is_some_and(|now| now.round != ring.round)) => {}
-                signatures = self.combine(&job, &ring, &collection.replies) => break signatures,
-                () = self.canvass(&job, &ring, &collection, audience, &ask) => {}
+                signatures = self.combine(lane, &job, &ring, &collection.replies) => break signatures,
+                () = self.canvass(lane, &job, &ring, &collection, audience, &ask) => {}
             }
         };
         if common {
@@ -176,6 +189,7 @@ impl Signer {
     /// Adds this validator's part, and keeps asking for those that are missing.
     async fn canvass(
         &self,
+        lane: &Lane,
         job: &Arc<Job>,
         ring: &Arc<KeyRing>,
         collection: &Collection<'_>,
@@ -193,7 +207,7 @@ impl Signer {
         if audience == Audience::Nobody {
             ask_the_rest();
         }
-        if let Some(reply) = self.part(job, ring).await {
+        if let Some(reply) = self.part(lane, job, ring).await {
             match audience {
                 Audience::Nobody => {}
                 Audience::Committee => self.reply(ring.holders.members(), *id, reply.clone()),
@@ -212,6 +226,7 @@ impl Signer {
     /// Tries whenever there is enough to try with, and then hears no more from those who lied.
     async fn combine(
         &self,
+        lane: &Lane,
         job: &Arc<Job>,
         ring: &Arc<KeyRing>,
         replies: &Replies,
@@ -221,7 +236,7 @@ impl Signer {
             let attempt = replies.find(|got| job::attempt(ring, got, &liars, self.me)).await;
             let work = job.clone();
             let ring = ring.clone();
-            match self.compute(job.is_notes(), move || work.combine(&ring, &attempt)).await {
+            match lane.compute(move || work.combine(&ring, &attempt)).await {
                 Ok(signatures) => return signatures,
                 Err(culprits) => {
                     tracing::warn!(?culprits, "validators sent bad parts of a signature");
@@ -259,11 +274,11 @@ impl Signer {
         if let Some(Some(signature)) = agreed {
             return Some(Reply::Whole(signature));
         }
-        let minting = matches!(subject, Subject::Notes(_));
-        let turns = self.turns(asker, minting);
+        let kind = self.kind(&subject);
+        let turns = self.turns(asker, kind);
         let endorsed = async {
             // A statement may have to be read from disk and checked, but notes are only looked up.
-            let turn = if minting { None } else { turns.acquire().await.ok() };
+            let turn = if kind == Kind::Notes { None } else { turns.acquire().await.ok() };
             (agreed.is_some() || self.application.endorse(&subject, evidence).await).then_some(turn)
         };
         let _turn = match self.host.within(ENDORSE_WITHIN, endorsed).await?? {
@@ -271,30 +286,36 @@ impl Signer {
             None => turns.acquire().await.ok()?,
         };
         let ring = self.ring.get()?;
-        self.compute(minting, move || Job::new(&subject).ok()?.part(&ring)).await
+        if let Some(part) = self.parts.recall(&subject, &ring) {
+            return Some(part);
+        }
+        let parts = self.parts.clone();
+        self.lanes[kind as usize].compute(move || parts.recall_or_make(&subject, &ring)).await
     }
 
-    fn turns(&self, peer: ValidatorId, minting: bool) -> Arc<Semaphore> {
+    fn turns(&self, peer: ValidatorId, kind: Kind) -> Arc<Semaphore> {
         let all = &mut self.state.lock().turns;
         all.retain(|_, turns| Arc::strong_count(turns) > 1);
-        all.entry((peer, minting))
-            .or_insert_with(|| Semaphore::new(THREADS_PER_PEER).into())
-            .clone()
+        all.entry((peer, kind)).or_insert_with(|| Semaphore::new(THREADS_PER_PEER).into()).clone()
     }
 
-    async fn part(&self, job: &Arc<Job>, ring: &Arc<KeyRing>) -> Option<Reply> {
-        let work = job.clone();
+    async fn part(&self, lane: &Lane, job: &Arc<Job>, ring: &Arc<KeyRing>) -> Option<Reply> {
+        let job = job.clone();
         let ring = ring.clone();
-        self.compute(job.is_notes(), move || work.part(&ring)).await
+        let parts = self.parts.clone();
+        lane.compute(move || parts.make(&job, &ring)).await
     }
 
-    async fn compute<T: Send + 'static>(
-        &self,
-        minting: bool,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let _thread = if minting { self.mint_threads.acquire().await.ok() } else { None };
-        self.host.compute(work).await
+    fn kind(&self, subject: &Subject) -> Kind {
+        match subject {
+            Subject::Notes(_) => Kind::Notes,
+            _ if self.application.is_on_request(subject) => Kind::OnRequest,
+            _ => Kind::Log,
+        }
+    }
+
+    fn lane(&self, subject: &Subject) -> &Lane {
+        &self.lanes[self.kind(subject) as usize]
     }
 
     fn reply(&self, to: &[ValidatorId], id: Digest, reply: Reply) {

@@ -245,6 +245,10 @@ impl Application for Chain {
         subject.statement::<RoutedPrefix>(self.world.network.id()).is_some()
     }
 
+    fn is_on_request(&self, subject: &Subject) -> bool {
+        self.is_confidential(subject)
+    }
+
     fn is_ready_to_join(&self) -> bool {
         self.is_ready.get()
     }

@@ -4,6 +4,7 @@ mod chain;
 mod greed;
 mod harness;
 mod hidden_rollbacks;
+mod overload;
 mod random_faults;
 mod scenarios;
 mod sockets;

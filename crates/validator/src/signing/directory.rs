@@ -33,6 +33,7 @@ pub struct DirectoryService {
     unsaved: Notify,
     /// The newest settled epoch, from which listings take their scores.
     standings: Mutex<Option<Arc<Settled>>>,
+    /// Genuine certificates: those that were made here, and those that relays have announced.
     prefixes: Mutex<BTreeMap<RoutedPrefix, Certified<RoutedPrefix>>>,
     signings: Limit<IpPrefix>,
     /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
@@ -41,11 +42,13 @@ pub struct DirectoryService {
 
 impl DirectoryService {
     pub fn start(context: Arc<Context>, archive: Arc<Archive>, workers: usize) -> Arc<Self> {
+        let directory = recall(&context);
+        let prefixes = directory.prefixes().map(|known| (*known.unverified(), known.clone()));
         let this = Arc::new(Self {
-            directory: Arc::new(RwLock::new(recall(&context))),
+            prefixes: Mutex::new(prefixes.collect()),
+            directory: Arc::new(RwLock::new(directory)),
             unsaved: Notify::new(),
             standings: Mutex::default(),
-            prefixes: Mutex::default(),
             signings: Limit::new(10, 500),
             listers: Semaphore::new(workers.div_ceil(2)),
             context,
@@ -72,13 +75,17 @@ impl DirectoryService {
         if !self.signings.allows(line, 1, self.context.now()) {
             return Err(RpcError::Busy);
         }
-        let certified = self.context.engine.sign(prefix).await;
+        let certified = self.context.engine.sign_unless_busy(prefix).await.ok_or(RpcError::Busy)?;
+        self.remember(&certified);
+        Ok(certified)
+    }
+
+    fn remember(&self, certified: &Certified<RoutedPrefix>) {
         let mut prefixes = self.prefixes.lock();
         if prefixes.len() >= REMEMBERED_PREFIXES {
             prefixes.clear();
         }
-        prefixes.insert(prefix, certified.clone());
-        Ok(certified)
+        prefixes.insert(*certified.unverified(), certified.clone());
     }
 
     /// Whether to sign a prefix for a peer, which has lost the certificate by restarting. Only one that
@@ -95,13 +102,16 @@ impl DirectoryService {
         if !self.is_bonded(descriptor.signer()).await {
             return Err(RpcError::Forbidden);
         }
+        let prefix = descriptor.unverified().prefix.clone();
         let Some(news) = self.directory.read().await.news(descriptor) else { return Ok(()) };
+        let news = news.given(self.prefixes.lock().get(prefix.unverified()).cloned());
         // At a launch hundreds come each second, and their pairings would fill the lock's one core.
         let verified = {
             let _permit = self.listers.acquire().await;
             let context = self.context.clone();
             self.context.host.compute(move || news.verify(&context.network)).await?
         };
+        self.remember(&prefix);
         self.directory.write().await.accept(verified, self.context.tip().time);
         self.unsaved.notify_one();
         Ok(())

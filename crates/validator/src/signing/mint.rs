@@ -8,6 +8,7 @@
 //! requests [go first](super::mint_queue).
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,8 +28,9 @@ use crate::sync::nullifiers::NullifierStore;
 /// To make the validators sign a note twice, one must have paid for this many others.
 const REMEMBERED: usize = 1 << 16;
 /// Rounds under way at a time. With full rounds of 0.3 s that is 6,800 notes a second, which is as many as
-/// 8 cores sign when four validators ask.
-const CONCURRENT_ROUNDS: usize = 8;
+/// 8 cores sign when four validators ask. A round cannot be taken back, so fewer cores get fewer: otherwise
+/// all would end after their askers had gone to other validators.
+const CONCURRENT_ROUNDS: RangeInclusive<usize> = 2..=8;
 /// A height, and a generation for each note.
 const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MAX_ITEMS;
 
@@ -54,7 +56,8 @@ impl Mint {
             queue: Watch::default(),
             signed: Mutex::default(),
         });
-        for _ in 0..CONCURRENT_ROUNDS {
+        let (fewest, most) = CONCURRENT_ROUNDS.into_inner();
+        for _ in 0..mint.context.host.cores().clamp(fewest, most) {
             mint.context.spawn(mint.clone().run_rounds());
         }
         mint
