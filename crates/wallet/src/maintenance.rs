@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_protocol::{Amount, ChannelId, Epoch, Generation, Spend};
 
 use crate::error::WalletError;
-use crate::record::{Balance, ChangeTo, ChannelStage, KeySlot, PayingAccount};
+use crate::record::{Balance, ChangeTo, ChannelStage, KeySlot, MAX_NOTES, PayingAccount};
 use crate::state::{Core, State};
 use crate::{stock, withdraw};
 
@@ -156,11 +156,13 @@ impl Maintenance<'_> {
         let bare = core.state.lock().record.notes.is_empty();
         let due = *self.restock.get_or_insert_with(|| Instant::now() + within(self.epoch / 4));
         if bare || due <= Instant::now() {
-            while wanted() {
-                let _guard = core.account_lock.lock().await;
-                core.withdraw(PayingAccount::Account, core.recent_reading(), plan).await?;
-            }
-            self.restock = None;
+            let _guard = core.account_lock.lock().await;
+            core.withdraw(PayingAccount::Account, core.recent_reading(), plan).await?;
+            // A large stock is bought at twice the pace at which it is expected to go. Probers all want
+            // theirs at the same moment, and would otherwise fill the mint for half a minute.
+            let expected: usize = core.state.lock().wanted().values().sum();
+            let pause = self.epoch.mul_f32(MAX_NOTES as f32 / expected.max(4 * MAX_NOTES) as f32);
+            self.restock = wanted().then(|| Instant::now() + within(pause));
         }
         Ok(())
     }

@@ -6,10 +6,10 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, Amount, BlindedNote, Denomination, Epoch,
+    AccountId, AccountState, AccountTx, Action, Amount, BlindedNote, Denomination, Epoch, Note,
     NoteRequest, Query, Refusal, SecretKey, Signed, Transaction, TxResult,
 };
-use tollgate_uplink::{Answer, CallError};
+use tollgate_uplink::{Answer, CallError, Uplink};
 
 use crate::error::WalletError;
 use crate::gift::Gift;
@@ -101,7 +101,7 @@ impl Core {
         {
             let slots: Vec<_> = slots.iter().filter(|slot| slot.chain == chain).copied().collect();
             for slots in slots.chunks(GAP_LIMIT) {
-                let notes = uplink.find_notes(&self.blinded_notes(slots)).await?;
+                let notes = self.ask_mint(uplink, slots).await?;
                 let record = &mut self.state.lock().record;
                 for (slot, note) in slots.iter().zip(notes) {
                     let Some(note) = note else { continue };
@@ -115,6 +115,27 @@ impl Core {
             self.refresh_later();
         }
         Ok(found)
+    }
+
+    /// A search goes to every validator, and each has the notes signed. So those that are known to be paid for
+    /// are asked of one, or a busy mint would get all that it had turned away back several times over.
+    async fn ask_mint(
+        &self,
+        uplink: &Uplink,
+        slots: &[KeySlot],
+    ) -> Result<Vec<Option<Note>>, CallError> {
+        let blinded_notes = self.blinded_notes(slots);
+        let is_paid = |slot| {
+            self.state.lock().record.blinded_notes.get(slot).is_some_and(|note| note.paid.is_some())
+        };
+        if slots.iter().all(is_paid) {
+            match uplink.notes(&blinded_notes).await {
+                // Every answer lacked some, as for notes that have become void.
+                Err(CallError::Forged) => {}
+                notes => return Ok(notes?.into_iter().map(Some).collect()),
+            }
+        }
+        uplink.find_notes(&blinded_notes).await
     }
 
     pub(crate) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {

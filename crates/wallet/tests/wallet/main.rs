@@ -9,3 +9,4 @@ mod chain;
 mod change;
 mod derivation;
 mod months;
+mod restraint;
