@@ -136,7 +136,12 @@ pub(crate) async fn follow_ledger(
     const TIMEOUT: Duration = Duration::from_secs(8);
     let pause =
         Duration::from_millis(uplink.network().params().epoch_ms / 6).min(Duration::from_secs(30));
+    // Every relay loses the ledger at the same moment. If each then asked every validator again and again, that
+    // would be many times the usual load, and would keep a ledger that had only stalled from coming back.
+    let uplink = uplink.with_hedge_delay(TIMEOUT / 3);
+    let mut unheard_since = None;
     loop {
+        let asked = Instant::now();
         // Only the answer to a question of its own proves that the ledger is running now.
         let mut heard = false;
         if status.borrow().is_ledger_reachable {
@@ -155,8 +160,9 @@ pub(crate) async fn follow_ledger(
             status.is_ledger_reachable = heard;
             status.has_heard_ledger |= heard;
         });
-        sleep(if heard { pause } else { TICK }.mul_f32(tollgate_runtime::random_range(0.5..1.0)))
-            .await;
+        unheard_since = (!heard).then(|| unheard_since.unwrap_or(asked));
+        let pause = unheard_since.map_or(pause, |since| since.elapsed().min(pause).max(TICK));
+        sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
     }
 }
 

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_protocol::{ByteCount, ChannelState, Checkpoint, Epoch};
+use tollgate_protocol::{ByteCount, ChannelState, Checkpoint, Epoch, SecretKey, rpc};
 use tollgate_relay::{RelayHooks, SettledEpoch};
 use tollgate_transport::{Denial, Funding, Rejection};
+use tollgate_uplink::{Route, Uplink};
 
 use crate::world::*;
 
@@ -253,4 +255,28 @@ async fn an_expired_channel_carries_no_more_is_not_taken_again_and_is_closed_wit
     relay.stop().await.unwrap();
     let ChannelState { saved, closed, .. } = world.on_ledger(&funding);
     assert_eq!((saved.0, closed), (moved, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_the_log_is_stalled_a_relay_sends_it_a_read_only_every_few_seconds() {
+    /// Takes every request, and answers none.
+    struct Stalled(Arc<Mutex<usize>>);
+
+    #[async_trait::async_trait]
+    impl Route for Stalled {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, rpc::RpcError> {
+            let is_read = rpc::decode_request(&request).unwrap().transaction().is_some();
+            *self.0.lock() += usize::from(is_read);
+            std::future::pending().await
+        }
+    }
+
+    let world = World::new().await;
+    let reads = Arc::new(Mutex::new(0));
+    let validators = (0..7).map(|_| Arc::new(Stalled(reads.clone())) as _);
+    let uplink = Uplink::new(world.network().clone(), validators.collect());
+    let key = SecretKey::generate();
+    let _relay = tollgate_relay::start_with(world.config(0), key, uplink, RelayHooks::default());
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    assert!((3..=24).contains(&*reads.lock()), "{}", reads.lock());
 }
