@@ -392,6 +392,11 @@ impl State {
         queues[class as usize].take(now, |waiting| {
             // It is gone if it went through another validator meanwhile.
             let on_credit = open.get(&waiting.digest)?.payment.is_none();
+            // A read changes nothing, and whoever has given up on one asks afresh with another nonce.
+            if class == Class::Reads && open[&waiting.digest].answer.strong_count() == Some(1) {
+                open.remove(&waiting.digest);
+                return None;
+            }
             // Otherwise a bond would buy a whole queue's worth before its first charge.
             let in_debt =
                 on_credit && matches!(waiting.sender, Sender::Staked(key) if !has_credit(key));

@@ -110,11 +110,14 @@ async fn a_bond_buys_only_so_many_receipts_that_pay_nothing_and_its_relay_is_nev
         rig.claims(&rig.relay, vec![receipt; Transaction::MAX_ITEMS])
     };
     let mut logged = 0;
-    while send(&route(&rig, 0), worthless(logged), None).await.is_ok() {
+    let refusal = loop {
+        if let Err(refusal) = send(&route(&rig, 0), worthless(logged), None).await {
+            break refusal;
+        }
         logged += 1;
         assert!(logged < 20, "worthless claims are free");
-    }
-    assert!(logged > 10, "a relay has no room for dust: {logged}");
+    };
+    assert!(logged > 10, "a relay has no room for dust: {logged}, and then {refusal:?}");
     rig.get(1, "/v1/supply").await;
     assert!(needs_work(&send(&route(&rig, 1), worthless(logged), None).await));
 

@@ -278,3 +278,21 @@ async fn requests_to_the_mint_share_rounds_and_one_that_is_no_curve_point_spoils
     assert!(rig.metric(0, "mint_rounds_total").await < WALLETS as u64 / 2);
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_whose_callers_have_gone_are_not_logged() {
+    const READS: u64 = 300;
+    let rig = Rig::started(60_000).await;
+    rig.get(0, "/v1/supply").await;
+    let logged = rig.metric(0, "transactions_total").await;
+    for _ in 0..READS {
+        let read = Request::Submit(Transaction::query(Query::Accounts(Vec::new())));
+        let answer = rig.validator(0).answer(read, IpPrefix::of([127, 0, 0, 1].into()));
+        futures::FutureExt::now_or_never(tokio::task::unconstrained(answer));
+    }
+    // This one queues behind them all.
+    rig.through(0).account(rig.user.id()).await.unwrap();
+    let more = rig.metric(0, "transactions_total").await - logged;
+    assert!(more < READS / 4, "{more}");
+    rig.finish().await;
+}
