@@ -112,7 +112,7 @@ The payout wait with the leader killed was 3.2 to 3.4 s, against 3.6 s before.
 
 **This does not cure overload.** By mistake we gave validators of one core, with a tenth of the sockets, the full run's rate of joining: 300 relays and 67 users a second. Each relay then dialled each validator only once in 5 s, as designed, but the validators
 were still at 100% when we stopped them three minutes later. The same happened with 18 relays and 67 users a second. Our guess is the prefix certificates: each needs a quorum to hear from the same relay, and each one that is open asks its peers again every 2 s.
-A relay now backs its registration off for up to an eighth of an epoch. We have not run that overload again. Bounding the open signatures would let a few callers who reach only one validator block all joining.
+A relay now backs its registration off for up to an eighth of an epoch. [A later entry](joining.md) ran that overload again, and found more to it. Bounding the open signatures would let a few callers who reach only one validator block all joining.
 
 ## Rehearsals of the whole scenario
 
