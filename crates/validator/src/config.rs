@@ -18,7 +18,6 @@ use tollgate_web::ListenError;
 
 use crate::admission::rate_limits::RateLimits;
 use crate::api::server;
-use crate::api::threads::PortThreads;
 use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
@@ -81,7 +80,6 @@ pub struct Handle {
     validator: Arc<Validator>,
     api: SocketAddr,
     host: Arc<TokioHost>,
-    port: PortThreads,
     _folder: FolderLock,
 }
 
@@ -183,19 +181,15 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     Ok(handover)
 }
 
-/// Starts a validator on the caller's Tokio runtime, and its public port on another. It blocks while the newest snapshot is loaded.
+/// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let (network, endpoints) = tollgate_config::load_network(&config.network)?;
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
     let folder = FolderLock::take(&config.data)?;
-    let cannot_listen = |error| ListenError::Other(config.api, error);
-    let port = PortThreads::start().map_err(cannot_listen)?;
-    let listener = {
-        let _entered = port.enter();
-        tollgate_web::listen(config.api)?.into_tokio().map_err(cannot_listen)?
-    };
-    let api = listener.local_addr().map_err(cannot_listen)?;
+    let listener = tollgate_web::listen(config.api)?.into_tokio();
+    let listener = listener.map_err(|error| ListenError::Other(config.api, error))?;
+    let api = listener.local_addr().map_err(|error| ListenError::Other(config.api, error))?;
     let tls = tollgate_uplink::tls::acceptor(network.id(), &identity);
     let host = TokioHost::current();
     let workers = config.workers.or(std::thread::available_parallelism().ok());
@@ -235,9 +229,14 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     };
     let validator = Validator::start::<_, StartError>(setup, || config.genesis(&network), launch)?;
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |inner, wrap| wrap(inner));
-    let serving = server::serve(listener, tls, routes, config.rate_limits, validator.clone());
-    port.run(validator.context.stop.clone().run_until_cancelled_owned(serving));
-    Ok(Handle { validator, api, host, port, _folder: folder })
+    validator.context.spawn(server::serve(
+        listener,
+        tls,
+        routes,
+        config.rate_limits,
+        validator.clone(),
+    ));
+    Ok(Handle { validator, api, host, _folder: folder })
 }
 
 impl Handle {
@@ -260,7 +259,6 @@ impl Handle {
     /// Stops it, and lets go of its ports and its folder.
     pub async fn stop(self) {
         self.validator.stop().await;
-        self.port.stop().await;
         self.host.shut_down().await;
     }
 }

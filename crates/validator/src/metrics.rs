@@ -57,7 +57,6 @@ metrics! {
     paid_connections: Counter = "Connections that were paid for with work",
     hang_ups: Counter = "Connections that were dropped for taking too much time or memory",
     refused_connections: Counter = "Connections that were refused for want of a socket",
-    shed_connections: Counter = "Connections that were refused since the public port was behind",
 
     fetched_batches: Counter = "Batches that had to be asked for",
     snapshots: Counter = "Certified snapshots written or fetched",

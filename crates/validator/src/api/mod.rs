@@ -7,4 +7,3 @@ pub mod linearizable;
 pub mod rpc;
 pub mod server;
 pub mod state;
-pub mod threads;

@@ -36,7 +36,6 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -54,7 +53,6 @@ use crate::api::explorer;
 use crate::api::history::RecentTotals;
 use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
-use crate::api::threads::Gate;
 use crate::validator::{Status, Validator};
 
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
@@ -113,6 +111,7 @@ pub async fn serve(
     rate_limits: RateLimits,
     validator: Arc<Validator>,
 ) {
+    let context = &validator.context;
     let most = u64::from(rate_limits.connections.get());
     let files = rlimit::increase_nofile_limit(most + RESERVED_FILES).unwrap_or(1024);
     let connections = files.saturating_sub(RESERVED_FILES).max(256).min(most);
@@ -122,17 +121,12 @@ pub async fn serve(
     let unread_answers = Quota::new(UNREAD_BYTES);
     let cpu_limit =
         CpuLimit::new(rate_limits.port_us_per_s.get(), rate_limits.all_port_us_per_s.get());
-    let mut gate = Gate::of(Handle::current());
     loop {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
-                if !gate.admits().await {
-                    validator.context.metrics.shed_connections.inc();
-                    continue;
-                }
                 let prefix = IpPrefix::of(peer.ip());
                 let Some(grant) = connections.take(prefix, 1) else {
-                    validator.context.metrics.refused_connections.inc();
+                    context.metrics.refused_connections.inc();
                     continue;
                 };
                 let unread = unread_answers.open(prefix);
@@ -141,7 +135,7 @@ pub async fn serve(
                 let cpu_limit = cpu_limit.clone();
                 let validator = validator.clone();
                 let tls = tls.clone();
-                tokio::spawn(async move {
+                context.spawn(async move {
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
                     if let Ok(Some(account)) = timeout(SLOW, entered).await {
