@@ -9,7 +9,7 @@ The swarm now has users' and probers' wallets, and can give validators few cores
 
     tollgate-lab swarm --relays 4000 --joining-s 15 --users 3000 --validators 7 --validator-cores 1 --validator-sockets 6000 --epochs 1 --out DIR
 
-With half a core each, the old build got over 300 relays a second in 100 s, and over 67 users a second too. So we moved all the validators onto 2 cores with `taskset`, which is 0.28 each. The log then stopped within 30 s.
+With half a core each, the old build got over 300 relays a second in 100 s, and over 67 users a second too. So we moved all the validators onto 2 cores with `taskset`, which is 0.28 each. The log then stopped within a minute.
 
 ## The loop
 
@@ -18,7 +18,7 @@ We had guessed at prefix certificates. They start it, but the collapse went on w
 1. Each prefix got a thread of its own, so about 100 threads shared the core with the log. Each open one asked its peers again, and they signed again for every question.
 2. Blocks passed through the same Tokio queue as thousands of callers' tasks, and views timed out.
 3. **A relay that cannot reach the ledger sent a fresh read every 9 s, hedged to 6 validators.** In calm it asks one for its tip every 22 s.
-4. Those reads were logged although their callers had gone. A validator had 16,000 queued, and the blocks that did come were full of them.
+4. Those reads were logged although their callers had gone. A validator had 16,000 transactions queued, and the rare blocks had thousands each, while no user got a channel.
 
 ## What we built
 
@@ -32,19 +32,29 @@ We had guessed at prefix certificates. They start it, but the collapse went on w
 Bounding the open signatures had seemed unsafe, since callers who reach only one validator would hold the places. So the bound is on jobs that wait for a thread, and a signature that waits for peers holds nothing.
 Shedding has another trap: if each validator takes on different requests, none has a quorum. So a declined request still counts as seen, and its part is made when a peer asks.
 
-The old and the final build then ran at the same time, with 14 validators on 4 cores and the command above. Three of each seven were frozen from 70 s to 115 s.
+We then ran the command above, and froze three of the seven validators from 70 s to 115 s. The old and the final build ran at the same time, on 2 cores each.
+The last column is from an earlier run, in which 14 validators shared 4 cores, and the old build gave no user a channel either.
 
-| | Old | New |
+| | Old | Final | With the port apart |
+| --- | --- | --- | --- |
+| Blocks a second before the freeze | 11, falling to 0 | 9 to 22 | 14 to 24 |
+| Users' channels by 70 s, of about 850 wanted | 0 | About 700 | 738 |
+| Had caught up with the users | Not by 310 s: still none | At about 270 s | At about 210 s |
+
+From 175 s to 210 s the machine left both of the first two only about 0.1 core each. **Recovery is still slow:** the final build made under 3 blocks a second for two minutes after the freeze.
+
+## Why the port is not apart
+
+With its own runtime and a gate, the log hardly slowed at all. But then an epoch's grace can end while claims still wait in the port, where the backlog does not see them. In one starved run every claim missed it.
+So we ran 8,000 relays, with 100 s epochs, against 7 validators of one core and 3,500 sockets.
+
+| Payout wait: median, 99%, longest | Leader killed | Next epoch |
 | --- | --- | --- |
-| Blocks a second while relays joined | 0 to 3.5 | 14 to 24 |
-| Users' channels by 70 s, of about 850 wanted | 0 | 738 |
-| By 220 s, of about 2,850 | 0 | 2,804 |
-| Blocks a second after the freeze | 0 to 0.2 | 10 to 29 |
+| Old | 5.5, 9.0, 9.5 s | 4.8, 8.6, 10.6 s |
+| With the port apart | 8.3, 8.7, **106 s** | 3.5, 6.0, 6.3 s, and **0.3% an epoch late** |
 
-The new build's validators got more of those cores, 0.2 to 0.4 each against 0.1 to 0.3. An earlier run of the old build, on 2 cores of its own, had 1,350 channels by 240 s, and its log was stalled again by then.
-
-**The port now loses when cores are very short.** It has one thread for each core, and the log has several. On loopback the log makes blocks as fast as it can, so at 0.13 to 0.2 core it took most of that.
-In one run the machine starved validators and relays so at an epoch's end, and every claim missed the grace. We could not tell how much of that was the port's share. JROW
+That is one run each, and we did not repeat it with the final build. But an epoch's end comes every few minutes, and such overload seldom. Letting the port's queue hold the grace open would give flooders a way to stretch it.
+The loser is "validator: serve the public port on its own threads, shed callers when it is behind, and drop abandoned reads". "validator: put the public port back on the log's runtime" removes all but the last part.
 
 ## The mint
 
@@ -63,7 +73,7 @@ We also tried doubling the hedge delay for the mint, and took it out unmeasured:
 | The public port: handshakes, announcements and tips of 3,000 relays, and 7 new users a second | 0.053 core | Under 0.7 core |
 | 240 probers' channels a second, with their notes, beside 2,500 relays (old build) | About 0.55 core in all | Under 2.7 cores, for 1,200 a second |
 
-No function takes over 4% of the port's time, and the kernel takes a quarter. So we left handshakes and the pace of announcements alone. The straight line to 6 to 9 cores was drawn through costs that do not grow:
+No function takes over 4% of the port's time, and the kernel takes a quarter. So we left handshakes and the pace of announcements alone. We think that the straight line to 6 to 9 cores was drawn through costs that do not grow:
 with 21 users joining a second and 36 blocks a second, the same validators already used 0.42 core. The swarm has none of the live form's networking, no round trips, and no closing of probers' channels.
 
 A restarted validator now reads its relays' prefix certificates from its directory. Before, each of the 40,000 would have cost it a pairing and every peer a signature.
