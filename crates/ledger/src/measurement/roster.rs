@@ -66,7 +66,7 @@ impl RelayRecord {
         };
         let answered_in =
             has_answered.then_some(tag).or(before.and_then(|record| record.answered_in));
-        let was_pulled = row.reports.iter().any(|report| report.pull_bps.is_some());
+        let was_pulled = !is_barred && row.reports.iter().any(|report| report.pull_bps.is_some());
         let pulled_in = was_pulled.then_some(tag).or(before.and_then(|record| record.pulled_in));
         Self {
             history,
