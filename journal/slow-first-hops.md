@@ -137,3 +137,21 @@ No count differs beyond chance. CUBIC is the one to try further, since it alone 
 Removing an unused parameter changed the network's id, and so every seed. On the code before [those fixes](#fixed-since), seed 72 then stalled a two-hop user for 35 s. Her exit kept a fifth of its link and lost 15% each way, and
 her session was resumed four times in 25 s, by two first hops in turn, before a byte came. Each attempt that shook hands replaced a way that had not yet delivered. With the fixes the seed takes another course and passes.
 **That does not show that this cause is gone.** It is of the same kind as 51748.
+
+## The later sweeps
+
+Each began at seed 0, and was stopped when the code moved on or time ran out. **None reached 10,000, so the goal is still not met.**
+
+| Code | Seeds | Failing |
+| --- | ---: | --- |
+| 77bee12, with the first four fixes | 327 | None |
+| 13c1da5, with those for uploads and pauses | 2,681 | None. Seed 9088, run by itself, has a `Stall`. |
+| aaf2cb7, with the new rules for passes | 738 | None. The same. |
+| 84c06db, with cut records | 4,782 | **6**: `Stall` in 3525, and `Exposure` in 2373, 2783, 2889, 3033 and 4253. Seed 9088 as before. |
+| 89d6223, with the fix below | 879 | None |
+
+Run by themselves at 84c06db, 4901, 5041, 5440, 5520, 51748 and 53709 all passed. We did not read 3525 beyond its faults: a two-hop user's exit falls to 0.3 Mbps and loses 15% each way during a stampede.
+
+**A second greeting dialled the last hidden exit.** A two-hop newcomer's start failed for want of a ledger, after it had dialled every exit but one. Since 84c06db such a start saves no relays, so the next one greets the invitation's again.
+The greeting spared the invitation's last exit, whether or not that was the undialled one. With every exit dialled, the client then took one back. The greeting now goes by the log of dials.
+We traced 3033. With only that change on top of 84c06db, all five seeds pass.
