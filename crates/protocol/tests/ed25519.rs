@@ -1,14 +1,19 @@
 //! Holds Tollgate's signature checks to `ed25519-zebra`, the reference implementation of ZIP-215.
 //!
 //! Commonware checks signatures with AVX-512 IFMA or NEON, and zebra itself on other processors.
-//! Two validators that disagreed on one signature would fork the ledger. This test exercises the
-//! arithmetic of the machine that it runs on; `scripts/ed25519-backends` runs it on all three.
+//! Two validators that disagreed on one signature would fork the ledger, so every case also goes to
+//! Commonware, whichever library this processor uses. That exercises its arithmetic for this machine;
+//! `scripts/ed25519-backends` runs the test on all three.
 //!
 //! Random signatures are nearly all plainly good or plainly bad, so the generator aims at the edges:
 //! torsion components, small-order points, non-canonical encodings and limbs that are about to carry.
 //! `ED25519_CASES` sets how many it makes, and `ED25519_SEED` repeats a run.
 
 use borsh::BorshSerialize;
+use commonware_codec::DecodeFixed;
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
 use commonware_utils::union_unique;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -61,7 +66,17 @@ impl Case {
     }
 
     fn verdict(&self) -> bool {
-        PublicKey(self.key).verify(NETWORK, &self.message, &Signature(self.signature())).is_ok()
+        let ours = PublicKey(self.key).verify(NETWORK, &self.message, &Signature(self.signature()));
+        let (key, message, signature) = self.for_commonware();
+        let commonwares = key.verify(Message::DOMAIN.as_bytes(), &message, &signature);
+        assert_eq!(commonwares, ours.is_ok(), "{self:?}");
+        commonwares
+    }
+
+    fn for_commonware(&self) -> (signing::VerifyingKey, Vec<u8>, signing::Signature) {
+        let key = signing::VerifyingKey::decode_fixed(self.key).expect("it is parsed later");
+        let signature = signing::Signature::decode_fixed(self.signature()).expect("so is this");
+        (key, self.message.message(NETWORK), signature)
     }
 }
 
@@ -70,7 +85,27 @@ fn batch_verdicts(cases: &[&Case]) -> Vec<bool> {
     for case in cases {
         batch.push(PublicKey(case.key), &case.message, &Signature(case.signature()));
     }
-    batch.verify()
+    let verdicts = batch.verify();
+    if !cases.is_empty() {
+        assert_eq!(does_commonware_accept(cases), !verdicts.contains(&false), "{cases:?}");
+    }
+    verdicts
+}
+
+fn does_commonware_accept(cases: &[&Case]) -> bool {
+    let parsed: Vec<_> = cases.iter().map(|case| case.for_commonware()).collect();
+    let namespace = Message::DOMAIN.as_bytes();
+    signing::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &parsed,
+        |_, (public_key, message, signature)| BatchEntry {
+            namespace,
+            message,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
 }
 
 /// The encoding of `y = 2^255 - 19 + offset`, which is not canonical.
