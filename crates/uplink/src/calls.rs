@@ -1,6 +1,7 @@
 //! Each thing that can be asked, and what makes an answer to it good.
 
 use std::cmp::Reverse;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
@@ -126,6 +127,25 @@ impl Uplink {
             self.unblind(blinded_notes, &signatures).into_iter().collect()
         })
         .await
+    }
+
+    /// Like [`Self::notes`], but `None` if the validators that answered all lacked some, as they do
+    /// for void notes. One that only says that it is busy cannot hide that.
+    pub async fn notes_if_whole(
+        &self,
+        blinded_notes: &[BlindedNote],
+    ) -> Result<Option<Vec<Note>>, CallError> {
+        let is_answered = AtomicBool::new(false);
+        let request = self.mint_request(blinded_notes);
+        let notes = self.ask(&request, |response| {
+            is_answered.store(true, Relaxed);
+            let Response::Minted(signatures) = response else { return None };
+            self.unblind(blinded_notes, &signatures).into_iter().collect()
+        });
+        match notes.await {
+            Err(_) if is_answered.load(Relaxed) => Ok(None),
+            notes => notes.map(Some),
+        }
     }
 
     /// Whichever of these notes were ever paid for, checked. For restoring a wallet: a missing note

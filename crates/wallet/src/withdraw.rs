@@ -128,12 +128,10 @@ impl Core {
         let is_paid = |slot| {
             self.state.lock().record.blinded_notes.get(slot).is_some_and(|note| note.paid.is_some())
         };
-        if slots.iter().all(is_paid) {
-            match uplink.notes(&blinded_notes).await {
-                // Every answer lacked some, as for notes that have become void.
-                Err(CallError::Forged) => {}
-                notes => return Ok(notes?.into_iter().map(Some).collect()),
-            }
+        if slots.iter().all(is_paid)
+            && let Some(notes) = uplink.notes_if_whole(&blinded_notes).await?
+        {
+            return Ok(notes.into_iter().map(Some).collect());
         }
         uplink.find_notes(&blinded_notes).await
     }

@@ -71,3 +71,26 @@ async fn a_large_stock_is_bought_no_faster_than_a_few_times_its_use() {
     sleep(epoch).await;
     assert!(stock() > COUNT / 2, "{}", stock());
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_validator_that_is_always_busy_cannot_stop_a_wallet_that_is_owed_void_notes() {
+    let epoch_ms = EPOCH.as_millis() as u64;
+    let params =
+        Params { generation_epochs: 2, redeem_generations: 2, ..Params::for_epoch_ms(epoch_ms) };
+    let world = World::under(params, FUNDS).await;
+    let honest = Arc::new(Mint::default());
+    let liar = Arc::new(Mint { is_busy: true.into(), ..Mint::default() });
+    let routes = [&liar, &honest, &honest, &honest]
+        .map(|mint| Arc::new(Validator(world.chain.uplink(), mint.clone())) as _);
+    let uplink = Uplink::new(world.chain.network().clone(), routes.into());
+    let wallet = world.wallet_in(world.folder.path(), uplink).await;
+    sleep(EPOCH).await;
+
+    honest.is_busy.store(true, Relaxed);
+    wallet.expect(SIZE, 2);
+    sleep(12 * EPOCH).await;
+    let before = wallet.balance();
+    honest.is_busy.store(false, Relaxed);
+    sleep(2 * EPOCH).await;
+    assert!(wallet.balance().account < before.account, "it bought no notes in their place");
+}
