@@ -57,7 +57,24 @@ We did not repeat live `stampede`, where one relay of 5 Mbps waited 82 s. Its an
 
 Two of the three runs also reported over 10 lost receipts each. A channel is forgotten 6 or 7 epochs after it closes, and the checker counts those from the first acknowledgement that it heard.
 In a fourth run we printed all 12 such channels. Each was a flooding relay's, whose claims waited in the slow queue for longer than it waited for answers. It had first asked to close the channel in epochs 12 to 14, first heard an answer in 16 to 19, and the channel was gone in 22.
-So the checker is wrong there, and no receipt was lost. It should count from the first request to close, if that is earlier.
+So the checker is wrong there, and no receipt was lost.
+
+**A first correction was rejected.** It counted from the first request to close, and dated that by acknowledgements alone. An independent reader agreed that the old rule was wrong, but found two losses that the old rule caught and the new one missed:
+
+- A request to close in epoch 2 never arrives. A read in 9 shows the channel open, a new receipt is acknowledged in 10, and the channel is gone in 11.
+- No answer is lost, but nobody has an acknowledgement after epoch 1. A receipt and a close are acknowledged in 8, and the channel is gone in 9.
+
+The checker now dates the earliest possible closing by the latest of three things:
+
+1. The relay's first request to close, or the signing of the whole deposit if that was earlier.
+2. The first signing of the highest acknowledged total, to within 10 s.
+3. The last read through the log that shows the channel open, or below that total.
+
+Times become epochs by checkpoints as well as acknowledgements, and a claim may count in an epoch that is in its grace. The channel must then last until the sixth epoch after has settled, or its claim window ends. One that nobody had cause to close keeps the old rule.
+`cargo test -p tollgate-checker --test lost_answers` has both cases, and gives the exact epoch in which each channel may go.
+
+For a channel that closes long after its first acknowledgement, this is stricter than the old rule. The record does not pair requests with answers, so a slow answer is excused as a lost one is. And if no block at all was heard for over an epoch before a request, a prompt answer dates it 2 epochs early, which is one looser than the old rule.
+We have not repeated the `surge` runs with it.
 
 ## A megabyte that was never saved
 

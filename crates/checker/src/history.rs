@@ -1,5 +1,5 @@
-//! The record, sorted by what it is about. A channel costs about 250 bytes however many receipts
-//! it carried, so a run with millions of them fits in memory.
+//! The record, sorted by what it is about. A channel's receipts cost 16 bytes for every 10 s in which
+//! it had any, so a run with millions of them fits in memory.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -12,6 +12,9 @@ use tollgate_protocol::{
 
 use crate::query::{RecorderId, Sightings};
 use crate::{Entry, EpochPart, QueryId, ReadSource, Span};
+
+/// How coarsely signings are dated, which saves keeping every receipt.
+const SIGNING_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -28,8 +31,10 @@ pub(crate) struct History {
     pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
     /// The first epoch in which each was seen closed, unless its relay was known to have asked.
     pub closed: HashMap<ChannelId, Epoch>,
-    /// Who asked to close channels whose terms were not yet known.
-    early_releases: HashSet<(ChannelId, RelayId)>,
+    /// Who asked to close channels whose terms were not yet known, and when they first did.
+    early_releases: HashMap<(ChannelId, RelayId), Timestamp>,
+    /// When it was first heard that claims count in each epoch, so that the one before had settled.
+    pub claiming_by: BTreeMap<Epoch, Timestamp>,
     pub notes: HashMap<PublicKey, Digest>,
     pub respent: BTreeSet<PublicKey>,
     pub reopened: BTreeSet<ChannelId>,
@@ -50,8 +55,12 @@ pub(crate) struct ChannelHistory {
     pub signed: ByteCount,
     /// When that total was first signed.
     pub signed_at: Timestamp,
-    /// Whether its own relay asked to close it.
-    released: bool,
+    /// For every [`SIGNING_MS`] with any receipts: when the first was signed, and the highest total.
+    signings: Vec<(Timestamp, ByteCount)>,
+    /// When its own relay first asked to close it.
+    released: Option<Timestamp>,
+    /// When the log was first heard to say that it was closed.
+    pub seen_closed: Option<Timestamp>,
     /// Whether some prober said that it was a probe.
     pub named: bool,
     pub acks: Vec<Ack>,
@@ -107,11 +116,13 @@ impl History {
                     channel.signed = total;
                     channel.signed_at = heard;
                 }
+                channel.note_signing(heard, total);
                 self.busy_seconds.insert(heard.0 / 1000);
             }
             Entry::CutOff { channel, why } => self.cut_offs.push((heard, channel, why)),
             Entry::Saved { channel, total, epoch, height } => {
                 push(&mut self.channel(channel).acks, Ack { total, epoch, height, heard });
+                keep_first(self.claiming_by.entry(epoch).or_insert(heard), heard);
                 self.fresh.truncate(Self::FRESH_CHANNELS - 1);
                 self.fresh.push_front(channel);
             }
@@ -142,6 +153,7 @@ impl History {
                 self.accounts.entry(account).or_default().insert(height, state);
             }
             Entry::Checkpoint(block) => {
+                keep_first(self.claiming_by.entry(claiming(&block)).or_insert(heard), heard);
                 distinct(self.checkpoints.entry(block.height).or_default(), block)
             }
             Entry::Summary(summary) => distinct(&mut self.epoch(summary.epoch).summaries, summary),
@@ -154,12 +166,15 @@ impl History {
             Entry::Malformed { by, path, why } => _ = self.malformed.insert((by, path, why)),
             Entry::Released { channel: id, by } => match self.channels.get_mut(&id) {
                 Some(ChannelHistory { terms: Some(terms), released, .. }) => {
-                    *released |= terms.relay == by
+                    if terms.relay == by {
+                        keep_first(released.get_or_insert(heard), heard);
+                    }
                 }
-                _ => _ = self.early_releases.insert((id, by)),
+                _ => keep_first(self.early_releases.entry((id, by)).or_insert(heard), heard),
             },
             Entry::Closed { channel, epoch } => {
-                if !self.channel(channel).released {
+                keep_first(self.channel(channel).seen_closed.get_or_insert(heard), heard);
+                if self.channel(channel).released.is_none() {
                     let first = self.closed.entry(channel).or_insert(epoch);
                     *first = epoch.min(*first);
                 }
@@ -175,10 +190,11 @@ impl History {
         }
     }
 
-    /// Whether a channel's own relay asked to close it.
-    pub fn was_released(&self, terms: ChannelTerms) -> bool {
-        self.channels.get(&terms.id).is_some_and(|channel| channel.released)
-            || self.early_releases.contains(&(terms.id, terms.relay))
+    /// When a channel's own relay first asked to close it.
+    pub fn released(&self, terms: ChannelTerms) -> Option<Timestamp> {
+        let early = self.early_releases.get(&(terms.id, terms.relay)).copied();
+        let later = self.channels.get(&terms.id).and_then(|channel| channel.released);
+        early.into_iter().chain(later).min()
     }
 
     /// How much there is to check, for people.
@@ -224,6 +240,36 @@ impl History {
     fn epoch(&mut self, epoch: Epoch) -> &mut EpochHistory {
         self.epochs.entry(epoch).or_default()
     }
+}
+
+impl ChannelHistory {
+    /// A time before which no receipt for so much had been signed, if one ever was.
+    pub fn first_signed(&self, total: ByteCount) -> Option<Timestamp> {
+        if total <= self.preloaded {
+            return Some(Timestamp(0));
+        }
+        self.signings.iter().filter(|(_, highest)| *highest >= total).map(|(at, _)| *at).min()
+    }
+
+    fn note_signing(&mut self, at: Timestamp, total: ByteCount) {
+        let mut newest_first = self.signings.iter_mut().rev();
+        match newest_first.find(|(first, _)| first.0 / SIGNING_MS == at.0 / SIGNING_MS) {
+            Some((first, highest)) => {
+                keep_first(first, at);
+                *highest = total.max(*highest);
+            }
+            None => push(&mut self.signings, (at, total)),
+        }
+    }
+}
+
+/// The epoch in which claims count after this block. During a grace it is not the running one.
+pub(crate) fn claiming(block: &Checkpoint) -> Epoch {
+    block.settled.map_or(Epoch(0), Epoch::next)
+}
+
+fn keep_first(first: &mut Timestamp, heard: Timestamp) {
+    *first = heard.min(*first);
 }
 
 /// Most channels have one or two of each sighting, where a `Vec` would make room for four.

@@ -5,10 +5,10 @@
 //! been heard before the read began. The second rule is what catches a validator that answers
 //! from an old disk, or a whole network that forgot its last blocks.
 
-use tollgate_protocol::{ByteCount, ChannelId, Params, Timestamp};
+use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, Epoch, Params, Timestamp};
 
 use super::Violations;
-use crate::history::{ChannelHistory, History, Read};
+use crate::history::{ChannelHistory, History, Read, claiming};
 use crate::{Breach, ReadSource};
 
 /// How far hosts' clocks may differ.
@@ -26,15 +26,65 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
         if let Some(highest) = floors.iter().map(|floor| floor.total).max() {
             check_ceilings(id, channel, highest, violations);
         }
-        // The earliest that a channel can be forgotten is this long after it last took a receipt.
-        let kept_epochs = params.closed_epochs.min(params.claim_epochs);
-        let kept_until = channel.acks.iter().map(|ack| ack.epoch.plus(kept_epochs)).min();
+        let is_gone = reads.iter().any(|read| read.saved.is_none());
+        let kept_until = is_gone.then(|| kept_until(history, params, channel)).flatten();
         for read in reads {
             if read.saved.is_some() || kept_until.is_some_and(|until| read.epoch < until) {
                 check_read(id, read, history.began(read), &floors, violations);
             }
         }
     }
+}
+
+/// The first epoch in which a read may find that the ledger has forgotten a channel.
+fn kept_until(history: &History, params: &Params, channel: &ChannelHistory) -> Option<Epoch> {
+    if let Some(terms) = channel.terms
+        && let Some(closing) = earliest_closing(history, params, channel, terms)
+    {
+        // A channel goes when its last epoch settles, by which time the next has begun.
+        let until = closing.plus(params.closed_epochs).next();
+        return Some(until.min(terms.expires.plus(params.claim_epochs)));
+    }
+    let kept_epochs = params.closed_epochs.min(params.claim_epochs);
+    channel.acks.iter().map(|ack| ack.epoch.plus(kept_epochs)).min()
+}
+
+/// The earliest epoch in which a channel can have closed, if its relay asked for that or it was spent.
+/// Acknowledgements do not date it: an answer can be lost, and a repeat is acknowledged long afterwards.
+fn earliest_closing(
+    history: &History,
+    params: &Params,
+    channel: &ChannelHistory,
+    terms: ChannelTerms,
+) -> Option<Epoch> {
+    let spent = channel.first_signed(terms.deposit);
+    let cause = history.released(terms).into_iter().chain(spent).min()?;
+    // A closed channel takes no higher total, so it was open until the highest had been signed and saved.
+    let highest = channel.acks.iter().map(|ack| ack.total).max().unwrap_or_default();
+    let sent = cause.max(channel.first_signed(highest).unwrap_or_default());
+    let mut closing = claiming_at(history, params, sent);
+    for read in &channel.reads {
+        let (ReadSource::Log(height), Some(saved)) = (read.by, read.saved) else { continue };
+        // A read of a closed channel is heard together with the news that it is closed.
+        if saved < highest || channel.seen_closed.is_none_or(|closed| read.heard < closed) {
+            // The epoch before the read's may be in its grace, unless an earlier block has settled it.
+            closing = closing.max(read.epoch.previous().unwrap_or_default());
+            let before = history.checkpoints.range(..height).next_back();
+            let settled = before.and_then(|(_, blocks)| blocks.iter().map(claiming).min());
+            closing = closing.max(settled.unwrap_or_default());
+        }
+    }
+    Some(closing)
+}
+
+/// The earliest epoch in which claims that were sent at this time can have counted.
+fn claiming_at(history: &History, params: &Params, sent: Timestamp) -> Epoch {
+    let bound = |(epoch, heard): (&Epoch, &Timestamp)| match heard.plus_ms(SKEW_MS).ms_since(sent) {
+        0 => *epoch,
+        // What was heard later counts too, since no epoch is short. One more may have been in its grace.
+        later_ms => Epoch(epoch.0.saturating_sub(later_ms.div_ceil(params.epoch_ms) + 1)),
+    };
+    history.claiming_by.iter().map(bound).max().unwrap_or_default()
 }
 
 /// Evidence that at least this much is saved.

@@ -13,7 +13,7 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
         let ends = terms.expires.plus(params.claim_epochs);
         let closed = history.closed.get(id).copied().into_iter().chain(forgotten(channel)).min();
         let excused = channel.signed >= terms.deposit
-            || history.was_released(terms)
+            || history.released(terms).is_some()
             || history.dishonest.contains(&terms.relay.key());
         if let Some(epoch) = closed.filter(|&epoch| epoch < ends && !excused) {
             let detail = format_args!(

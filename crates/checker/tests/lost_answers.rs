@@ -1,0 +1,150 @@
+//! The ledger may forget a channel once the sixth epoch after its closing has settled, and no sooner. Lost
+//! requests and answers leave the checker to work out when it can have closed.
+
+use tollgate_checker::{Breach, Entry, ReadSource, Recorder};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+
+const EPOCH_MS: u64 = 60_000;
+const RELAY: RelayId = RelayId([2; 32]);
+const CHANNEL: ChannelId = ChannelId([1; 32]);
+const DEPOSIT: u64 = 5_000;
+
+#[derive(Clone, Copy)]
+enum Step {
+    Sign(u64),
+    AskToClose(RelayId),
+    Ack(u64),
+    ReadOpen(u64),
+    ReadClosed(u64),
+    /// Somebody hears of a block, and the epoch before has settled.
+    Tip,
+    /// The same, while the epoch before is in its grace.
+    TipInGrace,
+}
+use Step::*;
+
+const CLOSE: Step = AskToClose(RELAY);
+
+#[test]
+fn a_channel_may_be_forgotten_on_time_though_its_closing_was_acknowledged_late() {
+    assert_eq!(may_go(&[(0, Sign(9)), (2, Tip), (2, CLOSE), (4, Ack(9))]), 9);
+    assert_eq!(may_go(&[(0, Sign(9)), (3, Tip), (3, CLOSE), (4, Ack(9))]), 10);
+    assert_eq!(may_go(&[(2, Tip), (2, Sign(DEPOSIT)), (4, Ack(DEPOSIT))]), 9);
+}
+
+#[test]
+fn only_its_own_relays_request_excuses_a_channels_going() {
+    let stranger = AskToClose(RelayId([3; 32]));
+    assert_eq!(may_go(&[(0, Sign(9)), (2, Tip), (2, stranger), (4, Ack(9))]), 10);
+    assert_eq!(may_go(&[(0, Sign(9)), (2, Tip), (4, Ack(9))]), 10);
+}
+
+#[test]
+fn a_request_to_close_that_never_arrived_excuses_nothing() {
+    let lost = [(0, Sign(5)), (2, Tip), (2, CLOSE)];
+    let then = |steps: &[(u64, Step)]| may_go(&[&lost, steps].concat());
+    assert_eq!(then(&[(9, ReadOpen(0)), (10, Tip), (10, Sign(9)), (10, Ack(9))]), 17);
+    // Each kind of evidence is enough alone.
+    assert_eq!(then(&[(10, Tip), (10, Sign(9)), (10, Ack(9))]), 17);
+    assert_eq!(then(&[(3, Ack(5)), (9, Tip), (9, ReadOpen(5))]), 16);
+    assert_eq!(then(&[(9, Tip), (9, ReadClosed(0)), (10, Ack(5))]), 16);
+}
+
+#[test]
+fn a_receipt_is_dated_though_a_higher_one_was_never_claimed() {
+    let steps = [(2, CLOSE), (9, Tip), (9, Sign(9)), (10, Tip), (10, Ack(9)), (10, Sign(20))];
+    assert_eq!(may_go(&steps), 16);
+}
+
+#[test]
+fn a_read_of_a_closed_channel_does_not_put_its_closing_later() {
+    assert_eq!(may_go(&[(0, Sign(9)), (2, Tip), (2, CLOSE), (4, Ack(9)), (7, ReadClosed(9))]), 9);
+}
+
+#[test]
+fn a_closing_is_dated_though_nothing_was_acknowledged_for_many_epochs() {
+    assert_eq!(may_go(&[(1, Tip), (8, Tip), (8, Sign(9)), (8, CLOSE), (8, Ack(9))]), 15);
+    // With no block heard either, the answer shows that epoch 6 at the earliest was in its grace.
+    assert_eq!(may_go(&[(1, Tip), (8, Sign(9)), (8, CLOSE), (8, Ack(9))]), 13);
+}
+
+#[test]
+fn a_channel_may_have_closed_in_an_epoch_that_was_in_its_grace() {
+    assert_eq!(may_go(&[(0, Sign(9)), (8, TipInGrace), (8, CLOSE), (10, Ack(9))]), 14);
+    let steps = [(0, Sign(9)), (1, Ack(9)), (2, CLOSE), (8, TipInGrace), (8, ReadOpen(9))];
+    assert_eq!(may_go(&steps), 14);
+}
+
+#[test]
+fn a_closed_channel_is_kept_no_longer_than_its_claim_window() {
+    let ends = 144 + Params::for_epoch_ms(EPOCH_MS).claim_epochs;
+    let steps = [Tip, Sign(9), CLOSE, Ack(9)].map(|step| (ends - 2, step));
+    assert_eq!(may_go(&steps), ends);
+}
+
+/// The first epoch after these steps in which the channel can be gone with no receipt lost. It must be the
+/// same whichever way round the record is read.
+fn may_go(steps: &[(u64, Step)]) -> u64 {
+    let last = steps.last().expect("there are steps").0;
+    let [forwards, backwards] = [false, true]
+        .map(|is_reversed| (last + 1..last + 20).find(|&gone| !is_lost(steps, gone, is_reversed)));
+    assert_eq!(forwards, backwards);
+    forwards.expect("it may go some time")
+}
+
+fn is_lost(steps: &[(u64, Step)], gone: u64, is_reversed: bool) -> bool {
+    let deposit = ByteCount(DEPOSIT);
+    let terms = ChannelTerms { id: CHANNEL, relay: RELAY, deposit, expires: Epoch(144) };
+    let mut record = vec![(Timestamp(0), vec![Entry::Opened(terms)])];
+    for (height, &(epoch, step)) in (1..).zip(steps) {
+        let at = Timestamp(epoch * EPOCH_MS + height * 1_000);
+        record.push((at, entries(step, Epoch(epoch), height, at)));
+    }
+    let at = Timestamp(gone * EPOCH_MS + 30_000);
+    record.push((at, vec![read(None, Epoch(gone), 100, at)]));
+    if is_reversed {
+        record.reverse();
+    }
+    let folder = tempfile::tempdir().expect("there is room");
+    let recorder = Recorder::create(folder.path(), "all", || Timestamp(0)).expect("there is room");
+    for (at, entries) in record {
+        recorder.record_at(at, entries);
+    }
+    let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), Vec::new());
+    let violations = recorder.check(authority.network()).expect("it was just written");
+    violations.iter().any(|violation| violation.breach == Breach::LostReceipt)
+}
+
+fn entries(step: Step, epoch: Epoch, height: u64, at: Timestamp) -> Vec<Entry> {
+    let channel = CHANNEL;
+    let block = |settled| {
+        Entry::Checkpoint(Checkpoint {
+            height,
+            time: at,
+            epoch,
+            epoch_ends: Timestamp(epoch.next().0 * EPOCH_MS),
+            settled,
+            outcomes: Digest::ZERO,
+            version: Version::NEWEST,
+            upgrade_at: None,
+        })
+    };
+    match step {
+        Sign(total) => vec![Entry::Signed { channel, total: ByteCount(total) }],
+        AskToClose(by) => vec![Entry::Released { channel, by }],
+        Ack(total) => vec![Entry::Saved { channel, total: ByteCount(total), epoch, height }],
+        ReadOpen(saved) => vec![read(Some(saved), epoch, height, at)],
+        ReadClosed(saved) => {
+            vec![Entry::Closed { channel, epoch }, read(Some(saved), epoch, height, at)]
+        }
+        Tip => vec![block(epoch.previous())],
+        TipInGrace => vec![block(epoch.previous().and_then(Epoch::previous))],
+    }
+}
+
+fn read(saved: Option<u64>, epoch: Epoch, height: u64, asked: Timestamp) -> Entry {
+    let saved = saved.map(ByteCount);
+    let by = ReadSource::Log(height);
+    Entry::Read { channel: CHANNEL, saved, epoch, asked, by, query_id: None }
+}
