@@ -73,7 +73,9 @@ The checker now dates the earliest possible closing by the latest of three thing
 Times become epochs by checkpoints as well as acknowledgements, and a claim may count in an epoch that is in its grace. The channel must then last until the sixth epoch after has settled, or its claim window ends. One that nobody had cause to close keeps the old rule.
 `cargo test -p tollgate-checker --test lost_answers` has both cases, and gives the exact epoch in which each channel may go.
 
-For a channel that closes long after its first acknowledgement, this is stricter than the old rule. The record does not pair requests with answers, so a slow answer is excused as a lost one is. And if no block at all was heard for over an epoch before a request, a prompt answer dates it 2 epochs early, which is one looser than the old rule.
+For a channel that closes long after its first acknowledgement, this is stricter than the old rule. The record does not pair requests with answers, so a slow answer is excused as a lost one is.
+**A second version was rejected too,** for three more losses that it excused: a total that only a read showed, a whole deposit that was signed and never saved, and two settlements within a second. Each is now a test.
+The reader also found two false alarms that the old rule has as well, and we left them: a first acknowledgement in the last six epochs of the claim window, and a read that is given a stale epoch when `/v1/status` fails.
 We have not repeated the `surge` runs with it.
 
 ## A megabyte that was never saved

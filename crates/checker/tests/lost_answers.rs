@@ -58,6 +58,20 @@ fn a_receipt_is_dated_though_a_higher_one_was_never_claimed() {
 }
 
 #[test]
+fn a_total_that_only_a_read_shows_dates_the_closing_too() {
+    let lost = [(0, Sign(9)), (2, Tip), (2, CLOSE), (7, Ack(9))];
+    let then = [(8, Tip), (8, Sign(20)), (8, ReadClosed(20))];
+    assert_eq!(may_go(&[&lost[..], &then].concat()), 15);
+}
+
+#[test]
+fn a_deposit_that_was_signed_away_and_never_saved_closed_nothing() {
+    let signed = [(2, Tip), (2, Sign(9)), (2, Sign(DEPOSIT))];
+    let then = [(8, Tip), (8, CLOSE), (8, Ack(9)), (8, ReadClosed(9))];
+    assert_eq!(may_go(&[&signed[..], &then].concat()), 15);
+}
+
+#[test]
 fn a_read_of_a_closed_channel_does_not_put_its_closing_later() {
     assert_eq!(may_go(&[(0, Sign(9)), (2, Tip), (2, CLOSE), (4, Ack(9)), (7, ReadClosed(9))]), 9);
 }
@@ -65,8 +79,8 @@ fn a_read_of_a_closed_channel_does_not_put_its_closing_later() {
 #[test]
 fn a_closing_is_dated_though_nothing_was_acknowledged_for_many_epochs() {
     assert_eq!(may_go(&[(1, Tip), (8, Tip), (8, Sign(9)), (8, CLOSE), (8, Ack(9))]), 15);
-    // With no block heard either, the answer shows that epoch 6 at the earliest was in its grace.
-    assert_eq!(may_go(&[(1, Tip), (8, Sign(9)), (8, CLOSE), (8, Ack(9))]), 13);
+    // With no block heard either, the answer shows that epoch 7 at the earliest was in its grace.
+    assert_eq!(may_go(&[(1, Tip), (8, Sign(9)), (8, CLOSE), (8, Ack(9))]), 14);
 }
 
 #[test]

@@ -57,10 +57,16 @@ fn earliest_closing(
     channel: &ChannelHistory,
     terms: ChannelTerms,
 ) -> Option<Epoch> {
-    let spent = channel.first_signed(terms.deposit);
+    let log_reads = || channel.reads.iter().filter(|read| matches!(read.by, ReadSource::Log(_)));
+    let is_closed_unspent = log_reads().any(|read| {
+        channel.seen_closed.is_some_and(|closed| read.heard >= closed)
+            && read.saved.is_some_and(|saved| saved < terms.deposit)
+    });
+    let spent = channel.first_signed(terms.deposit).filter(|_| !is_closed_unspent);
     let cause = history.released(terms).into_iter().chain(spent).min()?;
     // A closed channel takes no higher total, so it was open until the highest had been signed and saved.
-    let highest = channel.acks.iter().map(|ack| ack.total).max().unwrap_or_default();
+    let acknowledged = channel.acks.iter().map(|ack| ack.total);
+    let highest = acknowledged.chain(log_reads().filter_map(|read| read.saved)).max()?;
     let sent = cause.max(channel.first_signed(highest).unwrap_or_default());
     let mut closing = claiming_at(history, params, sent);
     for read in &channel.reads {
@@ -81,8 +87,13 @@ fn earliest_closing(
 fn claiming_at(history: &History, params: &Params, sent: Timestamp) -> Epoch {
     let bound = |(epoch, heard): (&Epoch, &Timestamp)| match heard.plus_ms(SKEW_MS).ms_since(sent) {
         0 => *epoch,
-        // What was heard later counts too, since no epoch is short. One more may have been in its grace.
-        later_ms => Epoch(epoch.0.saturating_sub(later_ms.div_ceil(params.epoch_ms) + 1)),
+        later_ms => {
+            // What was heard later counts too, since no epoch is short. One more may have been in its
+            // grace, but the ledger leaves at least 3/8 of an epoch between settlements.
+            let by_length = later_ms.div_ceil(params.epoch_ms) + 1;
+            let by_settlements = later_ms / (params.epoch_ms / 8 * 3) + 1;
+            Epoch(epoch.0.saturating_sub(by_length.min(by_settlements)))
+        }
     };
     history.claiming_by.iter().map(bound).max().unwrap_or_default()
 }
