@@ -59,8 +59,8 @@ pub(crate) struct ChannelHistory {
     signings: Vec<(Timestamp, ByteCount)>,
     /// When its own relay first asked to close it.
     released: Option<Timestamp>,
-    /// When the log was first heard to say that it was closed.
-    pub seen_closed: Option<Timestamp>,
+    /// Each time that the log was heard to say that it was closed.
+    pub seen_closed: Vec<Timestamp>,
     /// Whether some prober said that it was a probe.
     pub named: bool,
     pub acks: Vec<Ack>,
@@ -173,7 +173,7 @@ impl History {
                 _ => keep_first(self.early_releases.entry((id, by)).or_insert(heard), heard),
             },
             Entry::Closed { channel, epoch } => {
-                keep_first(self.channel(channel).seen_closed.get_or_insert(heard), heard);
+                push(&mut self.channel(channel).seen_closed, heard);
                 if self.channel(channel).released.is_none() {
                     let first = self.closed.entry(channel).or_insert(epoch);
                     *first = epoch.min(*first);

@@ -17,6 +17,10 @@ enum Step {
     Ack(u64),
     ReadOpen(u64),
     ReadClosed(u64),
+    /// One honest validator shows this total.
+    Shown(u64),
+    /// A receipt is refused, since the channel is closed.
+    TooLate,
     /// Somebody hears of a block, and the epoch before has settled.
     Tip,
     /// The same, while the epoch before is in its grace.
@@ -60,15 +64,27 @@ fn a_receipt_is_dated_though_a_higher_one_was_never_claimed() {
 #[test]
 fn a_total_that_only_a_read_shows_dates_the_closing_too() {
     let lost = [(0, Sign(9)), (2, Tip), (2, CLOSE), (7, Ack(9))];
-    let then = [(8, Tip), (8, Sign(20)), (8, ReadClosed(20))];
-    assert_eq!(may_go(&[&lost[..], &then].concat()), 15);
+    for read in [ReadClosed(20), Shown(20)] {
+        assert_eq!(may_go(&[&lost[..], &[(8, Tip), (8, Sign(20)), (8, read)]].concat()), 15);
+    }
+    let steps = [(0, Sign(9)), (2, Tip), (2, CLOSE), (7, Ack(5)), (8, Shown(5)), (8, Ack(9))];
+    assert_eq!(may_go(&steps), 14);
 }
 
 #[test]
 fn a_deposit_that_was_signed_away_and_never_saved_closed_nothing() {
     let signed = [(2, Tip), (2, Sign(9)), (2, Sign(DEPOSIT))];
-    let then = [(8, Tip), (8, CLOSE), (8, Ack(9)), (8, ReadClosed(9))];
-    assert_eq!(may_go(&[&signed[..], &then].concat()), 15);
+    for closed in [ReadClosed(9), TooLate] {
+        let then = [(8, Tip), (8, CLOSE), (8, Ack(9)), (8, closed)];
+        assert_eq!(may_go(&[&signed[..], &then].concat()), 15);
+    }
+}
+
+#[test]
+fn a_read_of_an_open_channel_counts_though_a_later_ones_answer_came_first() {
+    let lost = [(0, Sign(9)), (2, Tip), (2, CLOSE), (7, Ack(9))];
+    let then = [(8, Tip), (8, ReadClosed(9)), (8, ReadOpen(9))];
+    assert_eq!(may_go(&[&lost[..], &then].concat()), 15);
 }
 
 #[test]
@@ -152,6 +168,12 @@ fn entries(step: Step, epoch: Epoch, height: u64, at: Timestamp) -> Vec<Entry> {
         ReadClosed(saved) => {
             vec![Entry::Closed { channel, epoch }, read(Some(saved), epoch, height, at)]
         }
+        Shown(saved) => {
+            let by = ReadSource::Validator(ValidatorId([4; 32]));
+            let saved = Some(ByteCount(saved));
+            vec![Entry::Read { channel, saved, epoch, asked: at, by, query_id: None }]
+        }
+        TooLate => vec![Entry::Closed { channel, epoch }],
         Tip => vec![block(epoch.previous())],
         TipInGrace => vec![block(epoch.previous().and_then(Epoch::previous))],
     }

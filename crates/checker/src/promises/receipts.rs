@@ -57,24 +57,26 @@ fn earliest_closing(
     channel: &ChannelHistory,
     terms: ChannelTerms,
 ) -> Option<Epoch> {
-    let log_reads = || channel.reads.iter().filter(|read| matches!(read.by, ReadSource::Log(_)));
-    let is_closed_unspent = log_reads().any(|read| {
-        channel.seen_closed.is_some_and(|closed| read.heard >= closed)
-            && read.saved.is_some_and(|saved| saved < terms.deposit)
-    });
+    let believed = || channel.reads.iter().filter(|read| history.believes(read.by));
+    let acknowledged = channel.acks.iter().map(|ack| ack.total);
+    let highest = acknowledged.chain(believed().filter_map(|read| read.saved)).max()?;
+    let is_closed_unspent = !channel.seen_closed.is_empty() && highest < terms.deposit;
     let spent = channel.first_signed(terms.deposit).filter(|_| !is_closed_unspent);
     let cause = history.released(terms).into_iter().chain(spent).min()?;
     // A closed channel takes no higher total, so it was open until the highest had been signed and saved.
-    let acknowledged = channel.acks.iter().map(|ack| ack.total);
-    let highest = acknowledged.chain(log_reads().filter_map(|read| read.saved)).max()?;
     let sent = cause.max(channel.first_signed(highest).unwrap_or_default());
     let mut closing = claiming_at(history, params, sent);
-    for read in &channel.reads {
-        let (ReadSource::Log(height), Some(saved)) = (read.by, read.saved) else { continue };
-        // A read of a closed channel is heard together with the news that it is closed.
-        if saved < highest || channel.seen_closed.is_none_or(|closed| read.heard < closed) {
-            // The epoch before the read's may be in its grace, unless an earlier block has settled it.
-            closing = closing.max(read.epoch.previous().unwrap_or_default());
+    for read in believed() {
+        let Some(saved) = read.saved else { continue };
+        // The log's read of a closed channel is heard together with the news that it is closed.
+        let says_open =
+            matches!(read.by, ReadSource::Log(_)) && !channel.seen_closed.contains(&read.heard);
+        if saved == highest && !says_open {
+            continue;
+        }
+        // The epoch before the read's may be in its grace, unless an earlier block has settled it.
+        closing = closing.max(read.epoch.previous().unwrap_or_default());
+        if let ReadSource::Log(height) = read.by {
             let before = history.checkpoints.range(..height).next_back();
             let settled = before.and_then(|(_, blocks)| blocks.iter().map(claiming).min());
             closing = closing.max(settled.unwrap_or_default());
