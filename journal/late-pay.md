@@ -74,8 +74,8 @@ Times become epochs by checkpoints as well as acknowledgements, and a claim may 
 `cargo test -p tollgate-checker --test lost_answers` has both cases, and gives the exact epoch in which each channel may go.
 
 For a channel that closes long after its first acknowledgement, this is stricter than the old rule. The record does not pair requests with answers, so a slow answer is excused as a lost one is.
-**A second version was rejected too,** for three more losses that it excused: a total that only a read showed, a whole deposit that was signed and never saved, and two settlements within a second. A third ignored single validators' reads, refusals, and answers that overtake each other. Each is now a test.
-The reader also found two false alarms that the old rule has as well, and we left them: a first acknowledgement in the last six epochs of the claim window, and a read that is given a stale epoch when `/v1/status` fails.
+**A second version was rejected too,** for three more losses that it excused: a total that only a read showed, a whole deposit that was signed and never saved, and two settlements within a second. A third ignored single validators' reads, refusals, and answers that overtake each other, and a fourth took a signed deposit for a cause though a read showed less. Each is now a test.
+The reader also found two false alarms that the old rule has as well, and we left them: a first acknowledgement in the last six epochs of the claim window, and a read that is given a stale epoch when `/v1/status` fails. The stricter rule meets the second more often.
 We have not repeated the `surge` runs with it.
 
 ## A megabyte that was never saved

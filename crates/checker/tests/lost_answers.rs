@@ -81,6 +81,13 @@ fn a_deposit_that_was_signed_away_and_never_saved_closed_nothing() {
 }
 
 #[test]
+fn a_deposit_that_was_signed_away_had_not_closed_a_channel_that_showed_less() {
+    let steps = [(2, Tip), (2, Sign(9)), (2, Sign(DEPOSIT)), (7, Ack(9)), (8, Shown(9))];
+    assert_eq!(may_go(&steps), 14);
+    assert_eq!(may_go(&[&steps[..], &[(8, CLOSE)]].concat()), 14);
+}
+
+#[test]
 fn a_read_of_an_open_channel_counts_though_a_later_ones_answer_came_first() {
     let lost = [(0, Sign(9)), (2, Tip), (2, CLOSE), (7, Ack(9))];
     let then = [(8, Tip), (8, ReadClosed(9)), (8, ReadOpen(9))];

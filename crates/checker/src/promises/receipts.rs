@@ -57,21 +57,34 @@ fn earliest_closing(
     channel: &ChannelHistory,
     terms: ChannelTerms,
 ) -> Option<Epoch> {
-    let believed = || channel.reads.iter().filter(|read| history.believes(read.by));
+    let believed = channel.reads.iter().filter(|read| history.believes(read.by));
     let acknowledged = channel.acks.iter().map(|ack| ack.total);
-    let highest = acknowledged.chain(believed().filter_map(|read| read.saved)).max()?;
+    let highest = acknowledged.chain(believed.filter_map(|read| read.saved)).max()?;
     let is_closed_unspent = !channel.seen_closed.is_empty() && highest < terms.deposit;
     let spent = channel.first_signed(terms.deposit).filter(|_| !is_closed_unspent);
-    let cause = history.released(terms).into_iter().chain(spent).min()?;
-    // A closed channel takes no higher total, so it was open until the highest had been signed and saved.
-    let sent = cause.max(channel.first_signed(highest).unwrap_or_default());
+    let causes = [(history.released(terms), highest), (spent, terms.deposit)];
+    let closing =
+        |(cause, total): (Option<_>, _)| Some(open_until(history, params, channel, cause?, total));
+    causes.into_iter().filter_map(closing).min()
+}
+
+/// The earliest epoch in which something that happened at `cause` can have closed a channel with
+/// `total` saved. A closed channel takes no higher total, so that had been signed and saved first.
+fn open_until(
+    history: &History,
+    params: &Params,
+    channel: &ChannelHistory,
+    cause: Timestamp,
+    total: ByteCount,
+) -> Epoch {
+    let sent = cause.max(channel.first_signed(total).unwrap_or_default());
     let mut closing = claiming_at(history, params, sent);
-    for read in believed() {
+    for read in channel.reads.iter().filter(|read| history.believes(read.by)) {
         let Some(saved) = read.saved else { continue };
         // The log's read of a closed channel is heard together with the news that it is closed.
         let says_open =
             matches!(read.by, ReadSource::Log(_)) && !channel.seen_closed.contains(&read.heard);
-        if saved == highest && !says_open {
+        if saved >= total && !says_open {
             continue;
         }
         // The epoch before the read's may be in its grace, unless an earlier block has settled it.
@@ -82,7 +95,7 @@ fn earliest_closing(
             closing = closing.max(settled.unwrap_or_default());
         }
     }
-    Some(closing)
+    closing
 }
 
 /// The earliest epoch in which claims that were sent at this time can have counted.
