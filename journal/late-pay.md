@@ -67,15 +67,16 @@ So the checker is wrong there, and no receipt was lost.
 The checker now dates the earliest possible closing by the latest of three things:
 
 1. The relay's first request to close, or the signing of the whole deposit if that was earlier.
-2. The first signing of the highest acknowledged total, to within 10 s.
-3. The last read through the log that shows the channel open, or below that total.
+2. The first signing of the highest total that was acknowledged or read.
+3. The last honest read that shows the channel open, or below that total.
 
 Times become epochs by checkpoints as well as acknowledgements, and a claim may count in an epoch that is in its grace. The channel must then last until the sixth epoch after has settled, or its claim window ends. One that nobody had cause to close keeps the old rule.
 `cargo test -p tollgate-checker --test lost_answers` has both cases, and gives the exact epoch in which each channel may go.
 
 For a channel that closes long after its first acknowledgement, this is stricter than the old rule. The record does not pair requests with answers, so a slow answer is excused as a lost one is.
-**A second version was rejected too,** for three more losses that it excused: a total that only a read showed, a whole deposit that was signed and never saved, and two settlements within a second. A third ignored single validators' reads, refusals, and answers that overtake each other, and a fourth took a signed deposit for a cause though a read showed less. Each is now a test.
-The reader also found two false alarms that the old rule has as well, and we left them: a first acknowledgement in the last six epochs of the claim window, and a read that is given a stale epoch when `/v1/status` fails. The stricter rule meets the second more often.
+**A second version was rejected too,** for three more losses that it excused: a total that only a read showed, a whole deposit that was signed and never saved, and two settlements within a second. A third ignored single validators' reads, refusals, and answers that overtake each other, and a fourth took a signed deposit for a cause though a read showed less. A fifth dated signings only to within 10 s, and its reader accepted it once they were exact. Each case is now a test.
+We had expected a change of five lines. Every version looked as strict as the old rule to whoever wrote it.
+The reader also found two false alarms that the old rule has as well, and we left them: a first acknowledgement in the last six epochs of the claim window, and a read that is given a stale epoch when `/v1/status` fails or the validator is behind. The stricter rule meets the second more often.
 We have not repeated the `surge` runs with it.
 
 ## A megabyte that was never saved

@@ -1,5 +1,5 @@
-//! The record, sorted by what it is about. A channel's receipts cost 16 bytes for every 10 s in which
-//! it had any, so a run with millions of them fits in memory.
+//! The record, sorted by what it is about. A channel costs about 300 bytes and a receipt 16, so a
+//! run with millions of them fits in memory.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -12,9 +12,6 @@ use tollgate_protocol::{
 
 use crate::query::{RecorderId, Sightings};
 use crate::{Entry, EpochPart, QueryId, ReadSource, Span};
-
-/// How coarsely signings are dated, which saves keeping every receipt.
-const SIGNING_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -55,7 +52,7 @@ pub(crate) struct ChannelHistory {
     pub signed: ByteCount,
     /// When that total was first signed.
     pub signed_at: Timestamp,
-    /// For every [`SIGNING_MS`] with any receipts: when the first was signed, and the highest total.
+    /// When each receipt was signed, and its total.
     signings: Vec<(Timestamp, ByteCount)>,
     /// When its own relay first asked to close it.
     released: Option<Timestamp>,
@@ -116,7 +113,7 @@ impl History {
                     channel.signed = total;
                     channel.signed_at = heard;
                 }
-                channel.note_signing(heard, total);
+                push(&mut channel.signings, (heard, total));
                 self.busy_seconds.insert(heard.0 / 1000);
             }
             Entry::CutOff { channel, why } => self.cut_offs.push((heard, channel, why)),
@@ -248,18 +245,7 @@ impl ChannelHistory {
         if total <= self.preloaded {
             return Some(Timestamp(0));
         }
-        self.signings.iter().filter(|(_, highest)| *highest >= total).map(|(at, _)| *at).min()
-    }
-
-    fn note_signing(&mut self, at: Timestamp, total: ByteCount) {
-        let mut newest_first = self.signings.iter_mut().rev();
-        match newest_first.find(|(first, _)| first.0 / SIGNING_MS == at.0 / SIGNING_MS) {
-            Some((first, highest)) => {
-                keep_first(first, at);
-                *highest = total.max(*highest);
-            }
-            None => push(&mut self.signings, (at, total)),
-        }
+        self.signings.iter().filter(|(_, signed)| *signed >= total).map(|(at, _)| *at).min()
     }
 }
 

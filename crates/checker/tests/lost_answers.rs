@@ -88,6 +88,11 @@ fn a_deposit_that_was_signed_away_had_not_closed_a_channel_that_showed_less() {
 }
 
 #[test]
+fn a_receipt_is_dated_apart_from_one_just_before_a_settlement() {
+    assert_eq!(may_go(&[(2, Sign(9)), (2, Tip), (2, Sign(DEPOSIT)), (3, Ack(DEPOSIT))]), 9);
+}
+
+#[test]
 fn a_read_of_an_open_channel_counts_though_a_later_ones_answer_came_first() {
     let lost = [(0, Sign(9)), (2, Tip), (2, CLOSE), (7, Ack(9))];
     let then = [(8, Tip), (8, ReadClosed(9)), (8, ReadOpen(9))];
