@@ -68,6 +68,6 @@ The model found a second case. A two-hop user whose allowance had room for one c
 
 ## From a review
 
-- Passes were renewed only after 15 to 40 minutes online, so a user back after 25 hours bought a pass when she could have renewed one. The newest is now renewed when it is found to have run out.
+- Passes were renewed only after 15 to 40 minutes online, so a user back after 25 hours bought a pass when she could have renewed one. The newest is now renewed when the directory refuses it. A first fix went by the time before asking, which a client that has just started does not yet know, and its test passed by a race.
 - All that were due were renewed together, which linked them in the log. Now it is one at a time. The model above renews each on time, and was not changed.
 - A first hop that answered two purchases with known relays could end discovery for as long as a pass lasted. Any new relay, learnt by any route, now starts the count again. That has no test of its own.

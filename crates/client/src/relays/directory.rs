@@ -52,12 +52,19 @@ impl Directory {
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
-        let newest = self.newest_pass().await;
-        if let Some(pass) = &newest {
+        let mut newest = self.paths.roster.lock().known.passes.first().cloned();
+        if let Some(pass) = &mut newest {
             let shown = self.wallet.uplink().listings(&pass.request()).await;
             policy.handle_asked(Instant::now());
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
+            // It may have run out while the client was off, and renewing it is free.
+            if shown.is_err() && !pass.is_in_force(self.params(), self.now()) {
+                self.renew(pass).await;
+                if pass.is_renewable() {
+                    return Ok(());
+                }
+            }
             let has_news = shown.as_deref().is_ok_and(|shown| self.learn(shown));
             // A pass that is not full has shown the whole network, unless a relay hid some.
             let is_exhausted = shown.is_ok_and(|shown| shown.len() < Discover::RELAYS);
@@ -158,15 +165,6 @@ impl Directory {
             self.paths.roster.lock().update_pass(pass.clone());
             self.paths.roster_changed.notify_one();
         }
-    }
-
-    /// The newest pass, renewed first if it ran out while the client was off.
-    async fn newest_pass(&self) -> Option<Pass> {
-        let mut pass = self.paths.roster.lock().known.passes.first().cloned()?;
-        if !pass.is_in_force(self.params(), self.now()) {
-            self.renew(&mut pass).await;
-        }
-        Some(pass)
     }
 
     /// Locks the policy, and tells it if a relay has turned up since its last fruitless pass.

@@ -182,12 +182,17 @@ async fn a_client_whose_passes_ran_out_while_it_was_off_renews_one_before_it_wou
     let config = world.config();
     let client = world.client(config.clone(), 1).await;
     until("two passes", || passes_bought(&world).0 >= 2).await;
+    // The log has a purchase before the client does, and one that is cut short cannot be renewed.
+    let later = client.wallet().epoch().unwrap().plus(3);
+    until("3 epochs", || client.wallet().epoch() >= Some(later)).await;
     client.stop().await.unwrap();
     drop(client);
     tokio::time::sleep(pass_life + Duration::from_secs(2)).await;
     let (_, sent_before) = passes_bought(&world);
-    let _client = world.client(config, 1).await;
+    let client = world.client(config, 1).await;
     until("another spend", || passes_bought(&world).1 > sent_before).await;
+    let later = client.wallet().epoch().unwrap().plus(3);
+    until("3 epochs", || client.wallet().epoch() >= Some(later)).await;
     assert_eq!(passes_bought(&world).0, 2);
 }
 
