@@ -33,3 +33,8 @@ built from source, and not through the script.
 ## What it cannot show
 
 The fuzzing is random and not guided by coverage. A carry bug that needs one operand in 2^60 will not be found in this way, and an attacker who reads the code can aim at it. The version is pinned, and an upgrade should repeat these runs.
+
+## Zebra, where Commonware has no vector arithmetic
+
+Commonware's portable backend is no longer used. Without IFMA or NEON, zebra checks signatures, [in 3/4 of the time](flood-cost.md#third-attempt-a-faster-library-without-ifma).
+The test above is then what holds the two libraries together, so it must run on a processor with IFMA or NEON. On any other it only compares zebra's batches with its single checks.

@@ -82,3 +82,25 @@ before they had read their channels back. They had logged 23% and 92% twice.
 **With IFMA the target of 2.5 is not shown**, and a million a second is far off. In those profiles the kernel, mostly waking threads, now takes more than signatures do. With 16 validators the repeats are the first thing to remove.
 
 On the 32 cores without IFMA, once each: 30 million receipts on 4 million channels were saved at 272,000 a second, in 3.0 GiB, and the longest wait for a payout was 137 s. Four validators 200 ms apart saved 136,000 a second.
+
+## Third attempt: a faster library without IFMA
+
+We sampled every process ten times a second during the backlog, on the 32 EPYC cores without IFMA. In three runs the validators took 28.5 to 29.2 cores, the generator 1.9 to 2.4, and 0.8 to 1.0 were idle.
+So nothing waits: only less work for each receipt can help. We had no profile on that machine. With IFMA, signatures are 44% of a validator's time and the rest takes about 5.5 µs, so without it they should be about 4/5.
+
+Commonware has vector arithmetic only for IFMA and NEON. `ed25519-zebra`, which [our tests already hold it to](ed25519.md), has it for AVX2. So other processors now use zebra, and no rule about who checks what has changed.
+
+| In turns, three runs each | Bare, µs | µs a receipt | Times bare | Saved a second | Idle cores |
+| --- | --- | --- | --- | --- | --- |
+| Commonware's portable arithmetic | 23.4 | 56.2, 50.1, 50.4 | 2.4, 2.1, 2.2 | 124,000, 153,000, 151,000 | 0.6 to 1.9 |
+| **Zebra** | 17.6 | 35.2, 33.5, 35.4 | 2.0, 1.9, 2.0 | **197,000**, 214,000, **199,000** | 2.3 to 2.9 |
+
+**Two of the three still miss 200,000.** We had guessed 14 µs for zebra. Hosts differ by as much as the miss: on another, six runs with the old library gave 152,000 to 182,000.
+
+On a Xeon with IFMA, one run of the old build on 10 cores of a very busy machine saved 141,000 a second, at 2.15 times 4.7 µs. We have no run on a quiet one.
+
+| Not built | Why |
+| --- | --- |
+| Taking the word of `f + 1` | As before, it lets two liars among four forge receipts. |
+| Waiting longer for vouchers while the cores are full | It might win back the eighth that passing over costs. But it is the wait that bounds what a lying checker can do. |
+| Decompressing points four at a time with AVX2 | By our count that is half of what is left, but it would be our own field arithmetic, on which validators must agree. |

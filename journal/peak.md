@@ -54,3 +54,48 @@ although it had a minute of log to replay before the 180 s that it had missed. T
 - **Tokio has one lock for all timers.** With the crowd, the generator used five cores and fell 6 s behind. Members are now shared among a runtime for every three cores.
 - **A wrong guess.** When it first stalled at 1.3 cores we blamed its own locks, and removed three. The cause was the kernel, which gives each
   login session an equal share of the processors, whatever `nice` says.
+
+## After the redesign: the parts of the wait
+
+`TOLLGATE_LOG=tollgate_validator::execution=debug` logs each block of a grace, and the lab now prints each epoch's waits. With validators up to 200 ms apart and few relays, the parts are:
+
+| Part | Seconds |
+| --- | --- |
+| The grace's least length, which covers the relays' clocks, their claims and the cutoff | 2 |
+| After a leader reports a backlog and saves 256 receipts, as all do in a large network | Up to 0.5 |
+| Two leaders say that the claims have drained | 0.1 to 0.4; 0.85 more if a stalling leader's turn comes |
+| That block becomes final | 0.2 to 0.45 |
+| It settles 40,000 relays | 0.5 to 1.0, and now 0.26 to 0.29 |
+| The certificate and the answers | 0.1 to 0.3; 0.6 to 0.8 for the flood's 40,000 |
+
+**Settling** had no hot spot: scoring, the review of 360,000 probes, the search for open probe channels and the next roster were all waiting for memory. They now run on eight threads.
+The figures are four epochs of `cargo run --release --example settling`, once for each build, on a busy machine. The epochs' roots were the same.
+
+**The extension** threw away what leaders said during it, so two more had to speak afterwards. Their words now count, which saves a block. The grace still lasts as long after a proven backlog.
+
+| Not built | Why |
+| --- | --- |
+| Dropping the extension | It would save up to 0.5 s, but the ledger alone would no longer wait for one validator's backlog. |
+| Calling claims drained once a block names them, and not once they have run | It would save a block's finality. But the fence is taken over claims that have run, so a slow executor would cut a crowd off. |
+
+## Driftway in a quarter of the time
+
+To see one epoch's end at full size in three minutes, we used epochs of 150 s, a crowd at the real rate for 30 s, and a validator killed a second before the end:
+
+    tollgate-lab run scenarios/driftway.toml --form full --out day --set full.epoch_s=150 --set sessions.length_epochs.median=6 \
+      --set 'events=[{kind="join",at=0.5,for_epochs=0.2,target="users",share=0.0625},{kind="kill",at=1.0,offset_s=-1.0,for_epochs=0.3,target="settlement:busiest"}]'
+
+That was too harsh for 32 EPYC cores without IFMA. It opens 3,400 to 3,900 channels a second, where Driftway opens 1,400, and sends all reports four times as fast. There were six runs, three with the first two changes above and all before zebra.
+
+| | Before | After |
+| --- | --- | --- |
+| Cores from the start until 20 s before the end: generator; validators; idle | 12 to 13; 16 to 18; 1 to 2.5 | The same |
+| Memory: generator; a validator | 14 to 16 GiB; 2.0 | 14; 2.0 |
+| The settling block | 1.10, 1.11, 1.05 s | 0.94, 0.75, 1.05 s |
+| Half of those who were paid had been paid after | 17.5, 12.7 s; and 11.5 s after an end that a stall had postponed | 18.0, 16.2, 16.8 s |
+
+**These runs show no gain, and would be void.** The generator kept up through the crowd, and fell behind once the reports began. With no idle core, more threads cannot settle sooner.
+
+After the end the generator grew to 17 to 22 cores and starved the validators. We think that this was proof of work: when the log is slow, requests overrun the allowance, and each runtime would solve them on up to 512 threads.
+Members now get one thread on each runtime for it. Validators ask for the same work as before. **We did not confirm that cause, or repeat these runs.**
+Over a quarter of the probes were not made, so the settling block also inserted some 100,000 unused allowances one by one. They are now merged in.
