@@ -78,6 +78,18 @@ The figures are four epochs of `cargo run --release --example settling`, once fo
 | Dropping the extension | It would save up to 0.5 s, but the ledger alone would no longer wait for one validator's backlog. |
 | Calling claims drained once a block names them, and not once they have run | It would save a block's finality. But the fence is taken over claims that have run, so a slow executor would cut a crowd off. |
 
+## `surge` on 32 cores
+
+We ran `surge` at full size with epochs of 60 s, no newcomers, and the flood and the liar from the start. Sessions and floods were kept at their usual size. The table has the 99th percentile of all relays' waits in three epochs.
+
+| 32 EPYC cores without IFMA, in turns | First run | Second | Third |
+| --- | --- | --- | --- |
+| Before | 3.3, 3.3, 3.7 s | 3.1, 3.8, 4.1 s | 3.6, 4.7, 4.4 s |
+| With every change here, and zebra | 3.1, 4.0, 4.0 s | 3.7, 4.2, 4.5 s | 3.0, 3.8, 3.6 s |
+
+**There is no gain to be seen.** Both builds stay under 5 s here, so [the 5.2 to 5.3 s](graces-and-views.md#surge) may have been the validators' 4 cores. The liar takes 0.85 s in each round of 1.3, and where its turns fall decides the wait.
+Each run was stopped after its third payout, so the promises were not checked, and a receipt that was pushed into the next epoch would not show. We did not run the scenario itself.
+
 ## Driftway in a quarter of the time
 
 To see one epoch's end at full size in three minutes, we used epochs of 150 s, a crowd at the real rate for 30 s, and a validator killed a second before the end:
