@@ -150,6 +150,29 @@ A host's time goes to relays (37%), the lab's internet (16%), users (12%), the t
 
 The first host now tells how each epoch went while the run goes on, and hosts keep their paths warm. A lost host's relays are left out, and the checks that can do without its record are still run. We tried that by killing one of three hosts.
 
+## Fewer and larger hosts
+
+The plan had been 500 hosts of 3 cores, for about 890 core-hours. We had 505. That buys about 900 cores for half an hour, so we tried hosts of 8 cores with 370 relays each: 46 to a core, where the plan had 27.
+
+| Relays; hosts with relays | Busy in epoch 1 | Behind: worst two | A validator's cores: epoch 0, peak of epoch 1 | Scored in epoch 1 |
+| --- | --- | --- | --- | --- |
+| 1,339; 3 of 8 cores and 1 of 4 | 35 to 63% | 0.1%, 0.0% | 0.2, 0.6 (4 validators) | 99% |
+| 3,885; 10 of 8 cores | 54% at the median, and 86% on two | 4.9%, 4.1% | 0.5, 1.1 (7 validators) | 99% |
+
+The first had its datagrams split as if there were 100 hosts, by a patch that is not kept. Both were stopped early in epoch 2. In the second we left validators 256 sockets by mistake, 1/6 of their share, and 99% of payouts took 7.7 s.
+
+A host of 8 cores is cheaper for each relay: 0.9 cores for 80, against 1.23. The lab's internet has two threads there, each a third busy. The profile is flat, and its largest part is waking threads, at 50,000 context switches a second.
+
+| Option | Effect | Verdict |
+| --- | --- | --- |
+| Packets moved every 6 or 10 ms, not 3 | 0 to 9% less time; 3 to 8% | Not worth the jitter. |
+| Relays on a runtime with no worker thread | 7% off relays on three hosts, and 5% on to the fourth | Not kept: `tollgate` does not run so. |
+| The program's code in huge pages | None that we could see, on one host | Not kept. |
+| Deal members by each host's speed in a trial | It lets hosts of 4 and 8 cores share a run. Among equal ones the trial predicts little: in the first rehearsal the fastest became the busiest | Kept, with the square root of a core's speed. |
+| Two threads for a validator's wire | Not measured apart | Kept. |
+
+The two hosts that fell behind lost 20 to 50% of their time to other tenants, from the fourth minute on. No trial at the start would have found them. With 2 of 10 so near the limit, we expected 100 hosts to be void, but not to collapse.
+
 ## The full run
 
 508 hosts with 4 GiB a core: the first has 8 cores and watches, the next 7 have 8 cores and a validator each, and 500 have 3 cores. On each, with 20,000 open files:
