@@ -124,7 +124,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [baseline](baseline.md) | The first commit that did the main job, and its figures |
 | [closing-runs](closing-runs.md) | Every scenario at full size, the misses included. From before [sustained-scores](sustained-scores.md) and [paths](paths.md). |
 | [joining](joining.md) | Why did validators that a crowd of joining relays had overloaded not recover, and what do 40,000 cost them? |
-| [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, scoring a whole network at its launch, retries, the rehearsals, and what breaks next |
+| [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, scoring a whole network at its launch, retries, the rehearsals, and the full run |
 | [final-check](final-check.md) | A check of the promises under faults, with what did not hold. **Superseded** by [promise-check](promise-check.md). |
 | [promise-check](promise-check.md) | The promises checked again from outside, and a verdict on each fault test that was changed |
 | [live-scenarios](live-scenarios.md) | Eight live scenarios at full size, with every target beside its figure. Four are missed. |

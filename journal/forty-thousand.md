@@ -1,6 +1,6 @@
-# Getting ready for 40,000 real relays
+# 40,000 real relays
 
-`scenarios/forty-thousand.toml` has not been run whole. This entry has what rehearsals showed, what was changed, and what breaks next.
+`scenarios/forty-thousand.toml` has been [run whole once](#the-full-run), and met its targets. This entry has the rehearsals, what they made us change, and that run.
 Every figure is from one run, on virtual machines joined by tunnels.
 
 ## What a relay costs
@@ -12,7 +12,7 @@ Every figure is from one run, on virtual machines joined by tunnels.
 | --- | --- | --- |
 | Joining: a prefix certificate, a bond, an announcement | 5 to 8 ms of every validator | 200 to 320 core-seconds each |
 | Handshakes at a validator, when sockets are scarce | 440 a second (swarm); 60 to 100 (live, 4,000) | About 900 a second |
-| A validator's processor | 0.5 core (swarm); 0.42 and 0.57 while probing (live, 2,000 and 4,000) | See [what breaks next](#what-breaks-next) |
+| A validator's processor | 0.5 core (swarm); 0.42 and 0.57 while probing (live, 2,000 and 4,000) | We reckoned 6 to 9 cores. [It was 2.4](#the-full-run) |
 | A validator's memory | 0.6 GiB (swarm); 0.31 (live, 2,000) | Under the full form's 2.8 GiB |
 | The draw | Relays never fetch it; only probers do | About 3 MB for each prober, by the size of a row |
 | A prober's duties | 900 relays an epoch at every scale | The same, but see [the cold start](#the-cold-start) |
@@ -96,7 +96,7 @@ Two faults showed only live:
 
 - **A tenth of the relays lost their quorum in the next epoch** (108 of 1,017). Pulls were given all that short probes' bookings left, and bookings at random times do not pack. With slack of half the short probes' time, none did.
 - **A relay that gets only one of its first three pulls waits behind everyone.** It is no newcomer any more, and has been paid nothing, so it has the lowest priority. That was 5 relays of 2,300, but they held 4/5 of the pay that
-  was held at the end, and cost the run its target. The roster now calls a relay new until it has a sustained rate. No live run has had that change.
+  was held at the end, and cost the run its target. The roster now calls a relay new until it has a sustained rate. The full run had that change.
 
 ## Retries
 
@@ -137,7 +137,7 @@ Those shares count relays that had left. The last run's report:
 
 The cheaters' ratio is low because most scores are: `honest_score_p50` was 0.23. Probes took 15 link-seconds an epoch, against a budget of 6 for a network that is not being launched.
 
-**We did not make the full run.** Its budget allowed 2 cores a host, and with 3 of 43 such hosts behind, 500 would have been void for certain.
+**We did not make the full run then.** Its budget allowed 2 cores a host, and with 3 of 43 such hosts behind, 500 would have been void for certain.
 
 A host's time goes to relays (37%), the lab's internet (16%), users (12%), the tunnel between machines (10%) and the prober (8%), and over half of it is in the kernel. No function in our program takes over 2% of its time. What we tried:
 
@@ -157,16 +157,16 @@ The plan had been 500 hosts of 3 cores, for about 890 core-hours. We had 505. Th
 | Relays; hosts with relays | Busy in epoch 1 | Behind: worst two | A validator's cores: epoch 0, peak of epoch 1 | Scored in epoch 1 |
 | --- | --- | --- | --- | --- |
 | 1,339; 3 of 8 cores and 1 of 4 | 35 to 63% | 0.1%, 0.0% | 0.2, 0.6 (4 validators) | 99% |
-| 3,885; 10 of 8 cores | 54% at the median, and 86% on two | 4.9%, 4.1% | 0.5, 1.1 (7 validators) | 99% |
+| 3,885; 10 of 8 cores | Up to 68%, but 86% on two | 4.9%, 4.1% | 0.5, 1.1 (7 validators) | 99% |
 
 The first had its datagrams split as if there were 100 hosts, by a patch that is not kept. Both were stopped early in epoch 2. In the second we left validators 256 sockets by mistake, 1/6 of their share, and 99% of payouts took 7.7 s.
 
-A host of 8 cores is cheaper for each relay: 0.9 cores for 80, against 1.23. The lab's internet has two threads there, each a third busy. The profile is flat, and its largest part is waking threads, at 50,000 context switches a second.
+A host of 8 cores is cheaper for each relay: about 1 core for 80, against 1.23. The lab's internet has two threads there, each under 2/3 busy. The profile is flat, and its largest part is waking threads, at 50,000 context switches a second.
 
 | Option | Effect | Verdict |
 | --- | --- | --- |
-| Packets moved every 6 or 10 ms, not 3 | 0 to 9% less time; 3 to 8% | Not worth the jitter. |
-| Relays on a runtime with no worker thread | 7% off relays on three hosts, and 5% on to the fourth | Not kept: `tollgate` does not run so. |
+| Packets moved every 6 or 10 ms, not 3 | 0 to 9% less time, and 3 to 8% | Not worth the jitter. |
+| Relays on a runtime with no worker thread | Relays took 7% less time on three hosts, and 5% more on the fourth | Not kept: `tollgate` does not run so. |
 | The program's code in huge pages | None that we could see, on one host | Not kept. |
 | Deal members by each host's speed in a trial | It lets hosts of 4 and 8 cores share a run. Among equal ones the trial predicts little: in the first rehearsal the fastest became the busiest | Kept, with the square root of a core's speed. |
 | Two threads for a validator's wire | Not measured apart | Kept. |
@@ -175,19 +175,53 @@ The two hosts that fell behind lost 20 to 50% of their time to other tenants, fr
 
 ## The full run
 
-508 hosts with 4 GiB a core: the first has 8 cores and watches, the next 7 have 8 cores and a validator each, and 500 have 3 cores. On each, with 20,000 open files:
+One run of e963318, with the scenario unchanged: 40,000 relays at a time and 41,333 in all, 400 probers and 50,000 users. **It was not void, broke no promise, left nothing out, and met all its targets.**
+
+It had 106 hosts, not the 500 that we had aimed for. Each was a virtual machine with 8 cores, 32 GiB and 20,000 open files. The first watched, the next 7 had a validator each, and 98 had 365 to 455 relays each.
+We gave the validators the 7 fastest of 21 machines in a trial, and gave back 7 slow ones of 113 to stay within the budget. On each host:
 
     sudo tollgate-lab run scenarios/forty-thousand.toml --form live --out /var/tmp/run --one-quiet-epoch \
-        --tune validator.rate_limits.all_port_us_per_s=5000000 --hosts HOST,... --host-index N
+        --tune validator.rate_limits.all_port_us_per_s=16000000 \
+        --tune validator.rate_limits.work_us_per_s=100000 \
+        --tune validator.rate_limits.all_work_us_per_s=8000000 --hosts HOST,... --host-index N
 
-That is 1,564 cores for 26 minutes: 680 core-hours, and 26 for each minute that the hosts take to start. The 500 end first, and can be given back while the first host checks the record.
-The tuning is a precaution. We reckon that serving 40,000 relays' connections takes 1.3 of the 2 cores that the default allows.
+**Those three allowances are 8, 20 and 8 times their defaults.** We raised them so that relays and probers would solve no proofs of work on shared hosts, and validators took none. The defaults have not been tried at this size.
 
-## What breaks next
+| Measure | Result | Target |
+| --- | --- | --- |
+| `payout_wait_p99_s` | 4.14 | 5 |
+| `payout_wait_max_s` | 4.21 | 30 |
+| `validator_rss_gib` | 2.24 | 6 |
+| `cheater_score_ratio` | 0.36 | 1.05 |
+| `honest_pay_share` | 0.997 | 0.99 |
+| `scored_share` | 0.9999 | 0.95 |
+| `host_behind_share`, `host_busy_share`, for the worst host | 0.012, 0.79 | Void above 0.05, 0.95 |
 
-1. **Validators' processors.** With the lab's networking, a validator's host used 0.4 to 0.5 cores at 1,000 relays, 0.6 to 0.9 at 2,300 and 0.7 to 1.1 at 3,500, and about 1.6 times that as probers open their channels. A straight line gives
-   6 to 9 cores at 40,000. Batching should bend it, as the full form carries more channels on 2.7 cores. But if 8 are too few, overload may not clear. A quarter of the scenario with validators of 2 cores would tell.
-2. **The worst of 500 hosts.** The worst of 28 was 90% busy, where 95% is void, and its ordinary threads were kept waiting for up to 3%. On shared machines, we think it likelier than not that one of 500 goes over.
-3. **Lost hosts.** We lost 5 of about 90 machines in the day's rehearsals, 4 of them at once. The run survives that, but its report is then incomplete. It does not survive losing the first host.
-4. **`honest_pay_share`**, if the change for relays with one pull is not enough. Relays that leave before their first score also leave about 0.2% held.
-5. **Paths among 500 hosts**, and the draw at its full size. No rehearsal had over 58 hosts.
+Users got 10.0 Gbps, which is all that they asked for, and 6 transfers in a million failed. No node died by itself. The killed validator answered 39 s after its restart.
+
+| Epoch | Scored; median over link | Payout wait: median, longest | Hosts busy: median, worst | Behind: worst host |
+| --- | --- | --- | --- | --- |
+| 0, joining | None | 2.7 s, 3.0 s | 24%, 46% | 0.1% |
+| 1 | 39,687; 0.19 | 3.3 s, 3.8 s | 63%, 85% | 1.9% |
+| 2, with the leader killed 1 s before its end | 39,822; 0.21 | 3.9 s, 4.2 s | 60%, 80% | 2.3% |
+| 3 | 39,822; 0.25 | 2.9 s, 3.1 s | 59%, 85% | 1.4% |
+| 4, quiet | 39,999; 0.33 | | | |
+
+A validator used 2.4 cores in the judged epochs, and 5.5 at most, for 10 s after the first draw. The lab's networking took 0.4 more. It kept about 13,100 connections, and refused none. The ledger reached 1.6 million channels.
+Other tenants took 6% of the median host's time, and 20% of the worst's. The record came to 6.9 GB, and the first host checked it in about 20 s and 5 GB.
+
+It cost 465 core-hours, of which 71 went on the 283 s that the machines took to start. The two rehearsals cost 27.
+
+Four of our forecasts were wrong, all on the gloomy side: that validators would need 6 to 9 cores, that some host would void the run, that hosts would be lost, and that the check would take 4 minutes and 16 GB.
+But one run on shared machines says little about the second and the third.
+
+## What is left
+
+Nothing broke. These are the nearest things to it, and what the run does not show.
+
+1. **Scores are low for a long time.** `honest_score_p50` was 0.23 and `honest_score_p5` 0.07, because of [the cold start](#the-cold-start). The median was 0.33 after four epochs of probing. So the cheaters' 0.36 is no test of the score:
+   it is 1.6 times the honest median, though the two are not the same statistic. Traffic leans to small links too. The quarter with the smallest earned 1.5 times the mean for each Mbps, and the largest 0.7.
+2. **The payout wait has 0.8 s to spare** with the leader killed, and with no flood.
+3. **Three measures with no target here look poor.** Probes took 14.9 link-seconds an epoch, where `driftway.toml` allows 12. The less busy half of relays had 0.988 of their pay at the end. `ring_net_gain` was 6,837 units, the price of about 7 kB, where `cheaters.toml` allows 0. It counts probes that no report named, and we did not trace them.
+4. **A validator's memory was still growing**, by 0.1 to 0.2 GiB an epoch, after 5 epochs.
+5. **Users' traffic was 1/40 of Driftway's**, and only 2,000 users had the network file. Hosts have not been tried above 107.
