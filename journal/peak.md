@@ -111,3 +111,36 @@ That was too harsh for 32 EPYC cores without IFMA. It opens 3,400 to 3,900 chann
 After the end the generator grew to 17 to 22 cores and starved the validators. We think that this was proof of work: when the log is slow, requests overrun the allowance, and each runtime would solve them on up to 512 threads.
 Members now get one thread on each runtime for it. Validators ask for the same work as before. **We did not confirm that cause, or repeat these runs.**
 Over a quarter of the probes were not made, so the settling block also inserted some 100,000 unused allowances one by one. They are now merged in.
+
+## Driftway whole, on one machine
+
+One run of the unchanged scenario at a2d07cd, on 32 EPYC cores with IFMA. **It failed once the leader was killed, and had not recovered an epoch later.** It would also be void, as the generator fell up to 27 s behind.
+We stopped it 10 minutes after its last epoch, with no report yet, so the promises were not checked.
+
+| Epoch | Receipts | Relays scored | Payout wait: 99%, longest | A validator's memory |
+| --- | ---: | ---: | --- | ---: |
+| 0, not judged | 32 million | 39,826 | 3.9 s, 4.3 s | 1.4 GiB |
+| 1, with the crowd | 35 million | 39,822 | **5.35 s**, 5.8 s | 1.8 GiB |
+| 2, with the leader killed a second before its end | 43 million | 39,826 | **58.6 s, 62.1 s** | 3.1 GiB |
+| 3 | 24 million | **431** | **49.7 s, 50.0 s**, and only 18,684 had been paid when that was printed | 4.1 GiB |
+
+The machine was about 90% busy before any fault: 13 cores for the generator, and 4 for each validator. It was not quiet either. A build of 4 jobs began at about the moment of the kill, and a larger one ran through much of epoch 3, both at low priority.
+
+What one validator and the generator showed:
+
+| | 2 minutes after the kill | 8 minutes after, with the validator back |
+| --- | --- | --- |
+| Transactions queued | 164,000, or 21 s of the log's pace | 4 |
+| Blocks a second, against 10 in calm | 1.3, each taking 0.4 s to execute | 3.4 |
+| Replies a second | 350 answered, 2,050 `NotYet`, 2,150 `Busy`, 1,600 demands for work | 2,450 answered |
+| The generator | 20 cores, 45% of it proof of work | 15 cores, and still 45% |
+
+We see two causes, and have tested neither.
+
+- **In the validator.** Its queues are bounded in bytes, and not in time. The log ran 7,700 transactions a second while only 350 callers were answered, so nearly all had given up before their turn.
+  Only abandoned reads are dropped. Refusing early whatever cannot run before its caller's timeout would keep goodput up.
+- **In the lab.** Once the free allowance is spent, two million users' proofs of work queue for 11 threads. The generator was still solving them minutes after validators had stopped asking, so the cap on those threads may now prolong the stall.
+  Real users have a processor each.
+
+[The 40,000 real relays](forty-thousand.md#the-full-run) came through the same kill in 4.2 s, but with a fortieth of the traffic and three rate limits raised.
+The next run should give the validators machines of their own, and not charge the generator for work that users would do.
