@@ -140,7 +140,7 @@ her session was resumed four times in 25 s, by two first hops in turn, before a 
 
 ## The later sweeps
 
-Each began at seed 0, and was stopped when the code moved on or time ran out. **None reached 10,000, so the goal is still not met.**
+Each began at seed 0, and all but the last were stopped when the code moved on or time ran out. **The goal of none in 10,000 is still not met.**
 
 | Code | Seeds | Failing |
 | --- | ---: | --- |
@@ -149,6 +149,10 @@ Each began at seed 0, and was stopped when the code moved on or time ran out. **
 | aaf2cb7, with the new rules for passes | 738 | None. The same. |
 | 84c06db, with cut records | 4,782 | **6**: `Stall` in 3525, and `Exposure` in 2373, 2783, 2889, 3033 and 4253. Seed 9088 as before. |
 | 89d6223, with the fix below | 879 | None |
+| aa5d91b | 10,000 | **2**: `Stall` in 3525, for 32 s, and in 4445, for 38 s. A seed's longest stall is about 8 s at the 95th percentile, and 11 s at the 99th. |
+
+In 4445 a two-hop user's first hop runs out of money while there is no quorum. Its only other one has 1.6 Mbps and a stampede, and a handshake with an exit through it takes 12 to 20 s.
+Seed 9088 passed in that sweep, but nothing was done for it.
 
 Run by themselves at 84c06db, 4901, 5041, 5440, 5520, 51748 and 53709 all passed. We did not read 3525 beyond its faults: a two-hop user's exit falls to 0.3 Mbps and loses 15% each way during a stampede.
 
