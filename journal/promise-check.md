@@ -205,3 +205,15 @@ It was `surge` as above with no faults, for four epochs, of which three were flo
 Six floods on each side are few, and we do not know whether the attackers send later or the validators read them later. So a wait of about 5 s may be a second too kind.
 
 Neither lab showed the wait of 125 s at this size. Nor did this change alone remove it: [with it the worst was still 124 s](graces-and-views.md#surge), until stale claims were given a place in the staked queue.
+
+## A shorter check of aa5d91b
+
+This is not the round's last check: those who changed the code ran it, with no power cuts and no live scenario. Each was run once.
+
+| Check | Result |
+| --- | --- |
+| Random faults, seeds 7401 to 7403, chosen beforehand | All passed, with 45, 58 and 52 faults |
+| The main job; validators' crashes; one download while three first hops die; cautious exits; a staker who never runs | All passed |
+| `surge`, in the full form on 32 cores | Every target met, and no violation under [the new rule for lost receipts](late-pay.md#the-checkers-lost-receipts). Payouts took at most 4.2 s, and honest pay was 1.000. |
+| The flood | **Failed:** 360,000 receipts a second, but at 3.2 times bare verification, which takes 4.7 µs with IFMA |
+| Against shadowsocks-rust | **[Failed](relay-speed.md#slower-at-aa5d91b-or-another-machine)** |

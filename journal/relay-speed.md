@@ -166,3 +166,16 @@ The last makes the reply 0.2 to 0.4 ms earlier and the first byte no earlier, so
 as before: 57% of the client's samples and 55% of the relay's are in our program, in no one place. Only smaller code helps, and only as far as parity.
 We kept none: every test program would pay for the optimisation, to save a user 0.1 ms. **The first byte stays a few percent behind on loopback, and the CPU is
 nowhere near half.** On a real path shadowsocks pays a round trip for each new connection, and Tollgate does not.
+
+## Slower at aa5d91b, or another machine
+
+Eight runs of the comparison, on an idle machine of 32 EPYC cores with IFMA. The last three were confined to 8 cores.
+
+| Over shadowsocks-rust | Runs |
+| --- | --- |
+| Speed | 0.94, 0.92, 0.88, 0.97, 1.07; 0.96, 0.83, 0.99 |
+| CPU | 1.01, 1.20, 1.15, 1.00, 1.21; 1.16, 1.37, 1.30 |
+| First byte | 1.15, 1.12, 1.26, 1.06, 0.98; 1.18, 1.11, 1.13 |
+
+**The relay is no longer ahead,** where it had 1.19 to 1.58 times the speed. We did not run the earlier build on this machine, so we do not know whether the code or the machine is the cause.
+Two changes since then are on the hot path: the cutting of opening frames into short records, and the note of arrivals in each turn of a connection. Timing 5a3e7b7 against this build, in turns, would tell.
