@@ -206,9 +206,9 @@ Six floods on each side are few, and we do not know whether the attackers send l
 
 Neither lab showed the wait of 125 s at this size. Nor did this change alone remove it: [with it the worst was still 124 s](graces-and-views.md#surge), until stale claims were given a place in the staked queue.
 
-## A shorter check of aa5d91b
+## A shorter check
 
-This is not the round's last check: those who changed the code ran it, with no power cuts and no live scenario. Each was run once.
+The code was aa5d91b. This is not the round's last check: those who changed the code ran it, with no power cuts and no live scenario. Each was run once.
 
 | Check | Result |
 | --- | --- |
