@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 use tollgate_engine::Inbox;
 use tollgate_protocol::ValidatorId;
 
+use crate::sync::batches::ANSWER_BYTES;
 use crate::validator::Validator;
 use crate::wire::message::{CHUNK_BYTES, Fetch, PeerMessage};
 
@@ -72,8 +73,8 @@ pub async fn tick(validator: Arc<Validator>) {
 
 async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
     match want {
-        Fetch::Batches(digest) => validator.mempool.serve(digest, CHUNK_BYTES / 8).await,
-        Fetch::Backlog(digest) => validator.mempool.serve(digest, CHUNK_BYTES * 12).await,
+        Fetch::Batches(digests) => validator.mempool.serve(digests, CHUNK_BYTES / 8).await,
+        Fetch::Backlog(digest) => validator.mempool.serve(vec![digest], ANSWER_BYTES).await,
         Fetch::Manifest => validator.snapshots.serve_manifest(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

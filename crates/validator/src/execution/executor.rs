@@ -175,6 +175,7 @@ impl Cursor<'_> {
         let mut ledger = context.ledger.clone().write_owned().await;
         let began = context.now();
         let height = block.height;
+        let proposer = block.proposer;
         let engine_state = self.log.engine_state();
         let arrivals = payload.batches.iter().map(|entry| mempool.arrived(entry.digest));
         // After a stall, the block that begins a grace may hold nearly all of its claims.
@@ -218,9 +219,8 @@ impl Cursor<'_> {
         admission.refund(digests.clone().zip(paid));
         let replies = admission.claim(digests);
         certifier.certify(&before, checkpoint, outcomes, tree, replies);
-        let expired = mempool.executed(height, &payload.batches);
-        let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
-        drop(admission.claim(lost));
+        let lost = mempool.executed(height, proposer, &payload.batches);
+        drop(admission.claim(lost.into_iter()));
         for event in events {
             self.act_on(event, &ledger, context.now() - began);
         }
@@ -258,7 +258,7 @@ impl Cursor<'_> {
     }
 
     async fn jump(&mut self, manifest: Manifest, (position, catalogue): Loaded) {
-        let Executor { context, snapshots, draws, .. } = self.executor;
+        let Executor { context, mempool, admission, snapshots, draws, .. } = self.executor;
         let Position { engine_state, draw, ledger } = position;
         tracing::info!(height = engine_state.height(), "going on from a peer's snapshot");
         snapshots.adopt(manifest, catalogue).await;
@@ -269,6 +269,7 @@ impl Cursor<'_> {
             "a certified snapshot is of this network, and was later"
         );
         self.unsaved_bytes = 0;
+        drop(admission.claim(mempool.clear().into_iter()));
         self.resume().await;
     }
 

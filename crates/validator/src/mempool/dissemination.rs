@@ -9,6 +9,7 @@
 //! While the log is busy, the checking of receipts is [shared out](super::vouching).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,10 +24,11 @@ use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, cod
 
 use crate::context::Context;
 use crate::mempool::pool::{Pool, Step};
+use crate::mempool::unordered::{self, Unordered};
 use crate::mempool::validity;
 use crate::mempool::vouching::{self, VOUCHED_WITHIN, Vouchers};
-use crate::storage::batches::{BatchStore, Stored};
-use crate::sync::batches::BatchFetcher;
+use crate::storage::batches::BatchStore;
+use crate::sync::batches::{ANSWER_BYTES, BatchFetcher, MAX_WANTED};
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::wire::batch::{Batch, Entry, Payload};
@@ -39,6 +41,9 @@ const BAN_FOR: Duration = Duration::from_secs(60);
 /// The work that a lying leader can cause with one block, before the first invalid batch ends it.
 const UNSOLICITED_AT_ONCE: usize = 8;
 const MAX_UNSOLICITED: usize = 64;
+/// How much of a block may be batches that were executed before. A leader that has just started cannot
+/// know of all those, but a liar would have whole blocks executed, and snapshots taken, at no cost.
+const REPEATED_BYTES: usize = 1 << 20;
 /// 300 receipts, or a millisecond of checking.
 const LEAST_VOUCHED_BYTES: usize = 32 << 10;
 /// From one origin: more than all of Driftway's receipts.
@@ -47,7 +52,13 @@ const BUFFERED_BYTES_PER_S: u32 = 8 << 20;
 /// A batch's transactions, ready for the ledger.
 pub type Transactions = Arc<Vec<Verified<Checked>>>;
 /// Filled by whoever needs it first. `None` is an invalid batch.
-type Checks = Arc<OnceCell<Option<Transactions>>>;
+type Checks = Arc<OnceCell<Option<Valid>>>;
+
+#[derive(Clone)]
+struct Valid {
+    transactions: Transactions,
+    weight: usize,
+}
 
 pub struct Mempool {
     context: Arc<Context>,
@@ -64,6 +75,7 @@ pub struct Mempool {
     origins: Mutex<BTreeMap<ValidatorId, Author>>,
     threads_per_origin: usize,
     buffered: Limit<ValidatorId>,
+    unordered: Mutex<Unordered>,
     /// Woken when this validator's window may have opened.
     room: Notify,
     /// Its watchers are also woken when a write is done.
@@ -101,6 +113,7 @@ impl Mempool {
             origins: Mutex::default(),
             threads_per_origin: context.workers.available_permits().div_ceil(2),
             buffered: Limit::new(BUFFERED_BYTES_PER_S, u32::MAX),
+            unordered: Mutex::new(Unordered::new()),
             room: Notify::new(),
             unwritten: Watch::default(),
             context,
@@ -146,6 +159,8 @@ impl Mempool {
         self.nullifiers.read_ahead(&checked).await;
         // First, so that peers have this word by the time that they have the batch.
         self.vouch(&batch, &checked);
+        let weight = validity::weight(&batch);
+        let valid = Valid { transactions: Arc::new(checked), weight };
         let committee = self.context.committee();
         let now = self.context.now();
         let mut pool = self.pool.lock();
@@ -153,8 +168,8 @@ impl Mempool {
             return;
         }
         let eager = pool.may_hurry(&batch, &committee);
-        pool.insert(&batch, eager, now, Arc::new(Some(Arc::new(checked)).into()));
-        pool.mark(batch.digest, Step::Checked);
+        pool.insert(&batch, eager, now, Arc::new(Some(valid).into()));
+        pool.mark(batch.digest, Step::Checked(weight));
         drop(pool);
         let message = PeerMessage::Batch { eager, bytes: batch.bytes.to_vec() };
         self.context.send(&self.context.peers(), &message);
@@ -170,13 +185,16 @@ impl Mempool {
         let mut pool = self.pool.lock();
         if now < banned_until
             || pool.companion(batch.digest).is_some()
-            || self.store.get(batch.digest).is_some_and(|stored| stored.executed)
+            || self.is_executed(batch.digest)
         {
             return;
         }
         if !Batch::is_live(batch.expires, height + 1) || !pool.accepts(from) {
             drop(pool);
             return self.buffer(batch);
+        }
+        if !self.unordered.lock().admits(from, &batch, now) {
+            return;
         }
         let checks = self.unsolicited.lock().remove(&batch.digest).unwrap_or_default();
         pool.insert(&batch, eager, now, checks.clone());
@@ -192,15 +210,15 @@ impl Mempool {
             let _thread = threads.acquire().await;
             let banned = this.origin(from, |origin| this.context.now() < origin.banned_until);
             if !banned
-                && let Some(checked) =
+                && let Some(Valid { transactions, weight }) =
                     checks.get_or_init(|| this.check(batch, Trust::Unverified)).await
             {
-                if validity::version_needed(checked) > this.context.tip().version {
+                if validity::version_needed(transactions) > this.context.tip().version {
                     // An honest origin has seen the switch a moment sooner, and will offer it again.
                     this.pool.lock().remove(digest);
                     return;
                 }
-                return this.advance(vec![digest], Step::Checked);
+                return this.advance(vec![digest], Step::Checked(*weight));
             }
             this.pool.lock().remove(digest);
             if !banned {
@@ -248,7 +266,7 @@ impl Mempool {
         let mut held = Vec::new();
         let mut missing = Vec::new();
         for digest in digests {
-            let executed = self.store.get(digest).is_some_and(|stored| stored.executed);
+            let executed = self.is_executed(digest);
             match self.pool.lock().is_ready(digest) {
                 Some(true) => held.push(digest),
                 None if executed => held.push(digest),
@@ -281,11 +299,22 @@ impl Mempool {
         }
     }
 
-    /// A batch for a peer, and those after it up to this many bytes.
-    pub async fn serve(&self, digest: Digest, limit: usize) -> Option<Vec<u8>> {
-        let run = self.read(digest, limit).await;
-        let run: Vec<&[u8]> = run.iter().map(|batch| &*batch.bytes).collect();
-        (!run.is_empty()).then(|| codec::encode(&run))
+    /// As many of these batches as fit in an answer, and those after the last up to so many bytes.
+    pub async fn serve(&self, mut digests: Vec<Digest>, following: usize) -> Option<Vec<u8>> {
+        digests.truncate(MAX_WANTED);
+        let store = self.store.clone();
+        let read = move || {
+            let mut run = Vec::new();
+            for (place, digest) in digests.iter().enumerate() {
+                if run.iter().map(Bytes::len).sum::<usize>() < ANSWER_BYTES {
+                    let limit = if place + 1 == digests.len() { following } else { 0 };
+                    run.extend(store.read(*digest, limit).into_iter().map(|batch| batch.bytes));
+                }
+            }
+            let run: Vec<&[u8]> = run.iter().map(|bytes| &**bytes).collect();
+            (!run.is_empty()).then(|| codec::encode(&run))
+        };
+        self.context.host.compute(read).await
     }
 
     /// The batches for a block that follows these.
@@ -294,55 +323,83 @@ impl Mempool {
         let named: BTreeSet<_> =
             payloads.flat_map(|payload| payload.batches).map(|entry| entry.digest).collect();
         let parent = ancestors.last().map_or(self.context.tip().height, |block| block.height);
+        let led = ancestors.iter().rfind(|block| block.proposer == self.context.me);
         let committee = self.context.committee();
-        self.pool.lock().select(parent + 1, &named, &committee)
+        self.pool.lock().select(parent + 1, &named, led.map(|block| block.height), &committee)
     }
 
     /// Waits until every batch that a block names is durable, and says whether it may name them.
     pub async fn secure(&self, block: &Block, payload: &Payload) -> bool {
-        let fits = async |entry: &Entry| {
-            let stored = self.durable(entry.digest, block.proposer).await;
-            stored.size == entry.size && Batch::is_live(stored.expires, block.height)
-        };
-        let valid = async |entry: Entry| {
-            let opened = self.open(entry.digest, block.proposer, Trust::Unverified).await;
-            let Some(checked) = opened else { return false };
-            let needed = validity::version_needed(&checked);
-            self.context.progress.until(|progress| progress.tip.version >= needed).await;
-            true
-        };
-        let verdicts = stream::iter(payload.batches.clone()).map(valid);
-        join_all(payload.batches.iter().map(fits)).await.into_iter().all(|fits| fits)
-            && verdicts.buffer_unordered(UNSOLICITED_AT_ONCE).all(std::future::ready).await
+        if !self.obtain(block, &payload.batches, Trust::Unverified).await {
+            return false;
+        }
+        let open = async |entry: Entry| (entry, self.open(block, entry, Trust::Unverified).await);
+        let mut opened =
+            stream::iter(payload.batches.clone()).map(open).buffer_unordered(UNSOLICITED_AT_ONCE);
+        let mut total = 0;
+        let mut repeated = 0;
+        let mut needed = self.context.tip().version;
+        while let Some((entry, valid)) = opened.next().await {
+            let Some(Valid { transactions, weight }) = valid else { return false };
+            total += weight;
+            if total > Payload::MAX_BYTES {
+                return false;
+            }
+            repeated += if self.is_executed(entry.digest) { weight } else { 0 };
+            if repeated > REPEATED_BYTES {
+                drop(opened);
+                // Others may not know of it, so this is no proof that the block is invalid.
+                return std::future::pending().await;
+            }
+            needed = needed.max(validity::version_needed(&transactions));
+        }
+        self.context.progress.until(|progress| progress.tip.version >= needed).await;
+        true
     }
 
     /// The transactions of a final block's batches, which are durable here on return.
     pub async fn gather(&self, block: &Block, payload: &Payload) -> Vec<Transactions> {
-        let opened = payload
-            .batches
-            .iter()
-            .map(|entry| self.open(entry.digest, block.proposer, Trust::Final));
-        join_all(opened).await.into_iter().flatten().collect()
+        self.obtain(block, &payload.batches, Trust::Final).await;
+        let opened = payload.batches.iter().map(|entry| self.open(block, *entry, Trust::Final));
+        join_all(opened).await.into_iter().flatten().map(|valid| valid.transactions).collect()
     }
 
-    /// Forgets a block's batches, and returns those that have now expired without being ordered.
-    pub fn executed(&self, height: u64, named: &[Entry]) -> Vec<Transactions> {
+    /// Forgets a block's batches. Returns the transactions of this validator's own batches that have now
+    /// expired without being ordered. That a peer's has says nothing, since anyone may copy a transaction.
+    pub fn executed(&self, height: u64, proposer: ValidatorId, named: &[Entry]) -> Vec<Digest> {
         let committee = self.context.committee();
         let expired = {
             let mut pool = self.pool.lock();
+            let mut unordered = self.unordered.lock();
             for entry in named {
                 self.store.mark_executed(entry.digest);
+                if let Some(stored) = self.store.get(entry.digest) {
+                    unordered.refund(entry.digest, stored.expires);
+                }
                 pool.remove(entry.digest);
                 self.unsolicited.lock().remove(&entry.digest);
             }
+            unordered.expire(height);
             pool.retain_peers(&committee);
-            let expired = pool.expire(height);
+            let expired = pool.advance(height, proposer);
             self.context.metrics.pooled_bytes.set(pool.bytes() as i64);
             expired
         };
         self.vouchers.lock().retain_peers(&committee);
         self.room.notify_waiters();
-        expired.iter().filter_map(|checks| checks.get()?.clone()).collect()
+        contents(&expired)
+    }
+
+    /// Forgets every waiting batch, since the blocks that a snapshot skips may have named it. Peers offer
+    /// theirs again. Returns the transactions of this validator's own.
+    pub fn clear(&self) -> Vec<Digest> {
+        let own = self.pool.lock().expire(u64::MAX);
+        self.room.notify_waiters();
+        contents(&own)
+    }
+
+    fn is_executed(&self, digest: Digest) -> bool {
+        self.store.get(digest).is_some_and(|stored| stored.executed)
     }
 
     async fn read(&self, digest: Digest, limit: usize) -> Vec<Batch> {
@@ -367,7 +424,7 @@ impl Mempool {
     /// would have to fetch all that came while it was catching up, and might never finish.
     fn buffer(&self, batch: Batch) {
         let status = self.context.engine.status();
-        let size = batch.bytes.len();
+        let size = unordered::stored_bytes(&batch);
         let waiting = self
             .unwritten
             .read(|batches| batches.iter().map(|batch| batch.bytes.len()).sum::<usize>());
@@ -395,14 +452,9 @@ impl Mempool {
         with(self.origins.lock().entry(id).or_insert_with(new))
     }
 
-    /// A batch that a block names, once it is durable, unless it is invalid.
-    async fn open(
-        &self,
-        digest: Digest,
-        proposer: ValidatorId,
-        trust: Trust,
-    ) -> Option<Transactions> {
-        self.durable(digest, proposer).await;
+    /// A batch that a block names, and that has been [obtained](Self::obtain), unless it is invalid.
+    async fn open(&self, block: &Block, entry: Entry, trust: Trust) -> Option<Valid> {
+        let digest = entry.digest;
         let pooled = self.pool.lock().companion(digest).cloned();
         let checks = pooled.unwrap_or_else(|| {
             let mut unsolicited = self.unsolicited.lock();
@@ -412,10 +464,11 @@ impl Mempool {
             unsolicited.entry(digest).or_default().clone()
         });
         let check = async || loop {
-            match self.read(digest, 0).await.pop() {
-                Some(batch) => return self.check(batch, trust).await,
-                None => self.durable(digest, proposer).await,
-            };
+            if let Some(batch) = self.read(digest, 0).await.pop() {
+                return self.check(batch, trust).await;
+            }
+            // Its record is damaged. The same digest is the same batch, so it still fits.
+            self.obtain(block, &[entry], Trust::Final).await;
         };
         checks.get_or_init(check).await.clone()
     }
@@ -440,25 +493,28 @@ impl Mempool {
         self.awaited.lock().remove(&digest);
     }
 
-    async fn check(&self, batch: Batch, trust: Trust) -> Option<Transactions> {
+    async fn check(&self, batch: Batch, trust: Trust) -> Option<Valid> {
         let _worker = self.context.workers.acquire().await;
         let committee = self.context.committee();
         let is_vouched = self.vouchers.lock().is_vouched(batch.digest, &committee);
         let network = self.context.network.clone();
         let copy = batch.clone();
-        let check = move || match trust {
-            Trust::Unverified if is_vouched => validity::check_vouched(&network, &copy),
-            Trust::Unverified => validity::check(&network, &copy),
-            Trust::Final => Some(Transaction::check_prevalidated(&network, copy.transactions())),
+        let check = move || {
+            let checked = match trust {
+                Trust::Unverified if is_vouched => validity::check_vouched(&network, &copy)?,
+                Trust::Unverified => validity::check(&network, &copy)?,
+                Trust::Final => Transaction::check_prevalidated(&network, copy.transactions()),
+            };
+            Some((checked, validity::weight(&copy)))
         };
-        let checked = self.context.host.compute(check).await?;
+        let (checked, weight) = self.context.host.compute(check).await?;
         match trust {
             Trust::Unverified if is_vouched => _ = self.context.metrics.vouched_batches.inc(),
             Trust::Unverified => self.vouch(&batch, &checked),
             Trust::Final => {}
         }
         self.nullifiers.read_ahead(&checked).await;
-        Some(Arc::new(checked))
+        Some(Valid { transactions: Arc::new(checked), weight })
     }
 
     /// Vouches for a batch whose receipts were all checked here, if none was forged and they are enough
@@ -469,31 +525,63 @@ impl Mempool {
         }
     }
 
-    async fn durable(&self, digest: Digest, proposer: ValidatorId) -> Stored {
-        let obtain = async {
-            let batch = self.obtain(digest, proposer).await;
-            self.unwritten.update(|unwritten| unwritten.push(batch));
-            std::future::pending().await
+    /// Waits until these batches of a block are durable, unless one turns out not to be what the block
+    /// may name. That is found before it is written.
+    async fn obtain(&self, block: &Block, entries: &[Entry], trust: Trust) -> bool {
+        let is_final = matches!(trust, Trust::Final);
+        let fits = |entry: &Entry, size, expires| {
+            is_final || (size == entry.size && Batch::is_live(expires, block.height))
         };
+        let verdict = |_: &Vec<Batch>| {
+            let mut all_fit = true;
+            for entry in entries {
+                let stored = self.store.get(entry.digest)?;
+                all_fit &= fits(entry, stored.size, stored.expires);
+            }
+            Some(all_fit)
+        };
+        let fetch = async {
+            let mut missing =
+                BTreeMap::from_iter(entries.iter().map(|entry| (entry.digest, *entry)));
+            // Only the leader surely has a proposal's batches. A quorum has a final block's.
+            let first = (!is_final).then_some(block.proposer);
+            // No message is on its way with an old block's batches.
+            let mut wait = !self.context.is_behind();
+            loop {
+                if std::mem::replace(&mut wait, true) {
+                    self.context.host.sleep(ARRIVAL_WAIT).await;
+                }
+                let mut wanted = Vec::from_iter(entries.iter().map(|entry| entry.digest));
+                wanted.retain(|digest| {
+                    missing.contains_key(digest)
+                        && !self.pool.lock().is_being_written(*digest)
+                        && self.store.get(*digest).is_none()
+                });
+                let mut fetched = pin!(self.fetcher.fetch(wanted, first).await);
+                while let Some(batch) = fetched.next().await {
+                    let Some(entry) = missing.remove(&batch.digest) else { continue };
+                    if !fits(&entry, batch.entry().size, batch.expires) {
+                        return Some(false);
+                    }
+                    let now = self.context.now();
+                    if !is_final && !self.unordered.lock().admits(block.proposer, &batch, now) {
+                        return None;
+                    }
+                    self.unwritten.update(|unwritten| unwritten.push(batch));
+                }
+            }
+        };
+        // If the leader has wasted too much of this disk, the rest must come from their origins.
         tokio::select! {
             biased;
-            stored = self.unwritten.find(|_| self.store.get(digest)) => stored,
-            never = obtain => never,
+            all_fit = self.unwritten.find(verdict) => all_fit,
+            Some(all_fit) = fetch => all_fit,
         }
     }
+}
 
-    async fn obtain(&self, digest: Digest, proposer: ValidatorId) -> Batch {
-        // No message is on its way with an old block's batches.
-        let mut wait = !self.context.is_behind();
-        loop {
-            if std::mem::replace(&mut wait, true) {
-                self.context.host.sleep(ARRIVAL_WAIT).await;
-            }
-            if !self.pool.lock().is_being_written(digest)
-                && let Some(batch) = self.fetcher.fetch(digest, proposer).await
-            {
-                return batch;
-            }
-        }
-    }
+/// The digests of these batches' transactions.
+fn contents(batches: &[Checks]) -> Vec<Digest> {
+    let valid = batches.iter().filter_map(|checks| checks.get()?.as_ref());
+    valid.flat_map(|valid| valid.transactions.iter().map(|checked| checked.digest)).collect()
 }

@@ -4,5 +4,6 @@
 pub mod dissemination;
 pub mod pool;
 mod recent;
+mod unordered;
 pub mod validity;
 mod vouching;

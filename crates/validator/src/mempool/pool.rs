@@ -3,6 +3,11 @@
 //! A leader names a batch only once a quorum has it checked and on disk, so that its block is never
 //! held up. An *eager* batch skips that wait: it is small and had an idle link to itself, so it
 //! arrives before any block that names it.
+//!
+//! Both rest on the origin's word. A liar can keep a batch from a voter whose vote is needed, and
+//! nobody can tell that from a voter that lies. So each peer's batches get a limited *share* of this
+//! validator's blocks, which is cut when its proposal fails and grows when one succeeds (AIMD). It
+//! settles at what voters can fetch in time. A leader's own batches need no share.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +32,11 @@ const EAGER_BYTES: usize = 32 << 10;
 const SLACK: usize = 3;
 const AVAILABLE_WITHIN: Duration = Duration::from_secs(1);
 const OFFER_EVERY: Duration = Duration::from_secs(1);
+/// Three failures take a whole block's share down to one eager batch.
+const SHARE_CUT: usize = 8;
+const SHARE_GROWTH_BYTES: usize = Batch::TARGET_BYTES / 2;
+/// An honest origin's batch is executed within so many blocks of its origin's next turn to lead.
+const PIPELINE_BLOCKS: u64 = 8;
 
 /// Each batch comes with a `T`, which is given back when a block names it.
 pub struct Pool<T> {
@@ -38,13 +48,22 @@ pub struct Pool<T> {
     /// For a transaction, the first waiting batch that holds it.
     carriers: BTreeMap<Digest, Digest>,
     arrivals: u64,
+    /// The last block that was executed.
+    height: u64,
+    /// How much of a block each peer's batches may weigh.
+    share: usize,
+    /// This validator's last proposal.
+    proposed: Option<Proposed>,
+    /// Its last block that was executed.
+    led: u64,
 }
 
 /// What a batch needs here before it is ready to be named, in either order.
 #[derive(Clone, Copy)]
 pub enum Step {
     Durable,
-    Checked,
+    /// It is valid, and has this [weight](super::validity::weight).
+    Checked(usize),
 }
 
 struct Pending<T> {
@@ -53,12 +72,22 @@ struct Pending<T> {
     expires: u64,
     eager: bool,
     durable: bool,
-    checked: bool,
+    /// Known once it is checked.
+    weight: Option<usize>,
+    /// The peers that say that they have it.
+    holders: BTreeSet<ValidatorId>,
     arrival: u64,
+    arrival_height: u64,
     arrived: Duration,
     offered: Duration,
     contents: Vec<Digest>,
     companion: T,
+}
+
+struct Proposed {
+    height: u64,
+    /// It named no peer's batch, so none is to blame if it failed.
+    is_harmless: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,7 +102,18 @@ impl<T> Pool<T> {
         let loads = Default::default();
         let holdings = Default::default();
         let carriers = Default::default();
-        Self { me, pending, loads, holdings, carriers, arrivals: 0 }
+        Self {
+            me,
+            pending,
+            loads,
+            holdings,
+            carriers,
+            arrivals: 0,
+            height: 0,
+            share: Payload::MAX_BYTES,
+            proposed: None,
+            led: 0,
+        }
     }
 
     /// Whether this validator may seal another batch.
@@ -113,7 +153,8 @@ impl<T> Pool<T> {
             self.carriers.entry(*transaction).or_insert(batch.digest);
         }
         let durable = false;
-        let checked = false;
+        let holders = self.holdings.iter().filter(|(_, held)| held.contains(batch.digest));
+        let holders = holders.map(|(peer, _)| *peer).collect();
         let arrived = now;
         let offered = now;
         let pending = Pending {
@@ -122,8 +163,10 @@ impl<T> Pool<T> {
             expires,
             eager,
             durable,
-            checked,
+            weight: None,
+            holders,
             arrival,
+            arrival_height: self.height,
             arrived,
             offered,
             contents,
@@ -146,11 +189,14 @@ impl<T> Pool<T> {
     /// Whether a waiting batch will get into the log. One that a quorum holds surely will, even while it waits
     /// to be checked here, since an honest peer has found it valid. Another that has only just come may be a
     /// liar's bait, and is relied on only while the log is so busy that its transactions would be waiting anyway.
+    /// Nor is any relied on for longer than an honest origin's would wait, since a liar's may be far beyond its share.
     pub fn is_reliable(&self, batch: Digest, committee: &Committee, now: Duration) -> bool {
         self.pending.get(&batch).is_some_and(|pending| {
-            (pending.eager && pending.is_ready())
-                || self.is_available(batch, committee)
-                || (now < pending.arrived + AVAILABLE_WITHIN && self.is_busy())
+            let due = pending.arrival_height + committee.members().len() as u64 + PIPELINE_BLOCKS;
+            self.height <= due
+                && ((pending.eager && pending.is_ready())
+                    || self.is_available(pending, committee)
+                    || (now < pending.arrived + AVAILABLE_WITHIN && self.is_busy()))
         })
     }
 
@@ -177,7 +223,7 @@ impl<T> Pool<T> {
         self.pending.get_mut(&digest).is_some_and(|pending| {
             match step {
                 Step::Durable => pending.durable = true,
-                Step::Checked => pending.checked = true,
+                Step::Checked(weight) => pending.weight = Some(weight),
             }
             pending.is_ready() && !pending.eager
         })
@@ -185,42 +231,59 @@ impl<T> Pool<T> {
 
     /// A peer says that the batch is on its disk.
     pub fn mark_held(&mut self, peer: ValidatorId, digest: Digest) {
-        self.holdings.entry(peer).or_default().insert(digest);
+        match self.pending.get_mut(&digest) {
+            Some(pending) => _ = pending.holders.insert(peer),
+            None => self.holdings.entry(peer).or_default().insert(digest),
+        }
     }
 
-    /// What a block at this height should name, given what its ancestors do. If not everything
-    /// fits, origins take turns, so no validator's batches can crowd out another's.
+    /// What a block at this height should name, given what its ancestors do, and the last of them that
+    /// this validator led. If not everything fits, origins take turns, so no validator's batches can
+    /// crowd out another's.
     pub fn select(
-        &self,
+        &mut self,
         height: u64,
         named: &BTreeSet<Digest>,
+        led: Option<u64>,
         committee: &Committee,
     ) -> Vec<Entry> {
+        // An idle leader asks many times for one block.
+        let is_asked_again =
+            |proposed: &Proposed| proposed.is_harmless && proposed.height == height;
+        if let Some(proposed) = self.proposed.take().filter(|proposed| !is_asked_again(proposed)) {
+            self.share = match proposed.is_harmless || led.unwrap_or(self.led) >= proposed.height {
+                true => (self.share + SHARE_GROWTH_BYTES).min(Payload::MAX_BYTES),
+                false => self.share / SHARE_CUT,
+            };
+        }
         let mut ready: Vec<_> = (self.pending.iter())
             .filter(|(digest, pending)| pending.is_ready() && !named.contains(digest))
             .filter(|(_, pending)| Batch::is_live(pending.expires, height))
-            .filter(|(digest, pending)| pending.eager || self.is_available(**digest, committee))
-            .map(|(digest, pending)| {
-                (0, pending.arrival, pending.origin, Entry { digest: *digest, size: pending.size })
-            })
+            .filter(|(_, pending)| pending.eager || self.is_available(pending, committee))
             .collect();
-        ready.sort_unstable_by_key(|(_, arrival, ..)| *arrival);
+        ready.sort_unstable_by_key(|(_, pending)| pending.arrival);
         let mut served = BTreeMap::<ValidatorId, usize>::new();
-        for (turn, _, origin, entry) in &mut ready {
-            let served = served.entry(*origin).or_default();
-            *turn = *served;
-            *served += entry.size as usize;
+        let mut turns = Vec::new();
+        let mut is_harmless = true;
+        for (digest, pending) in ready {
+            let weight = pending.weight.expect("a ready batch has been checked");
+            let served = served.entry(pending.origin).or_default();
+            *served += weight;
+            if pending.origin == self.me || *served <= self.share {
+                is_harmless &= pending.origin == self.me;
+                turns.push((*served, weight, Entry { digest: *digest, size: pending.size }));
+            }
         }
-        ready.sort_by_key(|(turn, ..)| *turn);
+        turns.sort_by_key(|(turn, ..)| *turn);
         let mut room = Payload::MAX_BYTES;
-        let fits =
-            |entry: &Entry| room.checked_sub(entry.size as usize).map(|left| room = left).is_some();
-        ready
-            .into_iter()
-            .map(|(.., entry)| entry)
-            .take(Payload::MAX_BATCHES)
-            .take_while(fits)
-            .collect()
+        let mut entries = Vec::new();
+        for (_, weight, entry) in turns.into_iter().take(Payload::MAX_BATCHES) {
+            let Some(left) = room.checked_sub(weight) else { break };
+            room = left;
+            entries.push(entry);
+        }
+        self.proposed = Some(Proposed { height, is_harmless });
+        entries
     }
 
     /// This validator's batches that have waited so long that a message may have been lost.
@@ -253,11 +316,23 @@ impl<T> Pool<T> {
         Some(companion)
     }
 
-    /// Drops what no block above this height can name.
+    /// Takes note of an executed block, and drops what no later one can name. Returns this validator's own.
+    pub fn advance(&mut self, height: u64, proposer: ValidatorId) -> Vec<T> {
+        self.height = height;
+        if proposer == self.me {
+            self.led = height;
+        }
+        self.expire(height)
+    }
+
+    /// Drops what no block above this height can name. Returns this validator's own.
     pub fn expire(&mut self, height: u64) -> Vec<T> {
         let dead = self.pending.iter().filter(|(_, pending)| pending.expires <= height);
-        let dead: Vec<_> = dead.map(|(digest, _)| *digest).collect();
-        dead.into_iter().filter_map(|digest| self.remove(digest)).collect()
+        let dead: Vec<_> = dead.map(|(digest, pending)| (*digest, pending.origin)).collect();
+        let me = self.me;
+        dead.into_iter()
+            .filter_map(|(digest, origin)| self.remove(digest).filter(|_| origin == me))
+            .collect()
     }
 
     /// Forgets the word of validators that have gone.
@@ -279,24 +354,21 @@ impl<T> Pool<T> {
 
     fn unavailable_bytes(&self, committee: &Committee) -> usize {
         let own =
-            self.pending.iter().filter(|(_, pending)| pending.origin == self.me && !pending.eager);
-        own.filter(|(digest, _)| !self.is_available(**digest, committee))
-            .map(|(_, pending)| pending.size as usize)
+            self.pending.values().filter(|pending| pending.origin == self.me && !pending.eager);
+        own.filter(|pending| !self.is_available(pending, committee))
+            .map(|pending| pending.size as usize)
             .sum()
     }
 
-    fn is_available(&self, digest: Digest, committee: &Committee) -> bool {
-        let holds = |member: &&ValidatorId| {
-            **member == self.me
-                || self.holdings.get(member).is_some_and(|held| held.contains(digest))
-        };
+    fn is_available(&self, pending: &Pending<T>, committee: &Committee) -> bool {
+        let holds = |member: &&ValidatorId| **member == self.me || pending.holders.contains(member);
         committee.members().iter().filter(holds).count() >= committee.quorum()
     }
 }
 
 impl<T> Pending<T> {
     fn is_ready(&self) -> bool {
-        self.durable && self.checked
+        self.durable && self.weight.is_some()
     }
 }
 
@@ -326,13 +398,14 @@ mod tests {
             }
             self.pool.insert(&batch, eager, Duration::ZERO, ());
             self.pool.mark(batch.digest, Step::Durable);
-            self.pool.mark(batch.digest, Step::Checked);
+            self.pool.mark(batch.digest, Step::Checked(batch.bytes.len()));
             batch.digest
         }
 
-        fn select(&self, height: u64, named: &[Digest]) -> Vec<Digest> {
-            let entries =
-                self.pool.select(height, &named.iter().copied().collect(), &self.committee);
+        /// After a proposal of its own that succeeded.
+        fn select(&mut self, height: u64, named: &[Digest]) -> Vec<Digest> {
+            let named = named.iter().copied().collect();
+            let entries = self.pool.select(height, &named, Some(height), &self.committee);
             entries.iter().map(|entry| entry.digest).collect()
         }
     }
@@ -385,6 +458,39 @@ mod tests {
         table.pool.mark_held(table.ids[1], batch.digest);
         assert!(table.pool.is_reliable(batch.digest, &table.committee, late));
         assert_eq!(table.select(1, &[]), [], "it names nothing that it has not checked");
+    }
+
+    #[test]
+    fn a_batch_that_is_passed_over_for_a_whole_round_of_leaders_is_no_longer_relied_on() {
+        let mut table = Table::new();
+        let bait = table.add(3, 100, true, &[]);
+        let mut is_reliable_at = |height| {
+            table.pool.advance(height, table.ids[1]);
+            table.pool.is_reliable(bait, &table.committee, Duration::ZERO)
+        };
+        assert_eq!([4, 20].map(&mut is_reliable_at), [true, false]);
+    }
+
+    #[test]
+    fn a_share_that_failures_have_cut_to_nothing_keeps_no_own_batch_out_and_grows_again() {
+        let mut table = Table::new();
+        let own = table.add(0, 500_000, false, &[1, 2]);
+        let peers = table.add(1, 500_000, false, &[1, 2]);
+        for _ in 0..20 {
+            table.pool.select(1, &BTreeSet::new(), None, &table.committee);
+        }
+        assert_eq!(table.select(1, &[]), [own]);
+        assert!((2..8).any(|height| table.select(height, &[own]) == [peers]));
+    }
+
+    #[test]
+    fn a_peers_word_for_a_waiting_batch_outlasts_whatever_else_it_is_made_to_say() {
+        let mut table = Table::new();
+        let batch = table.add(1, 100_000, false, &[1, 2]);
+        for number in 0..10_000 {
+            table.pool.mark_held(table.ids[2], Digest::of("test", &number));
+        }
+        assert_eq!(table.select(1, &[]), [batch]);
     }
 
     #[test]

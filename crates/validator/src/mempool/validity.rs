@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{Action, Checked, Network, Query, Transaction, Verified, Version};
 
-use crate::wire::batch::Batch;
+use crate::wire::batch::{Batch, Payload};
 
 /// A batch of this cost takes about as long to check as a full one of receipts.
 pub const BATCH_COST_US: u64 = 18_000;
@@ -33,6 +33,14 @@ fn check_with(
     }
     let checked = check(network, transactions);
     checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
+}
+
+/// How much of a block's [room](Payload::MAX_BYTES) a batch takes: its length, or that of as many
+/// receipts as are the same work, if that is more.
+pub fn weight(batch: &Batch) -> usize {
+    let cost_us: u64 = batch.transactions().iter().map(cost_us).sum();
+    let work = cost_us * Batch::TARGET_BYTES as u64 / BATCH_COST_US;
+    (work.min(Payload::MAX_BYTES as u64) as usize).max(batch.bytes.len())
 }
 
 /// The version that must be in force before these transactions may enter the log.

@@ -1,4 +1,5 @@
-//! Fetching a batch that a block names, and that never came from its origin.
+//! Fetching the batches that a block names, and that never came from their origins. However many
+//! they are, all are asked for at once.
 //!
 //! A peer answers with the batches that it stored next as well, since blocks name them in about that
 //! order. A validator that is far behind goes on reading that peer's store, some way ahead of the
@@ -9,15 +10,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollgate_protocol::{Digest, ValidatorId, codec};
 
 use crate::context::Context;
 use crate::sync::peers::Peers;
-use crate::wire::batch::Batch;
-use crate::wire::message::Fetch;
+use crate::wire::batch::{Batch, Payload};
+use crate::wire::message::{CHUNK_BYTES, Fetch};
+
+/// An answer ends with the batch that makes it this long.
+pub const ANSWER_BYTES: usize = 12 * CHUNK_BYTES;
+/// The most batches that one request names.
+pub const MAX_WANTED: usize = Payload::MAX_BATCHES.div_ceil(FETCHES_AT_ONCE as usize);
 
 /// How long one peer gets before the next is asked as well.
 const HEDGE: Duration = Duration::from_millis(700);
@@ -53,53 +59,58 @@ impl BatchFetcher {
         Arc::new(Self { context, peers, turns, lookahead })
     }
 
-    /// Asks the leader that named the batch, and then everyone else.
-    pub async fn fetch(self: &Arc<Self>, digest: Digest, proposer: ValidatorId) -> Option<Batch> {
-        let at_hand = || self.lookahead.lock().take(digest);
-        let (want, turns, hedge) = match self.context.is_behind() {
-            true => (Fetch::Backlog(digest), FETCHES_AT_ONCE, 3 * HEDGE),
-            false => (Fetch::Batches(digest), 1, HEDGE),
-        };
-        let batch = match at_hand() {
-            Some(batch) => batch,
-            None => {
-                let _turn = self.turns.acquire_many(turns).await;
-                match at_hand() {
-                    Some(batch) => batch,
-                    None => self.ask_around(want, digest, proposer, hedge).await?,
-                }
-            }
-        };
+    /// Those of the batches that any peer sends, in any order. `first` is asked before the others.
+    pub async fn fetch(
+        self: &Arc<Self>,
+        mut wanted: Vec<Digest>,
+        first: Option<ValidatorId>,
+    ) -> impl Stream<Item = Batch> {
+        let mut found = self.lookahead.lock().take_all(&mut wanted);
+        if !wanted.is_empty() && self.context.is_behind() {
+            found.extend(self.ask_around(vec![wanted.remove(0)], first, true).await);
+        }
+        let mut requests = vec![Vec::new(); wanted.len().min(FETCHES_AT_ONCE as usize)];
+        for (place, digest) in wanted.into_iter().enumerate() {
+            requests[place % FETCHES_AT_ONCE as usize].push(digest);
+        }
+        let asked = FuturesUnordered::new();
+        for request in requests {
+            asked.push(self.ask_around(request, first, false));
+        }
         self.follow_trail();
-        Some(batch)
+        stream::iter(found).chain(asked.flat_map(stream::iter))
     }
 
+    /// Asks each peer in turn for what is still wanted.
     async fn ask_around(
         &self,
-        want: Fetch,
-        digest: Digest,
-        proposer: ValidatorId,
-        hedge: Duration,
-    ) -> Option<Batch> {
-        self.context.metrics.fetched_batches.inc();
+        mut wanted: Vec<Digest>,
+        first: Option<ValidatorId>,
+        is_backlog: bool,
+    ) -> Vec<Batch> {
+        let (turns, hedge) = if is_backlog { (FETCHES_AT_ONCE, 3 * HEDGE) } else { (1, HEDGE) };
+        let _turn = self.turns.acquire_many(turns).await;
+        let mut found = self.lookahead.lock().take_all(&mut wanted);
+        self.context.metrics.fetched_batches.inc_by(wanted.len() as u64);
         let mut peers = self.peers.shuffled();
-        peers.sort_by_key(|peer| *peer != proposer);
+        peers.sort_by_key(|peer| Some(*peer) != first);
         let mut untried = peers.into_iter();
         let mut asked = FuturesUnordered::new();
-        loop {
-            asked.extend(
-                untried
-                    .next()
-                    .map(|peer| self.peers.ask(peer, want).map(move |answer| (peer, answer))),
-            );
+        while !wanted.is_empty() {
+            if let Some(peer) = untried.next() {
+                let want = match is_backlog {
+                    true => Fetch::Backlog(wanted[0]),
+                    false => Fetch::Batches(wanted.clone()),
+                };
+                asked.push(self.peers.ask(peer, want).map(move |answer| (peer, answer)));
+            }
             let Some(answer) = self.context.host.within(hedge, asked.next()).await else {
                 continue;
             };
-            let (peer, answer) = answer?;
-            if let Some(batch) = self.lookahead.lock().add(peer, digest, answer) {
-                return Some(batch);
-            }
+            let Some((peer, answer)) = answer else { break };
+            found.extend(self.lookahead.lock().add(peer, &mut wanted, answer));
         }
+        found
     }
 
     /// Asks for what comes next, in the background, unless enough is waiting to be used. A peer
@@ -111,7 +122,7 @@ impl BatchFetcher {
             let turn = this.turns.acquire_many(FETCHES_AT_ONCE).await;
             let answer = this.peers.ask(peer, Fetch::Backlog(last));
             let answer = this.context.host.within(3 * HEDGE, answer).await.flatten();
-            this.lookahead.lock().add(peer, last, answer);
+            this.lookahead.lock().add(peer, &mut vec![last], answer);
             drop(turn);
             this.follow_trail();
         });
@@ -128,19 +139,38 @@ impl Lookahead {
         Some(batch.clone())
     }
 
+    /// Moves those that are at hand out of `wanted`.
+    fn take_all(&mut self, wanted: &mut Vec<Digest>) -> Vec<Batch> {
+        let found = wanted.iter().filter_map(|digest| self.take(*digest)).collect();
+        wanted.retain(|digest| !self.batches.contains_key(digest));
+        found
+    }
+
     fn take_trail(&mut self) -> Option<(ValidatorId, Digest)> {
         self.trail.take_if(|_| self.come - self.used < LOOKAHEAD_BYTES / 2)
     }
 
-    /// Returns the first batch of a peer's answer, if it is the one wanted, and keeps the others.
-    fn add(&mut self, peer: ValidatorId, wanted: Digest, answer: Option<Vec<u8>>) -> Option<Batch> {
-        let run: Vec<Vec<u8>> = answer.and_then(|bytes| codec::decode(&bytes, bytes.len()).ok())?;
-        let mut run = run.into_iter().filter_map(|bytes| Batch::parse(bytes.into()));
-        let first = run.next().filter(|batch| batch.digest == wanted)?;
-        for batch in run {
-            if !self.batches.contains_key(&batch.digest) {
+    /// Moves what a peer's answer has out of `wanted`, and keeps the batches that follow those.
+    fn add(
+        &mut self,
+        peer: ValidatorId,
+        wanted: &mut Vec<Digest>,
+        answer: Option<Vec<u8>>,
+    ) -> Vec<Batch> {
+        let answer = answer.unwrap_or_default();
+        // A short answer is the end of the peer's store, or a liar's way to be asked for ever.
+        let goes_on = answer.len() >= ANSWER_BYTES / 3;
+        let run: Vec<Vec<u8>> = codec::decode(&answer, answer.len()).unwrap_or_default();
+        let mut found = Vec::new();
+        for batch in run.into_iter().filter_map(|bytes| Batch::parse(bytes.into())) {
+            if let Some(place) = wanted.iter().position(|digest| *digest == batch.digest) {
+                wanted.remove(place);
+                found.push(batch);
+            } else if !found.is_empty() && !self.batches.contains_key(&batch.digest) {
                 self.come += batch.bytes.len() as u64 + Self::OVERHEAD_BYTES;
-                self.trail = Some((peer, batch.digest));
+                if goes_on {
+                    self.trail = Some((peer, batch.digest));
+                }
                 self.oldest_first.push_back((batch.digest, self.come));
                 self.batches.insert(batch.digest, (batch, self.come));
             }
@@ -149,7 +179,7 @@ impl Lookahead {
         while let Some((oldest, _)) = self.oldest_first.pop_front_if(is_old) {
             self.batches.remove(&oldest);
         }
-        Some(first)
+        found
     }
 }
 
@@ -167,11 +197,14 @@ mod tests {
             Some(codec::encode(&Vec::from_iter(run.map(|batch| &*batch.bytes))))
         };
         let mut lookahead = Lookahead::default();
-        assert!(lookahead.add(peer, store[1].digest, answer(store[0].digest)).is_none());
-        assert!(lookahead.add(peer, store[0].digest, answer(store[0].digest)).is_some());
+        let add = |lookahead: &mut Lookahead, wanted, sent| {
+            lookahead.add(peer, &mut vec![wanted], answer(sent)).len()
+        };
+        assert_eq!(add(&mut lookahead, store[9].digest, store[0].digest), 0);
+        assert_eq!(add(&mut lookahead, store[0].digest, store[0].digest), 1);
         for batch in &store[1..] {
             while let Some((_, last)) = lookahead.take_trail() {
-                lookahead.add(peer, last, answer(last));
+                add(&mut lookahead, last, last);
             }
             assert!(lookahead.take(batch.digest).is_some());
             assert!(lookahead.batches.len() as u64 <= LOOKAHEAD_BYTES / 500_000 + 1);

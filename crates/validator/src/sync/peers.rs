@@ -96,7 +96,7 @@ impl Peers {
         let mut peers = self.shuffled();
         self.put_laggards_last(&mut peers);
         for peer in peers {
-            match self.ask_chunk(peer, want).await.and_then(&check) {
+            match self.ask_chunk(peer, want.clone()).await.and_then(&check) {
                 Some(checked) => return Some(checked),
                 None => self.note_pace(peer, TIMEOUT),
             }

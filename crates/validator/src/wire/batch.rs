@@ -4,6 +4,8 @@
 //! batch can be named by blocks up to its `expires`, so whoever voted for such a block knows how
 //! long to keep it without remembering the vote.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
 use tollgate_engine::MAX_PAYLOAD_BYTES;
@@ -121,8 +123,9 @@ impl Batch {
 
 impl Payload {
     /// The most batches in a block.
-    pub const MAX_BATCHES: usize = 4096;
-    /// The most that a block's batches weigh together: 160,000 receipts.
+    pub const MAX_BATCHES: usize = 1024;
+    /// The most that a block's batches weigh together: 160,000 receipts. A batch that is more work
+    /// than its length in receipts weighs as much as that work would.
     pub const MAX_BYTES: usize = 16 << 20;
 
     /// Nothing at all for an idle block, which is how the engine knows one.
@@ -137,10 +140,14 @@ impl Payload {
         }
         let (version, payload): (u8, Self) = codec::decode(bytes, MAX_PAYLOAD_BYTES).ok()?;
         let fits = payload.batches.len() <= Self::MAX_BATCHES && payload.size() <= Self::MAX_BYTES;
-        (version == VERSION && fits).then_some(payload)
+        let mut named = BTreeSet::new();
+        (version == VERSION
+            && fits
+            && payload.batches.iter().all(|entry| named.insert(entry.digest)))
+        .then_some(payload)
     }
 
-    /// What its batches weigh together.
+    /// The length of its batches together.
     pub fn size(&self) -> usize {
         self.batches.iter().map(|entry| entry.size as usize).sum()
     }
@@ -173,7 +180,8 @@ mod tests {
     #[test]
     fn a_block_that_names_too_much_is_refused_before_anything_is_fetched() {
         let named = |count| {
-            let batches = vec![Entry { digest: Digest::ZERO, size: 1 << 20 }; count];
+            let entry = |number| Entry { digest: Digest([number; 32]), size: 1 << 20 };
+            let batches = (0..count).map(entry).collect();
             Payload::decode(&Payload { batches, ..Payload::default() }.encode())
         };
         assert!(named(16).is_some());

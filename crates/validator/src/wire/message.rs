@@ -6,7 +6,7 @@ use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Digest, Epoch};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// Snapshots and epochs travel in pieces of this size, between which votes can pass.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -34,12 +34,12 @@ pub enum PeerMessage {
 }
 
 /// What one validator can fetch from another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Fetch {
-    /// A list of batches: this one, and a few that were stored after it.
-    Batches(Digest),
-    /// The same with many more, for a validator that is far behind.
+    /// A list of batches: as many of these as fit in an answer, and a few that were stored after the last.
+    Batches(Vec<Digest>),
+    /// This batch and many that were stored after it, for a validator that is far behind.
     Backlog(Digest),
     /// The manifest of the newest certified snapshot.
     Manifest,

@@ -1,0 +1,82 @@
+//! How much each peer can have written to this disk that the log never uses. It does no I/O.
+//!
+//! A batch is charged before it is written, to whoever sent it or proposed it, and refunded when it is
+//! executed. Nearly all that an honest validator sends is executed, so its load is not limited here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::{Digest, ValidatorId};
+
+use crate::wire::batch::Batch;
+
+/// A batch is kept for an hour at most, so a liar gets about 1 GB.
+const WASTED_BYTES_PER_S: u32 = 256 << 10;
+/// 128 MiB: over twice what the pool holds from one origin.
+const BURST: Duration = Duration::from_secs(512);
+/// For a batch's place in the store's index, which is in memory.
+const OVERHEAD_BYTES: usize = 1024;
+
+pub struct Unordered {
+    limit: Limit<ValidatorId>,
+    /// By each batch's expiry: who was charged, and how much.
+    charges: BTreeMap<(u64, Digest), (ValidatorId, usize)>,
+}
+
+impl Unordered {
+    pub fn new() -> Self {
+        let limit = Limit::with_burst(WASTED_BYTES_PER_S, u32::MAX, BURST);
+        Self { limit, charges: BTreeMap::new() }
+    }
+
+    /// Whether a batch may be written on this peer's word.
+    pub fn admits(&mut self, peer: ValidatorId, batch: &Batch, now: Duration) -> bool {
+        let key = (batch.expires, batch.digest);
+        let bytes = stored_bytes(batch);
+        if !self.charges.contains_key(&key) && self.limit.allows(peer, bytes, now) {
+            self.charges.insert(key, (peer, bytes));
+        }
+        self.charges.contains_key(&key)
+    }
+
+    /// Refunds a batch that has been executed.
+    pub fn refund(&mut self, digest: Digest, expires: u64) {
+        if let Some((peer, bytes)) = self.charges.remove(&(expires, digest)) {
+            self.limit.refund(peer, bytes);
+        }
+    }
+
+    /// Forgets what no block above this height can name. It is never refunded.
+    pub fn expire(&mut self, height: u64) {
+        self.charges = self.charges.split_off(&(height + 1, Digest::ZERO));
+    }
+}
+
+/// What keeping a batch costs.
+pub fn stored_bytes(batch: &Batch) -> usize {
+    batch.bytes.len() + OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_whose_batches_are_executed_is_never_refused() {
+        let [honest, liar] = [1, 2].map(|byte| ValidatorId([byte; 32]));
+        let mut unordered = Unordered::new();
+        let mut wasted = 0;
+        for height in 0..300 {
+            let [used, junk] =
+                [honest, liar].map(|peer| Batch::new(peer, height, &[vec![0; 700_000]]));
+            assert!(unordered.admits(honest, &used, Duration::ZERO));
+            unordered.refund(used.digest, used.expires);
+            if unordered.admits(liar, &junk, Duration::ZERO) {
+                wasted += junk.bytes.len();
+            }
+            unordered.expire(junk.expires);
+        }
+        assert!(wasted < 129 << 20 && unordered.charges.is_empty(), "{wasted} bytes");
+    }
+}
