@@ -309,8 +309,7 @@ impl Act<'_> {
             }
         }
         self.each(victims, |machine| {
-            self.testbed
-                .observe(Observation::Restarted { member: machine.member, at: true_time() });
+            machine.recover(self.testbed);
             machine.disk.free().map(|()| machine.change(|_| ()))
         })
     }

@@ -31,10 +31,18 @@ pub struct Machine {
 struct State {
     node: Option<Box<dyn Node>>,
     environment: Environment,
-    holds: usize,
+    holds: Holds,
     freezes: usize,
     /// Until then, the node has a good reason to die.
     excused_until: Option<Instant>,
+}
+
+/// What keeps a node down.
+#[derive(Debug)]
+struct Holds {
+    count: usize,
+    /// A fault has ended since the node last ran.
+    owes_recovery: bool,
 }
 
 impl Machine {
@@ -43,14 +51,15 @@ impl Machine {
         let condition = Condition { clock_ahead_s, sync_ms: 0.0 };
         let host_behind_ns = crate::libc_shim::host_behind_ns();
         let environment = Environment { condition, host_behind_ns, ..Environment::default() };
-        let state = State { node: None, environment, holds: 1, freezes: 0, excused_until: None };
+        let holds = Holds { count: 1, owes_recovery: false };
+        let state = State { node: None, environment, holds, freezes: 0, excused_until: None };
         Self { member, disk, state: Mutex::new(state), returned: Mutex::default() }
     }
 
     /// Kills the node, and holds it down.
     pub fn hold(&self) {
         let mut state = self.state.lock();
-        state.holds += 1;
+        state.holds.count += 1;
         if let Some(mut node) = state.node.take() {
             node.kill();
         }
@@ -59,7 +68,7 @@ impl Machine {
     /// Asks the node to finish, and holds it down once it has.
     pub fn terminate(&self) {
         let mut state = self.state.lock();
-        state.holds += 1;
+        state.holds.count += 1;
         if let Some(node) = &mut state.node {
             node.terminate();
         }
@@ -68,8 +77,10 @@ impl Machine {
     /// Gives a hold back.
     pub fn release(&self, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
         let mut state = self.state.lock();
-        state.holds -= 1;
-        if state.holds == 0
+        if state.holds.give_back() {
+            testbed.observe(Observation::Restarted { member: self.member, at: true_time() });
+        }
+        if state.holds.count == 0
             && let Some(mut node) = state.node.take()
         {
             node.kill();
@@ -77,10 +88,20 @@ impl Machine {
         self.start(&mut state, testbed)
     }
 
-    /// Gives back the hold of a fault, from which the node now has to recover.
+    /// Gives back the hold of a fault, from which the node has to recover once nothing else holds it.
     pub fn restart(&self, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
-        testbed.observe(Observation::Restarted { member: self.member, at: true_time() });
+        self.state.lock().holds.owes_recovery = true;
         self.release(testbed)
+    }
+
+    /// Notes that a fault which took no hold has ended, and that the node has to recover from it.
+    pub fn recover(&self, testbed: &Testbed) {
+        let holds = &mut self.state.lock().holds;
+        if holds.count == 0 {
+            testbed.observe(Observation::Restarted { member: self.member, at: true_time() });
+        } else {
+            holds.owes_recovery = true;
+        }
     }
 
     /// Freezes the node, or takes one freeze back.
@@ -125,7 +146,7 @@ impl Machine {
             return Ok(());
         };
         state.node = None;
-        if state.holds == 0 {
+        if state.holds.count == 0 {
             let expected = state.excused_until.is_some_and(|until| Instant::now() < until);
             if !expected {
                 testbed.say(format!("{} died: {last_log_line}", self.member));
@@ -162,11 +183,33 @@ impl Machine {
     }
 
     fn start(&self, state: &mut State, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
-        if state.holds == 0 && !testbed.over() {
+        if state.holds.count == 0 && !testbed.over() {
             let mut node = self.launch(testbed, &state.environment)?;
             node.freeze(state.freezes > 0);
             state.node = Some(node);
         }
         Ok(())
+    }
+}
+
+impl Holds {
+    /// Whether the node now begins to recover from a fault.
+    fn give_back(&mut self) -> bool {
+        self.count -= 1;
+        self.count == 0 && std::mem::take(&mut self.owes_recovery)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_away_when_its_fault_ends_begins_to_recover_when_it_returns() {
+        let mut holds = Holds { count: 2, owes_recovery: true };
+        assert!(!holds.give_back());
+        assert!(holds.give_back());
+        holds.count += 1;
+        assert!(!holds.give_back());
     }
 }
