@@ -6,8 +6,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
-    Digest, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId, Role,
-    Timestamp, ValidatorId,
+    Digest, DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate,
+    RelayId, Role, Timestamp, ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};
@@ -46,9 +46,9 @@ pub enum Entry {
     },
     /// The ledger took this note for the spend with this digest.
     Spent { note: PublicKey, on: Digest },
-    /// A prober signed this figure.
-    Reported { epoch: Epoch, prober: ProberId, relay: RelayId, bps: Rate },
-    /// A prober named this channel as a probe.
+    /// A prober signed these figures.
+    Reported { epoch: Epoch, prober: ProberId, relay: RelayId, bps: Rate, pull_bps: Option<Rate> },
+    /// A channel's key signed that it was a probe.
     ProbeDisclosed(ChannelId),
     /// An account asked to leave this role.
     Unbonded { account: AccountId, role: Role },
@@ -76,6 +76,12 @@ pub enum Entry {
     Closed { channel: ChannelId, epoch: Epoch },
     /// Every user, or every relay, was down.
     AllDown(Span),
+    /// The ledger gave these terms for a spend that named this relay, and was enough for this deposit.
+    Bought { terms: ChannelTerms, relay: RelayId, deposit: ByteCount },
+    /// A quorum signed the beacon that draws this roster's committees.
+    Drawn(Box<DrawProof>),
+    /// This channel pays for a probe or an attack, and not for an honest user's traffic.
+    NoUser(ChannelId),
 }
 
 /// Whose word a read is.

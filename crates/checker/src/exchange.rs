@@ -4,35 +4,27 @@
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Network, Purpose, Query, Refusal, Spend, Timestamp, Transaction,
-    TxResult,
+    Action, Checkpoint, Digest, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
+    Report, Reports, SignatureBatch, Spend, Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, QueryId, ReadSource};
 
-/// What a request says, whether or not it arrives.
-pub(crate) fn sent(request: &Request) -> Vec<Entry> {
+/// What a request says, whether or not it arrives. A forged one excuses nothing, so it is left out.
+pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
     match request.transaction() {
-        Some(Transaction::Reports(signed)) => {
-            let prober = signed.signer();
-            let epoch = signed.unverified().epoch;
-            let named = signed.unverified().channels.iter();
-            let reports = signed.unverified().reports.iter();
-            reports
-                .map(|report| Entry::Reported {
-                    epoch,
-                    prober,
-                    relay: report.relay,
-                    bps: report.bps,
-                })
-                .chain(named.map(|probe| Entry::ProbeDisclosed(probe.receipt.channel)))
-                .collect()
+        Some(Transaction::Reports(signed)) => match signed.verify(network.id()) {
+            Ok(reports) => reported(network, signed.signer(), reports),
+            Err(_) => Vec::new(),
+        },
+        Some(Transaction::Claims(signed)) if !signed.unverified().close.is_empty() => {
+            let close = signed.verify(network.id()).into_iter().flat_map(|claims| &claims.close);
+            close.map(|&channel| Entry::Released { channel, by: signed.signer() }).collect()
         }
-        Some(Transaction::Claims(claims)) => (claims.unverified().close.iter())
-            .map(|&channel| Entry::Released { channel, by: claims.signer() })
-            .collect(),
         Some(Transaction::Account(signed)) => match signed.unverified().action {
-            Action::Unbond(role) => vec![Entry::Unbonded { account: signed.signer(), role }],
+            Action::Unbond(role) if signed.verify(network.id()).is_ok() => {
+                vec![Entry::Unbonded { account: signed.signer(), role }]
+            }
             Action::Transfer { to, .. } => vec![Entry::Credited(to)],
             _ => Vec::new(),
         },
@@ -44,6 +36,22 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
         }
         _ => Vec::new(),
     }
+}
+
+fn reported(network: &Network, prober: ProberId, said: &Reports) -> Vec<Entry> {
+    let epoch = said.epoch;
+    let mut entries = Vec::new();
+    for &Report { relay, bps, pull_bps, .. } in &said.reports {
+        entries.push(Entry::Reported { epoch, prober, relay, bps, pull_bps });
+    }
+    let mut batch = SignatureBatch::new(network.id());
+    for probe in &said.channels {
+        let disclosure = ProbeDisclosure { prober, epoch };
+        batch.push(probe.receipt.channel.key(), &disclosure, &probe.signature);
+    }
+    let disclosed = said.channels.iter().zip(batch.verify()).filter(|(_, is_signed)| *is_signed);
+    entries.extend(disclosed.map(|(probe, _)| Entry::ProbeDisclosed(probe.receipt.channel)));
+    entries
 }
 
 /// What a response proves.
@@ -58,7 +66,7 @@ pub(crate) fn answered(
             let (outcome, checkpoint) = proof.verify(network).ok()?;
             let mut entries = vec![Entry::Checkpoint(*checkpoint)];
             if outcome.transaction == transaction.digest() {
-                entries.extend(outcomes(transaction, &outcome.result, checkpoint, asked));
+                entries.extend(outcomes(network, transaction, &outcome.result, checkpoint, asked));
             }
             entries
         }
@@ -79,11 +87,16 @@ pub(crate) fn answered(
             let covered = Tree::new(rows).root() == summary.probes;
             [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
         }
+        (_, Response::Draw(draw)) => {
+            let covered = *draw.beacon.verify(network).ok()? == draw.roster.beacon();
+            vec![Entry::Drawn(covered.then(|| Box::new(draw.clone()))?)]
+        }
         _ => return None,
     })
 }
 
 fn outcomes(
+    network: &Network,
     sent: &Transaction,
     result: &TxResult,
     block: &Checkpoint,
@@ -109,8 +122,11 @@ fn outcomes(
             let on = Digest::of("tollgate/record/spend/1", &(&spend.notes, spend.purpose));
             let mut entries: Vec<_> =
                 spend.notes.iter().map(|note| Entry::Spent { note: note.key, on }).collect();
-            if let TxResult::Channels(channels) = result {
-                entries.extend(channels.iter().flatten().map(|state| Entry::Opened(state.terms)));
+            if let (Purpose::Channel(relay), TxResult::Channels(channels)) = (spend.purpose, result)
+            {
+                let deposit = spend.value().saturating_sub(network.params().open_fee).buys();
+                let terms = channels.iter().flatten().map(|state| state.terms);
+                entries.extend(terms.map(|terms| Entry::Bought { terms, relay, deposit }));
             }
             entries
         }

@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelTerms, Checkpoint, Digest, Epoch,
-    EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId, Role, Timestamp,
-    ValidatorId,
+    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelTerms, Checkpoint, Digest,
+    DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId, Role,
+    Timestamp, ValidatorId,
 };
 
 use crate::query::{RecorderId, Sightings};
@@ -23,11 +23,7 @@ pub(crate) struct History {
     /// The channels most recently acknowledged, which are the likeliest to be lost in a crash.
     pub fresh: VecDeque<ChannelId>,
     pub queries: HashMap<QueryId, Sightings>,
-    /// The seconds in which some receipt was signed.
-    pub busy_seconds: BTreeSet<u64>,
     pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
-    /// The first epoch in which each was seen closed, unless its relay was known to have asked.
-    pub closed: HashMap<ChannelId, Epoch>,
     /// Who asked to close channels whose terms were not yet known, and when they first did.
     early_releases: HashMap<(ChannelId, RelayId), Timestamp>,
     /// When it was first heard that claims count in each epoch, so that the one before had settled.
@@ -35,6 +31,10 @@ pub(crate) struct History {
     pub notes: HashMap<PublicKey, Digest>,
     pub respent: BTreeSet<PublicKey>,
     pub reopened: BTreeSet<ChannelId>,
+    /// Channels that pay another relay than their client named.
+    pub misdirected: BTreeSet<ChannelId>,
+    /// Channels whose deposit is more than their notes bought.
+    pub inflated: BTreeSet<ChannelId>,
     pub unbonded: BTreeSet<(AccountId, Role)>,
     pub credited: HashSet<AccountId>,
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
@@ -53,13 +53,15 @@ pub(crate) struct ChannelHistory {
     /// When that total was first signed.
     pub signed_at: Timestamp,
     /// When each receipt was signed, and its total.
-    signings: Vec<(Timestamp, ByteCount)>,
+    pub signings: Vec<(Timestamp, ByteCount)>,
     /// When its own relay first asked to close it.
     released: Option<Timestamp>,
-    /// Each time that the log was heard to say that it was closed.
-    pub seen_closed: Vec<Timestamp>,
-    /// Whether some prober said that it was a probe.
+    /// Each time that the log was heard to say that it was closed, and in which epoch.
+    pub seen_closed: Vec<(Timestamp, Epoch)>,
+    /// Whether its key said that it was a probe.
     pub named: bool,
+    /// Whether it is known to pay for a probe or an attack.
+    pub has_no_user: bool,
     pub acks: Vec<Ack>,
     pub reads: Vec<Read>,
 }
@@ -87,9 +89,16 @@ pub(crate) struct EpochHistory {
     pub summaries: Vec<EpochSummary>,
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
-    /// The highest figure that each prober signed for each relay.
-    pub reported: HashMap<(RelayId, ProberId), Rate>,
+    pub draws: Vec<DrawProof>,
+    pub reported: HashMap<(RelayId, ProberId), Reported>,
     pub shown: BTreeSet<(EpochPart, ValidatorId, Digest)>,
+}
+
+/// The highest figures that one prober signed for one relay.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reported {
+    pub bps: Rate,
+    pub pull_bps: Rate,
 }
 
 impl History {
@@ -107,6 +116,12 @@ impl History {
                 channel.signed = channel.signed.max(state.saved);
             }
             Entry::Opened(terms) => _ = self.open(terms),
+            Entry::Bought { terms, relay, deposit } => {
+                self.open(terms);
+                self.misdirected.extend((terms.relay != relay).then_some(terms.id));
+                self.inflated.extend((terms.deposit > deposit).then_some(terms.id));
+            }
+            Entry::NoUser(channel) => self.channel(channel).has_no_user = true,
             Entry::Signed { channel, total } => {
                 let channel = self.channel(channel);
                 if (total, Reverse(heard)) > (channel.signed, Reverse(channel.signed_at)) {
@@ -114,7 +129,6 @@ impl History {
                     channel.signed_at = heard;
                 }
                 push(&mut channel.signings, (heard, total));
-                self.busy_seconds.insert(heard.0 / 1000);
             }
             Entry::CutOff { channel, why } => self.cut_offs.push((heard, channel, why)),
             Entry::Saved { channel, total, epoch, height } => {
@@ -139,10 +153,12 @@ impl History {
                     self.respent.insert(note);
                 }
             }
-            Entry::Reported { epoch, prober, relay, bps } => {
+            Entry::Reported { epoch, prober, relay, bps, pull_bps } => {
                 let highest = self.epoch(epoch).reported.entry((relay, prober)).or_default();
-                *highest = bps.max(*highest);
+                highest.bps = bps.max(highest.bps);
+                highest.pull_bps = pull_bps.unwrap_or_default().max(highest.pull_bps);
             }
+            Entry::Drawn(draw) => distinct(&mut self.epoch(draw.roster.epoch).draws, *draw),
             Entry::ProbeDisclosed(channel) => self.channel(channel).named = true,
             Entry::Unbonded { account, role } => _ = self.unbonded.insert((account, role)),
             Entry::Credited(account) => _ = self.credited.insert(account),
@@ -170,11 +186,7 @@ impl History {
                 _ => keep_first(self.early_releases.entry((id, by)).or_insert(heard), heard),
             },
             Entry::Closed { channel, epoch } => {
-                push(&mut self.channel(channel).seen_closed, heard);
-                if self.channel(channel).released.is_none() {
-                    let first = self.closed.entry(channel).or_insert(epoch);
-                    *first = epoch.min(*first);
-                }
+                push(&mut self.channel(channel).seen_closed, (heard, epoch));
             }
         }
     }
@@ -239,6 +251,14 @@ impl History {
     }
 }
 
+impl EpochHistory {
+    /// Whether it has scores, and the draw of their committees is not on record.
+    pub fn lacks_draw(&self) -> bool {
+        let mut rows = self.measurements.iter().flatten();
+        self.draws.is_empty() && rows.any(|row| row.capacity_bps.is_some())
+    }
+}
+
 impl ChannelHistory {
     /// A time before which no receipt for so much had been signed, if one ever was.
     pub fn first_signed(&self, total: ByteCount) -> Option<Timestamp> {
@@ -246,6 +266,18 @@ impl ChannelHistory {
             return Some(Timestamp(0));
         }
         self.signings.iter().filter(|(_, signed)| *signed >= total).map(|(at, _)| *at).min()
+    }
+
+    /// The highest total that had been signed by this time.
+    pub fn signed_by(&self, time: Timestamp) -> ByteCount {
+        let earlier = self.signings.iter().filter(|(at, _)| *at <= time);
+        earlier.map(|(_, total)| *total).fold(self.preloaded, ByteCount::max)
+    }
+
+    /// The highest total that was acknowledged to count in this epoch or before.
+    pub fn acknowledged_by(&self, epoch: Epoch) -> ByteCount {
+        let earlier = self.acks.iter().filter(|ack| ack.epoch <= epoch);
+        earlier.map(|ack| ack.total).fold(self.preloaded, ByteCount::max)
     }
 }
 

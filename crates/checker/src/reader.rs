@@ -27,7 +27,7 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Direct, Uplink};
 
-use crate::history::History;
+use crate::history::{EpochHistory, History};
 use crate::{Entry, EpochPart, ReadSource, Recorder};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -66,7 +66,7 @@ impl Reader {
     /// when the run is over and the validators are still up.
     pub async fn sweep(&self) -> io::Result<()> {
         for validator in &self.validators {
-            let Some(settled) = self.settled(validator).await else { continue };
+            let Some(Some(settled)) = self.status(validator).await else { continue };
             for epoch in (0..=settled.0).map(Epoch) {
                 self.read_tables(validator, epoch).await?;
                 self.read_epoch(validator, epoch).await;
@@ -100,7 +100,7 @@ impl Reader {
         loop {
             tokio::time::sleep(PAUSE).await;
             // A validator that is catching up must refuse these, so they are asked regardless.
-            let settled = self.settled(validator).await;
+            let settled = self.status(validator).await.flatten();
             let epoch = settled.map_or(Epoch(0), Epoch::next).max(next).next();
             let (channels, stakers) = self.recorder.with_history(|history| {
                 let fresh = history.fresh.iter().copied();
@@ -141,26 +141,32 @@ impl Reader {
         all.into_iter().collect()
     }
 
-    async fn settled(&self, validator: &Endpoint) -> Option<Epoch> {
+    /// The last epoch that a validator says is settled. `None` is no answer.
+    async fn status(&self, validator: &Endpoint) -> Option<Option<Epoch>> {
         #[derive(Deserialize)]
         struct Status {
             settled_epoch: Option<Epoch>,
         }
-        self.json::<Status>(validator, "/v1/status").await??.settled_epoch
+        Some(self.json::<Status>(validator, "/v1/status").await??.settled_epoch)
     }
 
-    async fn read_channel(&self, validator: &Endpoint, channel: ChannelId, epoch: Epoch) {
+    /// A total is dated by the `epoch` that was known beforehand. A channel may lawfully go while the
+    /// request waits, so the answer that there is none is dated by the validator's word afterwards.
+    async fn read_channel(&self, validator: &Endpoint, channel: ChannelId, mut epoch: Epoch) {
         #[derive(Deserialize)]
         struct Shown {
             saved_bytes: ByteCount,
         }
         let asked = self.recorder.now();
         let by = ReadSource::Validator(validator.id);
-        if let Some(shown) = self.json::<Shown>(validator, &format!("/v1/channels/{channel}")).await
-        {
-            let saved = shown.map(|shown| shown.saved_bytes);
-            self.recorder.record(Entry::Read { channel, saved, epoch, asked, by, query_id: None });
+        let path = format!("/v1/channels/{channel}");
+        let Some(shown) = self.json::<Shown>(validator, &path).await else { return };
+        if shown.is_none() {
+            let Some(settled) = self.status(validator).await else { return };
+            epoch = epoch.max(settled.map_or(Epoch(0), Epoch::next).next());
         }
+        let saved = shown.map(|shown| shown.saved_bytes);
+        self.recorder.record(Entry::Read { channel, saved, epoch, asked, by, query_id: None });
     }
 
     async fn read_supply(&self, validator: &Endpoint) {
@@ -175,7 +181,7 @@ impl Reader {
         }
     }
 
-    /// Fetches an epoch's certified tables, unless the record has them.
+    /// Fetches an epoch's certified tables and its draw, unless the record has them.
     async fn read_tables(&self, validator: &Endpoint, epoch: Epoch) -> io::Result<()> {
         let (payouts, measurements) = self.recorder.with_history(|history| {
             let known = history.epochs.get(&epoch);
@@ -187,6 +193,12 @@ impl Reader {
         self.call(validator, &request).await;
         if !measurements {
             self.call(validator, &Request::Measurements(epoch)).await;
+        }
+        let lacks_draw = self.recorder.with_history(|history| {
+            history.epochs.get(&epoch).is_some_and(EpochHistory::lacks_draw)
+        })?;
+        if lacks_draw {
+            self.call(validator, &Request::Draw(epoch)).await;
         }
         Ok(())
     }

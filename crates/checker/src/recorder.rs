@@ -86,8 +86,8 @@ impl Recorder {
     }
 
     /// Records a request to the validators. Call it before the request leaves.
-    pub fn request(&self, request: &Request) {
-        self.record_all(exchange::sent(request));
+    pub fn request(&self, network: &Network, request: &Request) {
+        self.record_all(exchange::sent(network, request));
     }
 
     /// Records what the reply to a request proves. `asked` is when the request left.

@@ -31,7 +31,7 @@ impl EpochPart {
         }
     }
 
-    /// The digest of the fields that the interface names. Others may be added freely.
+    /// The digest of the fields that pay and scores rest on. Others may be added freely.
     pub fn digest(self, json: &[u8]) -> Result<Digest, serde_json::Error> {
         fn parse<T: DeserializeOwned + BorshSerialize>(json: &[u8]) -> serde_json::Result<Digest> {
             serde_json::from_slice::<T>(json).map(|shown| digest(&shown))
@@ -54,9 +54,13 @@ pub(crate) fn of_payouts(rows: &[Payout]) -> Digest {
         relay: row.relay,
         signed_bytes: row.signed_bytes,
         probe_bytes: row.probe_bytes,
+        returned_bytes: row.returned_bytes,
         paid_bytes: row.paid_bytes,
+        burned_bytes: row.burned_bytes,
         held_bytes: row.held_bytes,
+        spare_cap_bytes: row.spare_cap_bytes,
         amount: row.amount,
+        fee: row.fee,
         capacity_bps: row.capacity_bps,
         measured_epoch: row.measured_epoch,
     };
@@ -70,9 +74,15 @@ pub(crate) fn of_measurements(rows: &[Measurement]) -> Digest {
         reports: row
             .reports
             .iter()
-            .map(|report| ReportRow { prober: report.prober, bps: report.bps })
+            .map(|report| ReportRow {
+                prober: report.prober,
+                bps: report.bps,
+                pull_bps: report.pull_bps,
+            })
             .collect(),
+        sustained_bps: row.sustained_bps,
         capacity_bps: row.capacity_bps,
+        claim_bps: row.claim_bps,
     };
     digest(&rows.iter().map(show).collect::<Vec<_>>())
 }
@@ -94,9 +104,13 @@ struct PayoutRow {
     relay: RelayId,
     signed_bytes: ByteCount,
     probe_bytes: ByteCount,
+    returned_bytes: ByteCount,
     paid_bytes: ByteCount,
+    burned_bytes: ByteCount,
     held_bytes: ByteCount,
+    spare_cap_bytes: ByteCount,
     amount: Amount,
+    fee: Amount,
     capacity_bps: Option<Rate>,
     measured_epoch: Option<Epoch>,
 }
@@ -106,7 +120,9 @@ struct ProbeRow {
     relay: RelayId,
     committee: Vec<ProberId>,
     reports: Vec<ReportRow>,
+    sustained_bps: Rate,
     capacity_bps: Option<Rate>,
+    claim_bps: Rate,
 }
 
 #[derive(Deserialize, BorshSerialize)]
@@ -114,4 +130,5 @@ struct ReportRow {
     #[serde(rename = "seat")]
     prober: ProberId,
     bps: Rate,
+    pull_bps: Option<Rate>,
 }

@@ -30,7 +30,7 @@ impl Route for Tap {
             return self.route.exchange(bytes).await;
         };
         let asked = self.recorder.now();
-        self.recorder.request(&request);
+        self.recorder.request(&self.network, &request);
         let answer = self.route.exchange(bytes).await?;
         if let Ok(reply) = rpc::decode_reply(&answer) {
             self.recorder.reply(&self.network, asked, &request, &reply);

@@ -115,6 +115,6 @@ fn query() -> Transaction {
 fn send(by: &Recorder, query: &Transaction, at_ms: u64) -> Request {
     let request = Request::Submit(query.clone());
     NOW_MS.set(at_ms);
-    by.request(&request);
+    by.request(Authority::default().network(), &request);
     request
 }

@@ -1,4 +1,4 @@
-//! Promise 3: there is one certificate for each block and each epoch, the epochs form one chain,
+//! Promise 3: there is one certificate for each block, epoch and draw, the epochs form one chain,
 //! and every honest validator shows exactly what was certified, whenever it is asked. No epoch is
 //! short, so an outage cannot run deadlines out in a burst.
 
@@ -16,6 +16,9 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
         if settlement.summaries.len() > 1 {
             violations.add(Breach::ChangedEpoch, format_args!("epoch {epoch} was certified twice"));
         }
+        if settlement.draws.len() > 1 {
+            violations.add(Breach::ChangedEpoch, format_args!("epoch {epoch} was drawn twice"));
+        }
         let lengths =
             settlement.summaries.iter().map(|summary| summary.end_ms.ms_since(summary.start_ms));
         if let Some(ms) = lengths.min().filter(|&ms| ms < params.epoch_ms) {
@@ -24,6 +27,7 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
         check_link(history, epoch, settlement, violations);
         check_shown(history, epoch, settlement, violations);
     }
+    check_gaps(history, violations);
     for (by, path, why) in &history.malformed {
         if history.believes(ReadSource::Validator(*by)) {
             violations.add(Breach::ChangedEpoch, format_args!("{by:.12} garbled {path}: {why}"));
@@ -49,13 +53,23 @@ fn check_link(
         let detail = format_args!("epoch {epoch} does not follow from the one before");
         violations.add(Breach::ChangedEpoch, detail);
     }
-    let whole = |settlement: &EpochHistory| {
-        settlement.payouts.is_some() && settlement.measurements.is_some()
+}
+
+/// The checks of pay stop at the first gap, so none may pass in silence.
+fn check_gaps(history: &History, violations: &mut Violations) {
+    let is_whole = |epoch: &Epoch| {
+        let settlement = history.epochs.get(epoch);
+        settlement.is_some_and(|heard| heard.payouts.is_some() && heard.measurements.is_some())
     };
-    let overtaken = history.epochs.range(epoch.next()..).any(|(_, later)| whole(later));
-    if overtaken && !whole(settlement) {
-        let detail = format_args!("no validator could give the tables of epoch {epoch}");
-        violations.add(Breach::Unproven, detail);
+    let newest = history.epochs.keys().copied().rfind(is_whole).unwrap_or_default();
+    for epoch in (0..newest.0).map(Epoch) {
+        if !is_whole(&epoch) {
+            let detail = format_args!("no validator could give the tables of epoch {epoch}");
+            violations.add(Breach::Unproven, detail);
+        } else if history.epochs[&epoch].lacks_draw() {
+            let detail = format_args!("no validator could give the draw of epoch {epoch}");
+            violations.add(Breach::Unproven, detail);
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod caps;
+mod closing;
 mod conservation;
 mod finality;
 mod partition;
@@ -17,14 +18,19 @@ use std::fmt::Arguments;
 
 use tollgate_protocol::Network;
 
+use self::closing::Closings;
 use crate::history::History;
 use crate::{Breach, Violation};
 
+/// How far hosts' clocks may differ.
+const SKEW_MS: u64 = 250;
+
 pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     let mut violations = Violations::default();
-    receipts::check(history, network.params(), &mut violations);
-    payouts::check(history, &mut violations);
-    refunds::check(history, network.params(), &mut violations);
+    let unacknowledged = payouts::check(history, &mut violations);
+    let closings = Closings { history, params: network.params(), unacknowledged };
+    receipts::check(history, &closings, &mut violations);
+    refunds::check(history, &closings, &mut violations);
     finality::check(history, network.params(), &mut violations);
     scores::check(history, network, &mut violations);
     caps::check(history, network.params(), &mut violations);

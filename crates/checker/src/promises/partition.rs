@@ -1,8 +1,10 @@
 //! Promise 5: in a partition, a channel with money left keeps working.
 //!
 //! Users say when a relay cuts them off. That is excused only if the relay cheats or was down, or
-//! the channel was by then spent or expired. In case they say nothing, a network that was busy before
-//! a partition must also be busy late in it, unless all users or all relays were down throughout.
+//! the channel was by then spent or expired. In case they say nothing, honest users who paid honest relays
+//! before a partition must also pay them late in it, unless all users or all relays were down throughout.
+
+use std::collections::BTreeSet;
 
 use tollgate_protocol::{ChannelId, Timestamp};
 
@@ -22,11 +24,12 @@ pub(super) fn check(history: &History, violations: &mut Violations) {
             violations.add(Breach::CutOff, detail);
         }
     }
+    let busy_seconds = busy_seconds(history);
     for &Span { from, until } in &history.partitions {
         let start = from.0 / 1000;
         let end = until.0 / 1000;
         let half = end.saturating_sub(start) / 2;
-        let busy = |seconds| history.busy_seconds.range(seconds).next().is_some();
+        let busy = |seconds| busy_seconds.range(seconds).next().is_some();
         let late = Timestamp((end - half) * 1000);
         let is_all_down =
             history.all_down.iter().any(|span| span.contains(late) && span.contains(until));
@@ -36,6 +39,19 @@ pub(super) fn check(history: &History, violations: &mut Violations) {
             violations.add(Breach::CutOff, detail);
         }
     }
+}
+
+/// The seconds in which an honest user signed a receipt for an honest relay.
+fn busy_seconds(history: &History) -> BTreeSet<u64> {
+    let mut seconds = BTreeSet::new();
+    for channel in history.channels.values() {
+        let pays_cheat =
+            channel.terms.is_some_and(|terms| history.dishonest.contains(&terms.relay.key()));
+        if !(pays_cheat || channel.has_no_user || channel.named) {
+            seconds.extend(channel.signings.iter().map(|(at, _)| at.0 / 1000));
+        }
+    }
+    seconds
 }
 
 fn excused(history: &History, id: ChannelId, at: Timestamp) -> bool {

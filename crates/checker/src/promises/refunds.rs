@@ -1,21 +1,26 @@
-//! No refund overtakes a receipt. Until its claim window ends, a channel takes receipts unless it is
-//! spent, or its own relay has asked to close it.
+//! No refund overtakes a receipt. Until its claim window ends, a channel takes receipts unless its
+//! whole deposit is saved, or its own relay has asked to close it.
 
-use tollgate_protocol::{Epoch, Params};
+use tollgate_protocol::{Epoch, Timestamp};
 
-use super::Violations;
+use super::{Closings, SKEW_MS, Violations};
 use crate::history::{ChannelHistory, History};
 use crate::{Breach, ReadSource};
 
-pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
+pub(super) fn check(history: &History, closings: &Closings, violations: &mut Violations) {
     for (id, channel) in &history.channels {
         let Some(terms) = channel.terms else { continue };
-        let ends = terms.expires.plus(params.claim_epochs);
-        let closed = history.closed.get(id).copied().into_iter().chain(forgotten(channel)).min();
-        let excused = channel.signed >= terms.deposit
-            || history.released(terms).is_some()
-            || history.dishonest.contains(&terms.relay.key());
-        if let Some(epoch) = closed.filter(|&epoch| epoch < ends && !excused) {
+        if history.dishonest.contains(&terms.relay.key()) {
+            continue;
+        }
+        let ends = closings.window_ends(terms);
+        let is_excused = |heard: Timestamp, epoch| {
+            epoch >= ends
+                || history.released(terms).is_some_and(|asked| asked <= heard.plus_ms(SKEW_MS))
+                || closings.spent(channel, terms).is_some_and(|spent| spent <= epoch)
+        };
+        let closed = channel.seen_closed.iter().copied().chain(forgotten(channel));
+        if let Some((_, epoch)) = closed.filter(|&(heard, epoch)| !is_excused(heard, epoch)).min() {
             let detail = format_args!(
                 "channel {id:.12} was closed by epoch {epoch}, unasked, and had until {ends}"
             );
@@ -24,8 +29,8 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
     }
 }
 
-/// The epochs in which the log knew nothing of a channel that it had known in an earlier block.
-fn forgotten(channel: &ChannelHistory) -> impl Iterator<Item = Epoch> {
+/// Each time that the log knew nothing of a channel that it had known in an earlier block.
+fn forgotten(channel: &ChannelHistory) -> impl Iterator<Item = (Timestamp, Epoch)> {
     let reads = || {
         channel.reads.iter().filter_map(|read| match read.by {
             ReadSource::Log(height) => Some((height, read)),
@@ -36,5 +41,5 @@ fn forgotten(channel: &ChannelHistory) -> impl Iterator<Item = Epoch> {
     let known = shown.chain(channel.acks.iter().map(|ack| ack.height)).min().unwrap_or(u64::MAX);
     reads()
         .filter(move |(at, read)| *at > known && read.saved.is_none())
-        .map(|(_, read)| read.epoch)
+        .map(|(_, read)| (read.heard, read.epoch))
 }

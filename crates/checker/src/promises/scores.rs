@@ -1,10 +1,10 @@
-//! Promise 4: a published score was reached by a majority of a whole committee, in figures that
-//! those probers really signed, and is within the claim. Most of the relay's last five
-//! long pulls, and at least two, must have reached it too.
+//! Promise 4: a published score was reached by a majority of the whole committee that was drawn, in
+//! figures that those probers really signed, and is within the claim. Most of the relay's last five long
+//! pulls, and at least two, must have reached it too, as their probers signed them.
 
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_protocol::{Epoch, Measurement, Network, Params, Payout, Rate};
+use tollgate_protocol::{Draw, Epoch, Measurement, Network, Params, Payout, Rate};
 
 use super::Violations;
 use crate::Breach;
@@ -14,9 +14,14 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
     let mut scores = HashMap::new();
     let mut found = HashMap::new();
     for (&epoch, settlement) in &history.epochs {
+        let draw = settlement.draws.first().and_then(|draw| draw.clone().verify(network).ok());
         for row in settlement.measurements.iter().flatten() {
+            if let Some(draw) = &draw {
+                check_committee(epoch, row, draw, violations);
+            }
             check_majority(epoch, row, settlement, network.params(), violations);
-            check_pulls(epoch, row, found.entry(row.relay).or_default(), network, violations);
+            let pulls = found.entry(row.relay).or_default();
+            check_pulls(epoch, row, settlement, pulls, network, violations);
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
@@ -43,6 +48,16 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
     }
 }
 
+fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mut Violations) {
+    let relay = row.relay;
+    let group = draw.group_of(relay);
+    let drawn: BTreeSet<_> = group.into_iter().flat_map(|group| draw.committee(group)).collect();
+    if row.capacity_bps.is_some() && drawn != row.committee.iter().copied().collect() {
+        let detail = format_args!("epoch {epoch}: {relay:.12}'s committee is not the one drawn");
+        violations.add(Breach::ScoreWithoutMajority, detail);
+    }
+}
+
 fn check_majority(
     epoch: Epoch,
     row: &Measurement,
@@ -52,8 +67,9 @@ fn check_majority(
 ) {
     let Some(score) = row.capacity_bps else { return };
     let committee: BTreeSet<_> = row.committee.iter().collect();
-    let signed =
-        |prober| record.reported.get(&(row.relay, prober)).is_some_and(|&bps| bps >= score);
+    let signed = |prober| {
+        record.reported.get(&(row.relay, prober)).is_some_and(|signed| signed.bps >= score)
+    };
     let agree: BTreeSet<_> = (row.reports.iter())
         .filter(|report| {
             report.bps >= score && committee.contains(&report.prober) && signed(report.prober)
@@ -77,13 +93,22 @@ fn check_majority(
 fn check_pulls(
     epoch: Epoch,
     row: &Measurement,
+    record: &EpochHistory,
     pulls: &mut Vec<Rate>,
     network: &Network,
     violations: &mut Violations,
 ) {
     const KEPT: usize = 5;
-    for pull in row.reports.iter().filter_map(|report| report.pull_bps) {
-        pulls.insert(0, pull);
+    let relay = row.relay;
+    for report in &row.reports {
+        let Some(pull) = report.pull_bps else { continue };
+        let signed = record.reported.get(&(relay, report.prober));
+        // A lost host takes its probers' reports with it, so this is of a kind that needs the whole record.
+        if signed.is_none() {
+            let detail = format_args!("epoch {epoch}: nobody signed {relay:.12}'s pull of {pull}");
+            violations.add(Breach::ScoreWithoutMajority, detail);
+        }
+        pulls.insert(0, signed.map_or(pull, |signed| signed.pull_bps.min(pull)));
     }
     pulls.truncate(KEPT);
     let Some(score) = row.capacity_bps else { return };
@@ -91,7 +116,6 @@ fn check_pulls(
     let is_known = network.genesis().snapshot.is_none() || pulls.len() == KEPT;
     let reached = pulls.iter().filter(|&&pull| pull >= score).count();
     if score > row.claim_bps || is_known && (reached < 2 || 2 * reached <= pulls.len()) {
-        let relay = row.relay;
         let claim = row.claim_bps;
         let detail = format_args!(
             "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and pulls of {pulls:?}"

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
-use tollgate_checker::Recorder;
+use tollgate_checker::{Entry, Recorder};
 use tollgate_protocol::{
     Action, Amount, BlindedNote, ByteCount, ChannelId, ChannelState, ChannelTerms, Claims, Contact,
     Denomination, Network, Note, NoteRequest, ProberId, Proof, Purpose, Receipt, Refusal, RelayId,
@@ -139,6 +139,7 @@ impl Attacker {
         let answer = submit_retrying(|| uplink.submit(Transaction::Spend(spend.clone()))).await?;
         let key = notes[0].1.bind(notes[0].0.generation);
         let terms = answer.result.channel(key.id()).ok_or(CallError::Forged)?.terms;
+        self.recorder.record(Entry::NoUser(terms.id));
         Ok(Channel { key, terms, proof: answer.proof })
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
+use tollgate_checker::Entry;
 use tollgate_protocol::{ByteCount, ChannelTerms, Purpose, Receipt, SecretKey, Spend, Transaction};
 use tollgate_session::relay::ChannelCredit;
 use tollgate_transport::Payer;
@@ -66,6 +67,9 @@ impl Channel {
         payer.flush();
         let receipt = payer.poll_payment(now)?.receipts.pop()?;
         world.recorder.signed(terms.id, receipt.total);
+        if !self.honest && paid == ByteCount::ZERO {
+            world.recorder.record(Entry::NoUser(terms.id));
+        }
 
         let verified = receipt.verify(world.network.id()).expect("the real payer signs well");
         self.account.pay(verified.total).expect("the real payer signs what it owes");

@@ -157,6 +157,9 @@ impl<'a> UserSession<'a> {
         let channels = latest.clone();
         let signed = move |terms: &ChannelTerms, total| {
             testbed.recorder.signed(terms.id, total);
+            if !testbed.setup.all.users[user].traits.honest() {
+                testbed.recorder.record(Entry::NoUser(terms.id));
+            }
             if let Some(&relay) = testbed.relays.get(&terms.relay) {
                 testbed.counters.signed(user, relay, terms, total);
             }

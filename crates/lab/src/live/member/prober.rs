@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tollgate_checker::Entry;
 use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
 use tollgate_protocol::{Amount, ByteCount, ChannelTerms, ProbeStatus, Rate};
 use tollgate_transport::{ReceiptObserver, Stream, Tunnel};
@@ -138,6 +139,9 @@ async fn count_probes(context: &MemberContext) -> ReceiptObserver {
     Arc::new(move |terms: &ChannelTerms, total: ByteCount| {
         recorder.signed(terms.id, total);
         let before = totals.lock().insert(terms.id, total).unwrap_or(ByteCount::ZERO);
+        if before == ByteCount::ZERO {
+            recorder.record(Entry::NoUser(terms.id));
+        }
         if let Some(&relay) = relays.get(&terms.relay) {
             let at = true_time().0;
             let signed = total.0;
