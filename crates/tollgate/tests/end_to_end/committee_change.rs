@@ -15,6 +15,20 @@ fn succeed(arguments: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap().trim().to_owned()
 }
 
+/// The committee changes when a term of 256 blocks ends, which takes as long as the disks make it.
+fn within_two_terms(what: &str, validator: &Node, is_done: impl Fn() -> bool) {
+    let height = || validator.read("/v1/status")["height"].as_u64().unwrap();
+    let limit = height() + 2 * 256;
+    loop {
+        let seen = height();
+        if is_done() {
+            return;
+        }
+        assert!(seen < limit, "gave up waiting for {what}");
+        wait("a block", || (height() > seen).then_some(()));
+    }
+}
+
 #[test]
 fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
@@ -68,9 +82,10 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
         let committee = list(newcomer.read("/v1/status")["committee"].take());
         committee.contains(&Value::from(node.id.as_str()))
     };
-    wait("the newcomer to be active", || is_active(&newcomer).then_some(()));
+    let stayer = net.all("validator").remove(1);
+    within_two_terms("the newcomer to be active", &stayer, || is_active(&newcomer));
     wallet(&leaver_key, &["unstake", "validator"]);
-    wait("the founder to leave", || (!is_active(&leaver)).then_some(()));
+    within_two_terms("the founder to leave", &stayer, || !is_active(&leaver));
     net.stop(&leaver, Signal::KILL);
     net.stop(&relay, Signal::KILL);
     fs::remove_dir_all(&relay.data).unwrap();

@@ -7,9 +7,7 @@ use std::process::Command;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -23,12 +21,12 @@ use tollgate_validator::RateLimits;
 
 use crate::rig::{Rig, eventually};
 
-const FLOODER: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 66));
+pub const FLOODER: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 66));
 const NEIGHBOUR: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 67));
 
-async fn started(port_us_per_s: NonZeroU32) -> Rig {
-    let mut rig = Rig::new(600_000, 0);
-    // These floods are of the port and of the queues, so none of them is asked for work.
+/// These floods are of the port and of the queues, so none of them is asked for work.
+pub fn asking_no_work(epoch_ms: u64, port_us_per_s: NonZeroU32) -> Rig {
+    let mut rig = Rig::new(epoch_ms, 0);
     let free = NonZeroU32::MAX;
     rig.allow(RateLimits {
         port_us_per_s,
@@ -37,6 +35,11 @@ async fn started(port_us_per_s: NonZeroU32) -> Rig {
         ..RateLimits::default()
     });
     rig.set_workers(2);
+    rig
+}
+
+async fn started(port_us_per_s: NonZeroU32) -> Rig {
+    let mut rig = asking_no_work(600_000, port_us_per_s);
     for validator in 0..4 {
         rig.start(validator);
     }
@@ -66,7 +69,7 @@ async fn pages(mut stream: TcpStream, at_most: usize) -> usize {
 }
 
 /// A request that takes a pairing to refuse.
-async fn forged_pass(rig: &Rig) -> Request {
+pub async fn forged_pass(rig: &Rig) -> Request {
     let outcome = Outcome { transaction: Digest::ZERO, result: TxResult::Pass(rig.user.public()) };
     let tip = eventually("a checkpoint", async || rig.uplink.tip().await.ok()).await;
     let pass = Authority::default().prove(outcome, tip);
@@ -126,25 +129,6 @@ async fn a_relays_claims_are_saved_at_the_first_call_while_what_it_forwards_is_h
         () = flood => {}
         () = claims => {}
     }
-    rig.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn claims_overtake_a_crowd_of_forged_passes() {
-    let rig = started(NonZeroU32::MAX).await;
-    let channel = rig.open_channel().await;
-    let request = forged_pass(&rig).await;
-    let claims = Request::Submit(rig.claims(&rig.relay, vec![rig.receipt(&channel, 1)]));
-    let ask = |request| rig.validator(0).answer(request, IpPrefix::of(FLOODER));
-    let mut flood: FuturesUnordered<_> = (0..8_000).map(|_| ask(request.clone())).collect();
-    for _ in 0..100 {
-        assert_eq!(flood.next().await, Some(Err(RpcError::Forbidden)));
-    }
-    tokio::select! {
-        saved = ask(claims) => assert!(saved.is_ok(), "{saved:?}"),
-        _ = flood.by_ref().take(7_000).count() => panic!("the claims waited for the crowd"),
-    }
-    drop(flood);
     rig.finish().await;
 }
 

@@ -1,8 +1,6 @@
 //! What a healthy cluster answers, to good requests and bad.
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_engine::{Application, Subject};
@@ -110,32 +108,6 @@ async fn a_line_is_certified_only_when_a_quorum_has_seen_it() {
     assert_eq!(alone, Err(CallError::Unanswered(RpcError::NotYet)));
     let home = IpPrefix::of([127, 0, 0, 1].into());
     eventually("a line", async || rig.uplink.prefix(Some(home.routed())).await.ok()).await;
-    rig.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_flood_of_forgeries_stays_out_of_the_log_and_honest_claims_overtake_it() {
-    let rig = Rig::started(60_000).await;
-    let channel = rig.open_channel().await;
-    assert_eq!(rig.saved(0, &channel).await, Some(0));
-    let uplink = rig.through(0);
-    let genuine = rig.receipt(&channel, 1);
-    let forged = vec![Receipt { total: ByteCount(2), ..genuine }; 1024];
-    let logged = rig.metric(0, "transactions_total").await;
-    let flood = (0..300).map(|_| rig.claims(&SecretKey::generate(), forged.clone()));
-    let mut flood: FuturesUnordered<_> = flood.map(|claims| uplink.submit(claims)).collect();
-    assert!(flood.next().await.unwrap().is_err());
-
-    // Both come from the flooder's own address.
-    let honest = async {
-        uplink.submit(rig.claims(&rig.relay, vec![genuine])).await.unwrap();
-        uplink.account(rig.user.id()).await.unwrap();
-    };
-    let (_, answers) = tokio::join!(honest, flood.collect::<Vec<_>>());
-    assert!(answers.iter().all(|answer| matches!(answer, Err(CallError::Unanswered(_)))));
-    assert!(rig.metric(0, "forgeries_total").await < 300);
-    assert_eq!(rig.metric(0, "transactions_total").await, logged + 2);
-    assert_eq!(rig.saved(0, &channel).await, Some(1));
     rig.finish().await;
 }
 
