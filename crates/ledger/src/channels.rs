@@ -48,17 +48,6 @@ pub struct Change {
     pub amount: Amount,
 }
 
-/// What naming a channel took from its relay.
-#[derive(Default)]
-pub struct Named {
-    /// Saved in the epoch that is taking claims, and now out of the relay's earnings.
-    pub fresh: ByteCount,
-    /// Counted in epochs that have settled.
-    pub counted: ByteCount,
-    /// Whether it had not been named before.
-    pub first: bool,
-}
-
 /// What a good receipt did.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Claimed {
@@ -171,25 +160,34 @@ impl Channels {
         self.table.find(&id).is_some_and(|position| self.table.at(position).fresh_in(epoch) > 0)
     }
 
-    /// Takes up to `most` of what was saved on a channel out of its relay's earnings. No byte is
-    /// taken twice.
-    pub fn name_as_probe(
+    /// Whether a prober has disclosed a channel.
+    pub fn is_disclosed(&self, id: ChannelId) -> bool {
+        self.table.get(&id).is_some_and(|channel| channel.named)
+    }
+
+    /// Marks a channel as a probe's, and returns what epochs before this one have counted on it.
+    pub fn disclose(&mut self, epoch: Epoch, id: ChannelId) -> ByteCount {
+        let Some(position) = self.table.find(&id) else { return ByteCount::ZERO };
+        let channel = self.table.at_mut(position);
+        channel.named = true;
+        channel.saved - ByteCount(channel.fresh_in(epoch).into())
+    }
+
+    /// Takes up to `most` of what was saved on a channel in this epoch out of its relay's earnings.
+    /// No byte is taken twice.
+    pub fn take_fresh(
         &mut self,
         earnings: &mut Earnings,
         epoch: Epoch,
         id: ChannelId,
         most: ByteCount,
-    ) -> Named {
-        let Some(position) = self.table.find(&id) else { return Named::default() };
+    ) -> ByteCount {
+        let Some(position) = self.table.find(&id) else { return ByteCount::ZERO };
         let channel = self.table.at_mut(position);
-        let first = !std::mem::replace(&mut channel.named, true);
-        let earlier = channel.saved - ByteCount(channel.fresh_in(epoch).into());
-        let named = channel.fresh_in(epoch).min(u32::try_from(most.0).unwrap_or(u32::MAX));
-        channel.fresh -= named;
-        let fresh = ByteCount(named.into());
-        earnings.add_probe(channel.relay, fresh);
-        let counted = if first { earlier.min(most - fresh) } else { ByteCount::ZERO };
-        Named { fresh, counted, first }
+        let taken = channel.fresh_in(epoch).min(u32::try_from(most.0).unwrap_or(u32::MAX));
+        channel.fresh -= taken;
+        earnings.add_probe(channel.relay, ByteCount(taken.into()));
+        ByteCount(taken.into())
     }
 
     /// Forgets one channel whose time ran out with this epoch, while there is one.

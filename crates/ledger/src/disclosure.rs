@@ -1,13 +1,13 @@
 //! Executes probers' disclosures of their channels, by the rules in [`crate::probes`].
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelState, ChannelTerms, Denomination, Epoch, Measurement, Payout,
-    ProbeChannel, ProberId, RelayId, Role, parallel,
+    Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch, Measurement,
+    Payout, ProbeChannel, ProberId, RelayId, Role, parallel,
 };
 
 use crate::execute::BlockRun;
 use crate::ledger::State;
-use crate::probes::Probes;
+use crate::probes::{AllowanceId, Debt, OpenChannel, Probes};
 
 impl BlockRun<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `prober` may.
@@ -31,57 +31,72 @@ impl BlockRun<'_> {
             }
             _ => ByteCount::ZERO,
         };
-        self.take_back(prober, channel, self.state.clock.claiming(), delivered);
+        let ChannelTerms { id, relay, expires, .. } = channel.terms;
+        let epoch = self.state.clock.claiming();
+        let own = AllowanceId { epoch: self.params.opening(expires).min(epoch), relay, prober };
+        let State { probes, channels, .. } = self.state;
+        if channels.is_disclosed(id) {
+            return self.take_back(epoch, id, own);
+        }
+        // A channel that opened too late for its probe has carried nothing. That probe's allowance
+        // covers its fee, but no bytes.
+        let is_unused = channel.saved == ByteCount::ZERO;
+        let charged = if probes.has_room(self.params, own) {
+            Some(own)
+        } else {
+            probes.earlier(self.params, own).filter(|_| is_unused)
+        };
+        let Some(charged) = charged else { return };
+        probes.add_channel(self.params, charged, delivered);
+        if !channel.closed {
+            probes.open.push(OpenChannel { id, disclosed: epoch, allowance: own });
+        }
+        let counted = channels.disclose(epoch, id);
+        self.refund_fee(prober, &channel);
+        self.take_back(epoch, id, own);
+        self.add_debt(epoch, own, counted);
     }
 
-    /// Takes back what has been saved on channels since they were disclosed late.
+    /// Takes back what has been saved in this epoch on channels since they were disclosed.
     pub fn take_back_the_rest(&mut self, epoch: Epoch) {
-        let mut late = std::mem::take(&mut self.state.probes.late);
-        late.retain(|&(prober, id)| {
-            let Some(channel) = self.state.channel(id) else { return false };
-            if self.state.channels.has_risen(epoch, id) {
-                self.take_back(prober, channel, epoch, ByteCount::ZERO);
-            }
-            !channel.closed
-        });
-        self.state.probes.late = late;
+        let State { probes, channels, .. } = &*self.state;
+        let risen =
+            parallel::map(&probes.open, |&open| channels.has_risen(epoch, open.id).then_some(open));
+        for OpenChannel { id, allowance, .. } in risen.into_iter().flatten() {
+            self.take_back(epoch, id, allowance);
+        }
     }
 
-    fn take_back(
-        &mut self,
-        prober: ProberId,
-        channel: ChannelState,
-        epoch: Epoch,
-        delivered: ByteCount,
-    ) {
-        let State { scorer, probes, channels, earnings, accounts, fees, .. } = self.state;
-        let ChannelTerms { id, relay, deposit, expires } = channel.terms;
-        let opened = self.params.opening(expires);
-        let allowance = probes.allowance(self.params, scorer, relay, prober, opened);
-        let Some(allowance) = allowance.filter(|allowance| allowance.channels > 0) else { return };
-        let disclosed = channels.name_as_probe(earnings, epoch, id, allowance.bytes);
-        allowance.bytes -= disclosed.fresh + disclosed.counted;
-        if disclosed.first {
-            allowance.channels -= 1;
-            allowance.delivered = allowance.delivered.saturating_add(delivered);
-            // Change under the smallest note has gone to the fees too, if the channel is closed.
-            // Until then the prober could still sign it away, and have it back twice.
-            let change = if channel.closed { (deposit - channel.saved).price().0 } else { 0 };
-            let odd = Amount(change % Denomination::SMALLEST.value().0);
-            let refund = self.params.open_fee.saturating_add(odd).min(*fees);
-            *fees -= refund;
-            accounts.credit(self.now, prober.account(), refund);
+    fn refund_fee(&mut self, prober: ProberId, channel: &ChannelState) {
+        // Change under the smallest note has gone to the fees too, if the channel is closed.
+        // Until then the prober could still sign it away, and have it back twice.
+        let left = (channel.terms.deposit - channel.saved).price().0;
+        let odd = if channel.closed { left % Denomination::SMALLEST.value().0 } else { 0 };
+        let refund = self.params.open_fee.saturating_add(Amount(odd)).min(self.state.fees);
+        self.state.fees -= refund;
+        self.state.accounts.credit(self.now, prober.account(), refund);
+    }
+
+    /// Gives a prober what was saved on its channel in the epoch that is taking claims.
+    fn take_back(&mut self, epoch: Epoch, id: ChannelId, allowance: AllowanceId) {
+        let State { probes, channels, earnings, accounts, .. } = self.state;
+        let bytes = channels.take_fresh(earnings, epoch, id, probes.left(self.params, allowance));
+        probes.draw_bytes(self.params, allowance, bytes);
+        accounts.credit(self.now, allowance.prober.account(), bytes.price());
+    }
+
+    /// Notes that a relay owes a prober what settled epochs have `counted` on its channel.
+    fn add_debt(&mut self, epoch: Epoch, allowance: AllowanceId, counted: ByteCount) {
+        let State { probes, earnings, .. } = self.state;
+        let AllowanceId { relay, prober, .. } = allowance;
+        let bytes = counted.min(probes.left(self.params, allowance));
+        // The pay for older bytes may have been burned, and then the relay never had it.
+        if bytes == ByteCount::ZERO || allowance.epoch.plus(self.params.hold_epochs) < epoch {
+            return;
         }
-        accounts.credit(self.now, prober.account(), disclosed.fresh.price());
-        if disclosed.counted > ByteCount::ZERO {
-            *probes.debts.entry(relay).or_default().entry(prober).or_default() += disclosed.counted;
-        }
-        if disclosed.first && !channel.closed {
-            probes.open.push((epoch, relay, id));
-            if opened < epoch {
-                probes.late.push((prober, id));
-            }
-        }
+        probes.draw_bytes(self.params, allowance, bytes);
+        let new = Debt { bytes: ByteCount::ZERO, held: earnings.held(relay) };
+        probes.debts.entry(relay).or_default().entry((epoch, prober)).or_insert(new).bytes += bytes;
     }
 
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
@@ -93,24 +108,28 @@ impl BlockRun<'_> {
         probes.debts.retain(|&relay, debts| {
             let row = payouts.binary_search_by_key(&relay, |row| row.relay);
             let row = &mut payouts[row.expect("every debtor has a row")];
-            // Bytes that are held or burned have earned it nothing, and may be these.
-            let held = row.held_bytes;
+            let mut funds = accounts.balance(relay.account()).buys();
             let mut burned = row.burned_bytes;
-            let mut due = debts.values().copied().sum::<ByteCount>().saturating_sub(held + burned);
-            due = due.min(accounts.balance(relay.account()).buys());
-            row.returned_bytes = due;
-            debts.retain(|prober, debt| {
-                let bytes = due.min(*debt);
+            debts.retain(|(_, prober), debt| {
+                // Held pay goes oldest first. What of it is burned or still held has earned the
+                // relay nothing, and may be these bytes.
+                let unpaid = debt.held.saturating_sub(row.paid_bytes);
+                let forgiven = burned.min(unpaid).min(debt.bytes);
+                burned -= forgiven;
+                debt.bytes -= forgiven;
+                debt.held = unpaid.saturating_sub(row.burned_bytes);
+
+                let bytes = debt.bytes.saturating_sub(debt.held).min(funds);
                 let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);
                 accounts.debit(now, relay.account(), earned).expect("no more than it has is due");
                 accounts.credit(now, prober.account(), earned);
-                let forgiven = burned.min(*debt - bytes);
-                due -= bytes;
-                burned -= forgiven;
-                *debt -= bytes + forgiven;
-                *debt > ByteCount::ZERO
+                funds -= bytes;
+                row.returned_bytes += bytes;
+                debt.bytes -= bytes;
+                debt.bytes > ByteCount::ZERO
             });
-            let may_earn = held.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
+            let may_earn =
+                row.held_bytes.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
             may_earn && !debts.is_empty()
         });
     }
@@ -118,15 +137,15 @@ impl BlockRun<'_> {
     /// Tells each relay of the channels that were disclosed before this epoch, and are still open.
     pub fn list_open_probe_channels(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
         let State { probes, channels, earnings, .. } = self.state;
-        let are_kept = parallel::map(&probes.open, |&(disclosed, _, id)| {
+        let are_kept = parallel::map(&probes.open, |&OpenChannel { id, disclosed, .. }| {
             disclosed == epoch
                 || channels.state(earnings, id).is_some_and(|channel| !channel.closed)
         });
         let mut are_kept = are_kept.into_iter();
         probes.open.retain(|_| are_kept.next() == Some(true));
-        for &(disclosed, relay, id) in &probes.open {
+        for &OpenChannel { id, disclosed, allowance } in &probes.open {
             if disclosed != epoch
-                && let Ok(place) = rows.binary_search_by_key(&relay, |row| row.relay)
+                && let Ok(place) = rows.binary_search_by_key(&allowance.relay, |row| row.relay)
                 && rows[place].open_probe_channels.len() < Probes::MAX_LISTED
             {
                 rows[place].open_probe_channels.push(id);

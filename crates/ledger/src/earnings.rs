@@ -65,6 +65,13 @@ impl Earnings {
             .map_or(ByteCount::ZERO, |index| self.relays[index.0 as usize].signed)
     }
 
+    /// A relay's pay that settled epochs have held.
+    pub fn held(&self, relay: RelayId) -> ByteCount {
+        self.indexes
+            .get(&relay)
+            .map_or(ByteCount::ZERO, |index| self.relays[index.0 as usize].held.total())
+    }
+
     /// How many channels lead to a relay.
     pub fn channel_count(&self, relay: RelayId) -> usize {
         self.indexes.get(&relay).map_or(0, |index| self.relays[index.0 as usize].channels as usize)

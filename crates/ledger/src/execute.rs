@@ -6,9 +6,9 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Body, ByteCount, ChannelId, ChannelTerms, Checked, Checkpoint, Denomination, Note,
-    Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal, RelayId, Reports, Role,
-    TxResult, Verified,
+    Amount, Beacon, Body, ByteCount, Certified, ChannelId, ChannelTerms, Checked, Checkpoint,
+    Denomination, Note, Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal,
+    RelayId, Reports, Role, TxResult, Verified,
 };
 
 use crate::accounts::Now;
@@ -94,11 +94,8 @@ impl BlockRun<'_> {
             }
             Ok(Body::Spend { notes, purpose, name }) => self.spend(notes, *purpose, *name),
             Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
-            Ok(Body::Reports { prober, reports }) => Ok(self.reports(*prober, reports)),
-            Ok(Body::Beacon(beacon)) => self.state.scorer.draw(self.params, beacon).map(|drawn| {
-                self.events.extend(drawn.map(Event::Drawn));
-                TxResult::Drawn(beacon.unverified().epoch)
-            }),
+            Ok(Body::Reports { prober, reports }) => self.reports(*prober, reports),
+            Ok(Body::Beacon(beacon)) => self.draw(beacon),
             Ok(Body::Query(query)) => Ok(self.query(query)),
         };
         Outcome { transaction: *digest, result: result.unwrap_or_else(TxResult::Refused) }
@@ -150,17 +147,32 @@ impl BlockRun<'_> {
         self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
 
-    fn reports(&mut self, prober: ProberId, said: &Reports) -> TxResult {
-        let Reports { epoch, ticket, ref reports, ref channels } = *said;
-        if let Err(refusal) = self.state.scorer.admit(prober, epoch, ticket) {
-            return TxResult::Refused(refusal);
+    fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
+        let State { scorer, probes, .. } = self.state;
+        if let Some(proof) = scorer.draw(self.params, beacon)? {
+            let draw = scorer.committees().expect("the committees have just been drawn");
+            probes.begin_epoch(self.params, draw.clone());
+            self.events.push(Event::Drawn(proof));
         }
+        Ok(TxResult::Drawn(beacon.unverified().epoch))
+    }
+
+    /// Once their epoch has settled, the reports are refused and the channels are still disclosed.
+    fn reports(&mut self, prober: ProberId, said: &Reports) -> Result<TxResult, Refusal> {
+        let Reports { epoch, ticket, ref reports, ref channels } = *said;
+        let claiming = self.state.clock.claiming();
+        if epoch == claiming {
+            self.state.scorer.admit(prober, epoch, ticket)?;
+        } else if channels.is_empty() {
+            return Err(Refusal::WrongEpoch);
+        }
+        self.state.probes.admit(prober, epoch, ticket)?;
         let scorer = &mut self.state.scorer;
         let refused = refusals(reports, |report| scorer.report(self.params, prober, epoch, report));
         for channel in channels {
             self.disclose(prober, channel);
         }
-        TxResult::Saved { epoch, refused, total: ByteCount::ZERO }
+        Ok(TxResult::Saved { epoch: claiming, refused, total: ByteCount::ZERO })
     }
 
     fn spend(

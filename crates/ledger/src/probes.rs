@@ -1,105 +1,197 @@
 //! The money side of probing: a relay earns nothing from a prober's channel, and must close it.
 //!
-//! Each place on a committee gives its prober one *allowance* at that relay: so many bytes, on so many
-//! channels, all opened in that epoch. The ledger cannot see what a channel carried, so this is what
-//! keeps a prober from taking back the pay for ordinary traffic: the most that it can have for nothing
-//! is the probe that the relay owed it anyway.
+//! There is one rule. **All that is ever saved on a disclosed channel goes back to its prober, up to the
+//! prober's allowance.** It makes no difference whether the relay claims before the disclosure or after
+//! it, nor what total the prober believes that it signed.
 //!
-//! Disclosing a channel draws on the allowance, and refunds the opening fee. What was saved in the epoch
-//! that is taking claims goes straight back to the prober. What an earlier epoch counted cannot be taken
-//! out of that epoch, so it becomes a *debt*, which each settlement collects from the relay's account,
-//! once the relay has been paid for those bytes. An allowance that disclosed nothing keeps for a few
-//! epochs, for a prober that crashed. Such a prober may have lost its last total, so whatever is still
-//! saved on that channel goes back too, out of the same allowance.
+//! A prober on a relay's committee has one *allowance* there: so many bytes, on so many channels, all
+//! opened in that epoch. The ledger cannot see what a channel carried, so this is what keeps a prober from
+//! taking back the pay for ordinary traffic: the most that it can have for nothing is the probe that the
+//! relay owed it anyway. Channels can be disclosed for [`Reports::LATE_EPOCHS`] more epochs.
+//!
+//! Disclosing a channel also refunds its opening fee. What was saved in the epoch that is taking claims
+//! goes straight back. What an earlier epoch counted cannot be taken out of that epoch, so it becomes a
+//! [`Debt`], which settlements collect from the relay's account.
 //!
 //! Only a relay can close a channel early. So its row lists the disclosed channels that are still open,
 //! and a relay that leaves them open is not measured, and so locks up no more of the probers' money.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, PrefixGroup, ProberId, Rate,
-    RelayId, Reports, Roster, parallel,
+    Amount, ByteCount, ChannelId, Draw, Epoch, Lottery, LotteryTicket, Measurement, Params,
+    PrefixGroup, ProberId, Rate, Refusal, RelayId, Reports, Roster, parallel,
 };
 
-use crate::measurement::Scorer;
 use crate::prober_pay::{Shares, Work};
 
 state! {
     /// What probers may still disclose, and what relays owe for what they have disclosed.
     #[derive(Default)]
     pub struct Probes {
-        /// For each place of this epoch's committees, end to end, once its prober has disclosed something.
-        drawn: Vec<Option<Allowance>>,
-        /// Of earlier epochs, under the epoch of each one's draw.
-        kept: BTreeMap<(RelayId, ProberId, Epoch), Allowance>,
-        pub debts: BTreeMap<RelayId, BTreeMap<ProberId, ByteCount>>,
-        /// Disclosed while they were open, and when. Oldest first.
-        pub open: Vec<(Epoch, RelayId, ChannelId)>,
-        /// Those of them that were opened in an earlier epoch, and who disclosed them.
-        pub late: Vec<(ProberId, ChannelId)>,
+        /// Of the epochs whose channels can still be disclosed.
+        rounds: BTreeMap<Epoch, Round>,
+        /// What is left of older allowances, for as long as a channel that draws on one is open.
+        overdue: BTreeMap<AllowanceId, ByteCount>,
+        /// Under the epoch of their disclosure, and their prober.
+        pub debts: BTreeMap<RelayId, BTreeMap<(Epoch, ProberId), Debt>>,
+        /// Oldest first.
+        pub open: Vec<OpenChannel>,
     }
 
-    #[derive(Copy)]
-    pub struct Allowance {
-        pub bytes: ByteCount,
-        pub channels: u8,
+    /// One epoch's allowances.
+    struct Round {
+        draw: Arc<Draw>,
+        /// Of the probers that have shown their tickets.
+        lotteries: Arc<BTreeMap<ProberId, Lottery>>,
+        /// For each place of the committees, end to end.
+        used: Arc<Vec<Usage>>,
+        /// How many allowances no channel has drawn on.
+        unused: u64,
+    }
+
+    /// What has been drawn on one allowance.
+    #[derive(Copy, Default)]
+    struct Usage {
+        bytes: ByteCount,
+        channels: u8,
         /// What the relay says that it sent on those channels.
-        pub delivered: ByteCount,
+        delivered: ByteCount,
     }
-}
 
-/// How one group's probers did in an epoch.
-#[derive(Default)]
-struct Review {
-    /// The allowances that disclosed nothing.
-    unused: Vec<(RelayId, ProberId, Allowance)>,
-    /// A prober's place in the roster, a relay's score, and whether that probe was proved.
-    assignments: Vec<(u32, Rate, bool)>,
+    /// Whose allowance, where, and from which epoch's draw.
+    #[derive(Copy, PartialEq, Eq, PartialOrd, Ord)]
+    pub struct AllowanceId {
+        pub epoch: Epoch,
+        pub relay: RelayId,
+        pub prober: ProberId,
+    }
+
+    /// A channel that was open when it was disclosed.
+    #[derive(Copy)]
+    pub struct OpenChannel {
+        pub id: ChannelId,
+        pub disclosed: Epoch,
+        /// What later claims on it are taken back out of.
+        pub allowance: AllowanceId,
+    }
+
+    /// Bytes of a probe that an epoch counted for the relay before they were disclosed.
+    #[derive(Copy)]
+    pub struct Debt {
+        pub bytes: ByteCount,
+        /// How much of the pay that was held at the disclosure still is. These bytes may be among it.
+        pub held: ByteCount,
+    }
 }
 
 impl Probes {
-    /// For how many more epochs an unused allowance keeps.
-    const KEPT_EPOCHS: u64 = 12;
     /// Long enough for an honest relay to sit out a partition.
     const CLOSING_EPOCHS: u64 = 6;
+    /// Each machine of a probe may need a second channel for a pull.
+    const CHANNELS: u8 = 2 * Reports::CHANNELS_PER_PROBE as u8;
     /// More than a relay's probers can disclose in an epoch.
     pub const MAX_LISTED: usize = 256;
 
-    /// Counts the probes that were proved, keeps the allowances that disclosed nothing, and forgets those
-    /// that have run out. `rows` are in the order of the draw's roster.
-    pub fn end_epoch(
+    /// Gives out the allowances of a new draw.
+    pub fn begin_epoch(&mut self, params: &Params, draw: Arc<Draw>) {
+        let places = draw.roster().relays.len() * params.committee_size as usize;
+        let allowances = |group: &PrefixGroup| {
+            let probed = draw.members(group).filter(|relay| !relay.barred).count();
+            (probed * draw.committee(group).count()) as u64
+        };
+        let unused = draw.groups().iter().map(allowances).sum();
+        let used = Arc::new(vec![Usage::default(); places]);
+        self.rounds
+            .insert(draw.roster().epoch, Round { draw, lotteries: Arc::default(), used, unused });
+    }
+
+    /// Takes the ticket that adds a prober's routine pulls of an epoch to its allowances. Its disclosures
+    /// are refused if the ticket is false, if it had no part in that epoch, or if that is too long ago.
+    pub fn admit(
         &mut self,
-        params: &Params,
+        prober: ProberId,
         epoch: Epoch,
-        draw: Option<&Draw>,
-        rows: &[Measurement],
-    ) -> Shares {
-        let drawn = std::mem::take(&mut self.drawn);
-        self.kept.retain(|&(.., of), _| of.plus(Self::KEPT_EPOCHS) > epoch);
-        let Some(draw) = draw else { return Shares::default() };
-        let reviewed =
-            parallel::map(draw.groups(), |group| review(params, draw, group, rows, &drawn));
-        let probers = &draw.roster().probers;
-        let mut work = vec![Work::default(); probers.len()];
-        let mut kept = Vec::new();
-        for Review { unused, assignments } in reviewed {
-            for (relay, prober, allowance) in unused {
-                kept.push(((relay, prober, epoch), allowance));
-            }
-            for (prober, score, is_proved) in assignments {
-                work[prober as usize].count(score, is_proved);
-            }
+        ticket: Option<LotteryTicket>,
+    ) -> Result<(), Refusal> {
+        let round = self.rounds.get_mut(&epoch).ok_or(Refusal::WrongEpoch)?;
+        round.draw.roster().prober_place(prober).ok_or(Refusal::NotDrawn)?;
+        if let Some(ticket) = ticket.filter(|_| !round.lotteries.contains_key(&prober)) {
+            let lottery = Lottery::verify(prober, round.draw.randomness(), ticket);
+            let lottery = lottery.ok_or(Refusal::FalseTicket)?;
+            Arc::make_mut(&mut round.lotteries).insert(prober, lottery);
         }
-        // If probers were cut off there are 360,000, which are merged much faster than inserted.
-        self.kept.append(&mut BTreeMap::from_iter(kept));
+        Ok(())
+    }
+
+    /// The bytes that are left of an allowance.
+    pub fn left(&self, params: &Params, id: AllowanceId) -> ByteCount {
+        match self.rounds.get(&id.epoch) {
+            Some(round) => round.left(params, id),
+            None => self.overdue.get(&id).copied(),
+        }
+        .unwrap_or_default()
+    }
+
+    /// Draws bytes, no more than are [left](Self::left).
+    pub fn draw_bytes(&mut self, params: &Params, id: AllowanceId, bytes: ByteCount) {
+        if let Some(usage) = self.rounds.get_mut(&id.epoch).and_then(|it| it.usage_mut(params, id))
+        {
+            usage.bytes += bytes;
+        } else if let Some(left) = self.overdue.get_mut(&id) {
+            *left -= bytes;
+        }
+    }
+
+    /// Whether another channel may be disclosed under an allowance.
+    pub fn has_room(&self, params: &Params, id: AllowanceId) -> bool {
+        let usage = |round: &Round| Some(round.used[round.index(params, id)?]);
+        let usage = self.rounds.get(&id.epoch).and_then(usage);
+        usage.is_some_and(|usage| usage.channels < Self::CHANNELS) && self.left(params, id).0 > 0
+    }
+
+    /// The newest allowance before this one, of the same prober at the same relay, that has room.
+    pub fn earlier(&self, params: &Params, id: AllowanceId) -> Option<AllowanceId> {
+        let earlier = self.rounds.range(..id.epoch).rev();
+        let mut ids = earlier.map(|(&epoch, _)| AllowanceId { epoch, ..id });
+        ids.find(|&id| self.has_room(params, id))
+    }
+
+    /// Counts a channel under an allowance that [has room](Self::has_room).
+    pub fn add_channel(&mut self, params: &Params, id: AllowanceId, delivered: ByteCount) {
+        let Some(round) = self.rounds.get_mut(&id.epoch) else { return };
+        let Some(usage) = round.usage_mut(params, id) else { return };
+        usage.channels += 1;
+        usage.delivered = usage.delivered.saturating_add(delivered);
+        if usage.channels == 1 {
+            round.unused = round.unused.saturating_sub(1);
+        }
+    }
+
+    /// Counts the probes that were proved, and forgets the allowances that have run out. `rows` are in
+    /// the order of the draw's roster.
+    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch, rows: &[Measurement]) -> Shares {
+        let is_over = |of: Epoch| of.plus(Reports::LATE_EPOCHS) <= epoch;
+        let overdue = self.open.iter().map(|open| open.allowance).filter(|id| is_over(id.epoch));
+        self.overdue = overdue.map(|id| (id, self.left(params, id))).collect();
+        self.rounds.retain(|&of, _| !is_over(of));
+
+        let Some(round) = self.rounds.get(&epoch) else { return Shares::default() };
+        let probers = &round.draw.roster().probers;
+        let mut work = vec![Work::default(); probers.len()];
+        let reviewed =
+            parallel::map(round.draw.groups(), |group| round.review(params, group, rows));
+        for (prober, score, is_proved) in reviewed.into_iter().flatten() {
+            work[prober as usize].count(score, is_proved);
+        }
         Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
     }
 
     /// The opening fees that probers may still ask back.
     pub fn reserve(&self, params: &Params) -> Amount {
-        let unused = self.kept.values().filter(|kept| kept.channels == Allowance::CHANNELS);
-        Amount(params.open_fee.0.saturating_mul(unused.count() as u64))
+        let unused: u64 = self.rounds.values().map(|round| round.unused).sum();
+        Amount(params.open_fee.0.saturating_mul(unused))
     }
 
     /// The relays that have something to give back.
@@ -110,75 +202,61 @@ impl Probes {
     /// Marks the relays that have left a disclosed channel open for too long.
     pub fn bar(&self, roster: &mut Roster) {
         let epoch = roster.epoch;
-        let overdue =
-            |(disclosed, ..): &&(Epoch, _, _)| disclosed.plus(Self::CLOSING_EPOCHS) < epoch;
-        for &(_, relay, _) in self.open.iter().take_while(overdue) {
-            if let Some(place) = roster.relay_place(relay) {
+        let is_overdue = |open: &&OpenChannel| open.disclosed.plus(Self::CLOSING_EPOCHS) < epoch;
+        for open in self.open.iter().take_while(is_overdue) {
+            if let Some(place) = roster.relay_place(open.allowance.relay) {
                 roster.relays[place].barred = true;
             }
         }
     }
+}
 
-    /// The allowance for channels to `relay` that were opened in the epoch `opened`.
-    pub fn allowance(
-        &mut self,
+impl Round {
+    /// Where an allowance is in `used`, if its prober was drawn for its relay.
+    fn index(&self, params: &Params, id: AllowanceId) -> Option<usize> {
+        let relay = self.draw.roster().relay_place(id.relay)?;
+        Some(relay * params.committee_size as usize + self.draw.place(id.prober, id.relay)?)
+    }
+
+    fn usage_mut(&mut self, params: &Params, id: AllowanceId) -> Option<&mut Usage> {
+        let index = self.index(params, id)?;
+        Some(&mut Arc::make_mut(&mut self.used)[index])
+    }
+
+    fn left(&self, params: &Params, id: AllowanceId) -> Option<ByteCount> {
+        let index = self.index(params, id)?;
+        let places = params.committee_size as usize;
+        let group = self.draw.group_of(id.relay)?;
+        let picks = |lottery: &Lottery| lottery.picks(params, group);
+        let with_pull =
+            group.orders_pull(index % places) || self.lotteries.get(&id.prober).is_some_and(picks);
+        let whole = self.draw.roster().relays[index / places].allowance(params, with_pull);
+        Some(whole - self.used[index].bytes)
+    }
+
+    /// For each probe of a group: its prober's place in the roster, the relay's score, and whether the
+    /// probe was proved.
+    fn review(
+        &self,
         params: &Params,
-        scorer: &Scorer,
-        relay: RelayId,
-        prober: ProberId,
-        opened: Epoch,
-    ) -> Option<&mut Allowance> {
-        let draw = scorer.committees()?;
-        let roster = draw.roster();
-        if opened < roster.epoch {
-            return self.kept.get_mut(&(relay, prober, opened));
-        }
-        let probers = params.committee_size as usize;
-        let index = roster.relay_place(relay)?;
-        let place = draw.place(prober, relay)?;
-        let with_pull = scorer.is_puller(params, prober, relay);
-        self.drawn.resize(roster.relays.len() * probers, None);
-        let whole = Allowance::of(roster.relays[index].allowance(params, with_pull));
-        Some(self.drawn[index * probers + place].get_or_insert(whole))
-    }
-}
-
-impl Allowance {
-    /// A prober that restarts makes its probe again.
-    const CHANNELS: u8 = 2 * Reports::CHANNELS_PER_PROBE as u8;
-
-    fn of(bytes: ByteCount) -> Self {
-        Self { bytes, channels: Self::CHANNELS, delivered: ByteCount::ZERO }
-    }
-}
-
-fn review(
-    params: &Params,
-    draw: &Draw,
-    group: &PrefixGroup,
-    rows: &[Measurement],
-    drawn: &[Option<Allowance>],
-) -> Review {
-    let mut review = Review::default();
-    review.assignments.reserve_exact(group.members.len() * group.committee.len());
-    for (&index, relay) in group.members.iter().zip(draw.members(group)) {
-        let row = &rows[index as usize];
-        let first = index as usize * params.committee_size as usize;
-        for (place, prober) in draw.committee(group).enumerate() {
-            let used = drawn.get(first + place).copied().flatten();
-            if !relay.barred && used.is_none() {
-                let bytes = relay.allowance(params, group.orders_pull(place));
-                review.unused.push((relay.id, prober, Allowance::of(bytes)));
-            }
+        group: &PrefixGroup,
+        rows: &[Measurement],
+    ) -> Vec<(u32, Rate, bool)> {
+        let mut probes = Vec::with_capacity(group.members.len() * group.committee.len());
+        for (&index, relay) in group.members.iter().zip(self.draw.members(group)) {
+            let row = &rows[index as usize];
             // Nobody can prove a probe of a relay that is down.
             let Some(score) = row.capacity_bps else { continue };
-            let report = row.reports.iter().find(|report| report.prober == prober);
-            let with_pull =
-                group.orders_pull(place) || report.is_some_and(|report| report.pull_bps.is_some());
-            let least = relay.least_probe(params, score, with_pull);
-            let is_proved = report.is_some() && used.is_some_and(|used| used.delivered > least);
-            review.assignments.push((group.committee[place], score, is_proved));
+            let first = index as usize * params.committee_size as usize;
+            for (place, prober) in self.draw.committee(group).enumerate() {
+                let report = row.reports.iter().find(|report| report.prober == prober);
+                let with_pull = group.orders_pull(place)
+                    || report.is_some_and(|report| report.pull_bps.is_some());
+                let least = relay.least_probe(params, score, with_pull);
+                let is_proved = report.is_some() && self.used[first + place].delivered > least;
+                probes.push((group.committee[place], score, is_proved));
+            }
         }
+        probes
     }
-    review
 }

@@ -19,10 +19,8 @@ impl BlockRun<'_> {
         self.take_back_the_rest(span.epoch);
         let State { clock, scorer, earnings, probes, stakes, accounts, fees, burned, .. } =
             self.state;
-        let draw = scorer.committees().cloned();
         let scored = scorer.settle(self.params);
-        let shares =
-            probes.end_epoch(self.params, span.epoch, draw.as_deref(), &scored.measurements);
+        let shares = probes.end_epoch(self.params, span.epoch, &scored.measurements);
         if scored.is_patchy() {
             clock.carry_over(self.params, &mut span);
         }

@@ -32,7 +32,7 @@ pub enum BadSnapshot {
     Outdated(#[from] UnknownVersion),
 }
 
-const HEADER: [u8; 16] = *b"tollgate/state10";
+const HEADER: [u8; 16] = *b"tollgate/state11";
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Snapshot {

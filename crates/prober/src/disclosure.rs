@@ -1,17 +1,16 @@
 //! Channels that a prober has finished with, until the ledger has been told that they were probes.
 //!
-//! A channel that is never disclosed pays its relay like a user's. So a prober's wallet keeps a channel open
-//! until its disclosure is acknowledged, which makes the wallet the record that outlasts a crash: whatever is
-//! open there and belongs to no probe is still to be disclosed.
+//! A channel that is never disclosed pays its relay like a user's. A round discloses its own channels with
+//! its reports. The wallet is the record that outlasts a round, a crash and a lost disk, so at the start of
+//! each epoch whatever it has from earlier ones is disclosed too, unless the ledger has acknowledged that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tollgate_protocol::{
     ByteCount, ChannelId, Delivery, Epoch, NetworkId, ProbeChannel, ProbeDisclosure, ProberId,
-    Receipt, RelayId, SecretKey, Signed, Transaction,
+    Receipt, SecretKey, Signed, Transaction,
 };
-use tollgate_wallet::{ChangeTo, Wallet};
 
 /// The channels that are waiting to be disclosed.
 #[derive(Default)]
@@ -28,7 +27,7 @@ struct Finished {
 }
 
 impl UndisclosedChannels {
-    /// Adds a channel on which nothing beyond `total` will be signed, with the relay's statement of
+    /// Adds a channel on which at least `total` has been signed, with the relay's statement of
     /// what it sent. The signature must have been checked: a bad one sinks the whole transaction.
     pub fn add(&self, key: SecretKey, total: ByteCount, delivery: Option<Signed<Delivery>>) {
         let mut waiting = self.0.lock();
@@ -48,21 +47,6 @@ impl UndisclosedChannels {
     pub fn put_back(&self, disclosures: Disclosures) {
         for Finished { key, total, delivery } in disclosures.0 {
             self.add(key, total, delivery);
-        }
-    }
-
-    /// Adds the wallet's open channels that were opened `before` an epoch. Those to `first_hops` have
-    /// paid for a service, and are only given back.
-    pub(crate) fn adopt(&self, wallet: &Wallet, before: Epoch, first_hops: &BTreeSet<RelayId>) {
-        let limit = wallet.network().params().expiry(before);
-        for channel in wallet.channels().iter().filter(|channel| channel.expires < limit) {
-            match wallet.funding(channel.id) {
-                Some(_) if first_hops.contains(&channel.relay) => {
-                    wallet.give_back(channel.id, ChangeTo::Notes);
-                }
-                Some(funding) => self.add(funding.key, funding.signed, None),
-                None => {}
-            }
         }
     }
 }

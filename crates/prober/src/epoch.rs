@@ -3,15 +3,16 @@
 //! Reports are held back until the epoch is nearly over. A relay that could count them in would know
 //! when nobody is left to measure it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Checkpoint, Draw, Epoch, LotteryTicket, Rate, RelayId, Report, Reports, RosterRelay, Signed,
+    Checkpoint, Draw, Epoch, Lottery, Rate, RelayId, Report, Reports, RosterRelay, Signed,
     Timestamp, Transaction, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError};
@@ -19,15 +20,25 @@ use tollgate_wallet::{ChangeTo, ChannelSize};
 
 use crate::round::ProbeRound;
 use crate::state::ProberState;
-use crate::{Disclosures, Plan, probe};
+use crate::{Disclosures, Plan, UndisclosedChannels, probe};
 
-/// Does a prober's part in the epoch of this draw.
-pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>) {
+/// Does a prober's part in the epoch of this draw, which may be the first since the prober started.
+pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
     let epoch = draw.roster().epoch;
-    let first_hops = prober.first_hops.iter().map(|hop| hop.relay);
-    prober.undisclosed.adopt(&prober.wallet, epoch, &first_hops.collect());
-    prober.send(epoch, None, &[]);
+    // A probe would otherwise take up an earlier epoch's channel, which has that epoch's allowance.
+    if let Err(error) = prober.wallet.finish_spends().await {
+        tracing::debug!(%error, "a channel is still being opened");
+    }
+    prober.spawn(prober.clone().disclose_earlier(epoch));
     let mut done = BTreeSet::new();
+    if is_first {
+        // An allowance covers one probe, and an earlier run may have made it.
+        let expires = prober.uplink.network().params().expiry(epoch);
+        let channels = prober.wallet.channels().into_iter();
+        done.extend(
+            channels.filter(|channel| channel.expires >= expires).map(|channel| channel.relay),
+        );
+    }
     let mut planned_for = Timestamp(0);
     // Overtime is short, and all of it is needed.
     let pause = Duration::from_millis((prober.uplink.network().params().epoch_ms / 80).min(1_000));
@@ -93,8 +104,24 @@ async fn pass(
         let reports: Vec<_> =
             reports.filter_map(|report| round.prober.conduct.report(tip.epoch, report)).collect();
         done.extend(reports.iter().map(|report| report.relay));
-        round.prober.send(tip.epoch, round.ticket(), &reports);
+        send(&round, &reports);
         sleep_until((Instant::now() + epoch / 40).min(ends)).await;
+    }
+}
+
+/// Sends these reports, and discloses all the round's channels that are waiting.
+fn send(round: &ProbeRound, reports: &[Report]) {
+    let mut batches = reports.chunks(Transaction::MAX_ITEMS);
+    loop {
+        let disclosures = round.undisclosed.take();
+        let reports = batches.next().unwrap_or_default().to_vec();
+        if reports.is_empty() && disclosures.is_empty() {
+            return;
+        }
+        // The ticket is read last, so that it is there for any routine pull among the channels.
+        let said =
+            Reports { epoch: round.epoch(), ticket: round.ticket(), reports, channels: vec![] };
+        round.prober.spawn(round.prober.clone().submit(round.epoch(), said, disclosures));
     }
 }
 
@@ -121,39 +148,65 @@ impl ProbeCounts {
 }
 
 impl ProberState {
-    /// Sends these reports, and discloses all the channels that are waiting.
-    fn send(self: &Arc<Self>, epoch: Epoch, ticket: Option<LotteryTicket>, reports: &[Report]) {
-        let mut batches = reports.chunks(Transaction::MAX_ITEMS);
-        loop {
-            let may_disclose = Some(epoch) > self.interrupted;
-            let disclosures =
-                if may_disclose { self.undisclosed.take() } else { Disclosures::default() };
-            let reports = batches.next().unwrap_or_default();
-            if reports.is_empty() && disclosures.is_empty() {
-                return;
+    /// Discloses what the wallet has left from the epochs before `now`. What fails waits for the next.
+    async fn disclose_earlier(self: Arc<Self>, now: Epoch) {
+        for (epoch, channels) in self.undisclosed_before(now) {
+            // A routine pull goes back only with its own epoch's ticket.
+            let (epoch, ticket) = match self.uplink.draw(epoch).await {
+                Ok(draw) => {
+                    let randomness = draw.beacon.signature().randomness();
+                    (epoch, Some(Lottery::enter(&self.key, randomness).ticket()))
+                }
+                // The epoch had no draw, or nobody has kept it.
+                Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => (now, None),
+                Err(_) => continue,
+            };
+            let batches = std::iter::repeat_with(|| channels.take());
+            for disclosures in batches.take_while(|disclosures| !disclosures.is_empty()) {
+                let said = Reports { epoch, ticket, reports: vec![], channels: vec![] };
+                self.clone().submit(now, said, disclosures).await;
             }
-            self.spawn(self.clone().submit(epoch, ticket, reports.to_vec(), disclosures));
         }
     }
 
-    /// Keeps sending until the ledger has them, or their epoch has settled.
-    async fn submit(
-        self: Arc<Self>,
-        epoch: Epoch,
-        ticket: Option<LotteryTicket>,
-        reports: Vec<Report>,
-        disclosures: Disclosures,
-    ) {
+    /// The wallet's channels that are still to be disclosed, closed ones too, by the epoch of their opening.
+    fn undisclosed_before(&self, now: Epoch) -> BTreeMap<Epoch, UndisclosedChannels> {
+        let channels = self.wallet.channels();
+        let known: BTreeSet<_> = channels.iter().map(|channel| channel.id).collect();
+        let mut disclosed = self.disclosed.lock();
+        disclosed.retain(|id| known.contains(id));
+        let mut left = BTreeMap::<_, UndisclosedChannels>::new();
+        for channel in channels {
+            let opened = self.uplink.network().params().opening(channel.expires);
+            if opened >= now || disclosed.contains(&channel.id) {
+                continue;
+            }
+            // A channel to a first hop has paid for a service.
+            let is_to_hop = self.first_hops.iter().any(|hop| hop.relay == channel.relay);
+            if is_to_hop || opened.plus(Reports::LATE_EPOCHS) < now {
+                self.wallet.give_back(channel.id, ChangeTo::Notes);
+                disclosed.insert(channel.id);
+            } else if let Some(key) = self.wallet.channel_key(channel.id) {
+                left.entry(opened).or_default().add(key, channel.signed_bytes, None);
+            }
+        }
+        left
+    }
+
+    /// Adds the disclosures to what is `said`, and keeps sending it until the ledger has it or the epoch
+    /// `last` has settled.
+    async fn submit(self: Arc<Self>, last: Epoch, said: Reports, disclosures: Disclosures) {
         let Self { uplink, key, status, wallet, .. } = &*self;
         let network = uplink.network().id();
-        let count = reports.len();
-        let channels = disclosures.sign(network, self.id, epoch);
-        let reports = Reports { epoch, ticket, reports, channels };
+        let epoch = said.epoch;
+        let count = said.reports.len();
+        let reports = Reports { channels: disclosures.sign(network, self.id, epoch), ..said };
         let signed = Transaction::Reports(Signed::new(network, key, reports));
         let mut backoff = Backoff::default();
-        while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
+        while uplink.latest().is_none_or(|tip| tip.settled < Some(last)) {
             match uplink.submit(signed.clone()).await.map(|answer| answer.result) {
                 Ok(TxResult::Saved { refused, .. }) => {
+                    self.disclosed.lock().extend(disclosures.ids());
                     // They are linked to the prober now anyway, so their change needs no blinding.
                     for id in disclosures.ids() {
                         wallet.give_back(id, ChangeTo::Account);
@@ -164,7 +217,6 @@ impl ProberState {
                 Err(_) => backoff.pause().await,
             }
         }
-        self.undisclosed.put_back(disclosures);
         tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
     }
 }

@@ -20,7 +20,7 @@ use crate::pool::{Machine, MeasurerPool};
 use crate::state::ProberState;
 use crate::status::Status;
 use crate::wire::HostCredential;
-use crate::{Conduct, Config, Hooks, Host, StartError, UndisclosedChannels, epoch, host_key, page};
+use crate::{Conduct, Config, Hooks, Host, StartError, epoch, host_key, page};
 
 /// Starts a prober on the current runtime. It bonds itself if it has to.
 pub fn start(
@@ -63,11 +63,6 @@ pub fn start(
         .map(|hop| hop.contact.clone())
         .collect();
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
-    // A channel serves one probe. Any that a crash left open is of no more use.
-    let open = wallet.channels().into_iter().filter(|channel| channel.open);
-    let interrupted = open.map(|channel| wallet.network().params().opening(channel.expires)).max();
-    let undisclosed = UndisclosedChannels::default();
-    undisclosed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|hop| hop.relay).collect());
     let stop = CancellationToken::new();
     let status = Status::default();
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
@@ -76,8 +71,7 @@ pub fn start(
         key,
         uplink,
         wallet,
-        undisclosed,
-        interrupted,
+        disclosed: Default::default(),
         pool,
         first_hops,
         conduct,
@@ -146,6 +140,11 @@ impl ProberState {
             self.status.set_problem(Some(error.to_string()));
             backoff.pause().await;
         }
+        // Only the ledger knows which channels a lost disk had.
+        while let Err(error) = self.wallet.catch_up().await {
+            self.status.set_problem(Some(error.to_string()));
+            backoff.pause().await;
+        }
         self.status.set_problem(None);
         let mut next = Epoch(0);
         let mut spread = Duration::ZERO;
@@ -203,7 +202,8 @@ impl ProberState {
         let draw = tollgate_runtime::spawn_blocking(move || proof.verify(&network)).await;
         let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;
         let draw = Arc::new(draw);
-        self.spawn(epoch::work(self.clone(), draw.clone()));
+        let is_first = next == Epoch(0);
+        self.spawn(epoch::work(self.clone(), draw.clone(), is_first));
         if let Ok(account) = self.uplink.account(self.id.account()).await {
             self.status.set_account(account);
         }

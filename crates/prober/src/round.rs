@@ -16,11 +16,13 @@ use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, WalletError};
 
 use crate::state::ProberState;
-use crate::{Plan, PullKind};
+use crate::{Plan, PullKind, UndisclosedChannels};
 
 /// One pass over a prober's assignments. An epoch that an outage stretches gets another, for what is left.
 pub struct ProbeRound {
     pub prober: Arc<ProberState>,
+    /// The channels that its probes have finished with.
+    pub undisclosed: UndisclosedChannels,
     /// After this no byte may be fetched.
     pub ends: Instant,
     draw: Arc<Draw>,
@@ -46,6 +48,7 @@ impl ProbeRound {
         let routine = plan.probes.iter().filter(|probe| probe.pull == Some(PullKind::Routine));
         Self {
             prober,
+            undisclosed: UndisclosedChannels::default(),
             ends: span.end,
             draw,
             start: span.start,

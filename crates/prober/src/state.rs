@@ -1,15 +1,17 @@
 //! What a prober's tasks share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{Contact, Epoch, ProberId, SecretKey};
+use tollgate_protocol::{ChannelId, Contact, ProberId, SecretKey};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::Wallet;
 
+use crate::Conduct;
 use crate::pool::MeasurerPool;
 use crate::status::Status;
-use crate::{Conduct, UndisclosedChannels};
 
 /// A prober's key, money, machines and status.
 pub(crate) struct ProberState {
@@ -17,10 +19,9 @@ pub(crate) struct ProberState {
     pub key: SecretKey,
     pub uplink: Uplink,
     pub wallet: Wallet,
-    pub undisclosed: UndisclosedChannels,
-    /// The last epoch in which an earlier run left a probe undisclosed. Its last total may not have reached
-    /// the disk, so nothing is disclosed until that epoch has settled and the ledger has the relay's.
-    pub interrupted: Option<Epoch>,
+    /// Those of the wallet's channels that need no disclosing: the ledger has acknowledged them in this
+    /// run, or they are too old.
+    pub disclosed: Mutex<BTreeSet<ChannelId>>,
     pub pool: MeasurerPool,
     pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,

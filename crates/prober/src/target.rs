@@ -106,7 +106,7 @@ impl<'a> ProbeTarget<'a> {
             if let Some(id) = hop_channel {
                 prober.wallet.give_back(id, ChangeTo::Notes);
             }
-            channel.disclose(&prober.undisclosed);
+            channel.disclose(&round.undisclosed);
             return None;
         };
         Some(PaidFlow {
@@ -305,7 +305,7 @@ impl<'a> ProbeTarget<'a> {
     pub fn disclose_channels(&self, round: &ProbeRound) {
         for paid in &self.flows {
             for channel in &paid.channels {
-                channel.disclose(&round.prober.undisclosed);
+                channel.disclose(&round.undisclosed);
             }
             if let Some(id) = paid.hop_channel {
                 round.prober.wallet.give_back(id, ChangeTo::Notes);

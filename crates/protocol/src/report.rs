@@ -8,7 +8,7 @@ use crate::{
 message! {
     /// Some of one prober's reports for one epoch.
     pub struct Reports {
-        /// Which epoch.
+        /// Which epoch. Once it has settled, only the ticket and the channels count.
         pub epoch: Epoch,
         /// Shows that it was the lottery's choice to make the routine pulls among them, if any.
         pub ticket: Option<LotteryTicket>,
@@ -327,6 +327,8 @@ impl Statement for Delivery {
 impl Reports {
     /// The most channels that one probe may use at one relay.
     pub const CHANNELS_PER_PROBE: usize = 4;
+    /// For how many epochs after its own a probe's channel can still be disclosed.
+    pub const LATE_EPOCHS: u64 = 12;
 
     pub(crate) fn gather(&self, prober: ProberId, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature, delivery } in &self.channels {

@@ -434,7 +434,11 @@ impl WalletRecord {
         let mut closed: Vec<_> =
             closed.map(|channel| (channel.terms.expires, channel.terms.id)).collect();
         closed.sort_unstable();
-        for (_, id) in closed.iter().rev().skip(Self::CLOSED_CHANNELS) {
+        // A prober has still to disclose those that the ledger remembers, however many they are.
+        let is_old = |(expires, _): &&(Epoch, _)| {
+            params.opening(*expires).plus(params.closed_epochs) < epoch
+        };
+        for (_, id) in closed.iter().rev().skip(Self::CLOSED_CHANNELS).filter(is_old) {
             // A deposit's outcome is booked to its account by way of the channel.
             if self.intent_for(Purpose::Deposit(id.account())).is_none() {
                 self.channels.remove(id);

@@ -185,6 +185,12 @@ impl Wallet {
         Some(Funding { key: self.core.key_of(channel.slot), proof: *proof, signed: channel.signed })
     }
 
+    /// The key of one of its [channels](Self::channels), even one that is closed.
+    pub fn channel_key(&self, id: ChannelId) -> Option<SecretKey> {
+        let slot = self.core.state.lock().record.channels.get(&id)?.slot;
+        Some(self.core.key_of(slot))
+    }
+
     /// Stops using a channel, and collects its change once it closes: soon if its relay has been
     /// asked to close it, and otherwise when it expires.
     pub fn give_back(&self, id: ChannelId, change: ChangeTo) {
