@@ -112,11 +112,9 @@ impl<Relay: Route> Oblivious<Relay> {
         }
         send(self.fetch_key().await?).await
     }
-}
 
-#[async_trait]
-impl<Relay: Route> Route for Oblivious<Relay> {
-    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+    /// Asks one validator after another, from the one `first` places on, until an answer holds.
+    async fn ask_from(&self, first: u8, request: Bytes) -> Result<Bytes, RpcError> {
         let transaction = match rpc::decode_request(&request) {
             // The relay answers this itself, and the network's identity is the hash of the answer.
             Ok(Request::Network) => return self.relay.exchange(request).await,
@@ -124,7 +122,7 @@ impl<Relay: Route> Route for Oblivious<Relay> {
             Err(error) => return Err(RpcError::Malformed(error.to_string())),
         };
         let mut denial = None;
-        for skip in 0..Genesis::MAX_VALIDATORS as u8 {
+        for skip in first..Genesis::MAX_VALIDATORS as u8 {
             let send = |request| self.ask_validator(request, skip);
             let reply = match work::send_and_pay(request.clone(), send).await {
                 Ok(reply) => reply,
@@ -138,5 +136,16 @@ impl<Relay: Route> Route for Oblivious<Relay> {
             }
         }
         Err(denial.unwrap_or(RpcError::Unreachable))
+    }
+}
+
+#[async_trait]
+impl<Relay: Route> Route for Oblivious<Relay> {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.ask_from(0, request).await
+    }
+
+    async fn exchange_after(&self, skip: u8, request: Bytes) -> Option<Result<Bytes, RpcError>> {
+        Some(self.ask_from(skip, request).await)
     }
 }

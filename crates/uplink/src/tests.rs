@@ -306,6 +306,24 @@ async fn a_liar_can_neither_hide_notes_nor_misprice_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn asking_several_reaches_an_honest_validator_even_through_one_relay() {
+    use Validator::*;
+    let blinded_note = BlindedNote::new(&SecretKey::generate(), Generation(0));
+    let point = blinded_note.blind(Authority::default().network().id());
+    let request = Request::Mint(vec![(Generation(0), point)]);
+    let is_whole = |response: &Response| matches!(response, Response::Minted(it) if it.len() == 1);
+    for validators in [[Evasive, Honest, Honest, Honest], [Down, Evasive, Honest, Silent]] {
+        let direct = uplink(&[]);
+        direct.set_ranked_routes(validators.map(|validator| Arc::new(validator) as _).into());
+        let keys = GatewayKeys::new(direct.network().clone());
+        let relayed = behind(Relay(direct.clone(), gateway_key(0)), &keys);
+        for uplink in [direct, relayed] {
+            assert!(uplink.ask_several(&request).await.unwrap().iter().any(is_whole));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_or_old_checkpoint_does_not_turn_the_clock_back() {
     let uplink = uplink(&[]);
     uplink.observe(checkpoint(5, 10_000));

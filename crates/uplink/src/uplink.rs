@@ -26,6 +26,12 @@ use crate::{CallError, Direct, work};
 pub trait Route: Send + Sync + 'static {
     /// Sends an encoded [`Request`], and returns the encoded [`rpc::Reply`].
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError>;
+
+    /// The same, to another validator than [`Self::exchange`] would reach: the one `skip` places on.
+    /// It is `None` from a route that leads to only one.
+    async fn exchange_after(&self, _skip: u8, _request: Bytes) -> Option<Result<Bytes, RpcError>> {
+        None
+    }
 }
 
 /// Verified access to the ledger. Clones share their routes and what they have learnt.
@@ -233,6 +239,43 @@ impl Uplink {
         Ok(responses)
     }
 
+    /// The responses of several validators, for an answer that has no certificate. It asks by every route, and
+    /// has each relay ask `2f + 1`, of which `f` may be down. Once `f + 1` have responded the others get twice
+    /// the hedge delay. It returns fewer only when every other request has failed.
+    ///
+    /// A relay that lies can send them all to one validator. What must hold even then needs a
+    /// [certified query](tollgate_protocol::Query).
+    pub async fn ask_several(&self, request: &Request) -> Result<Vec<Response>, CallError> {
+        let faults = self.network().genesis().validators.len().saturating_sub(1) / 3;
+        let request = Bytes::from(rpc::encode(request));
+        let routes = self.routes();
+        let ask = |route: Arc<dyn Route>, skip: usize| {
+            let request = request.clone();
+            async move { exchange(&Skipping { route, skip: skip as u8 }, request).await }
+        };
+        let ways = (0..=2 * faults).flat_map(|skip| routes.iter().map(move |route| (route, skip)));
+        let mut asked = FuturesUnordered::new();
+        for (route, skip) in ways {
+            asked.push(ask(route.clone(), skip));
+        }
+        let mut failure = CallError::Unanswered(RpcError::Unreachable);
+        let mut responses = Vec::new();
+        while responses.len() <= faults {
+            match asked.next().await {
+                Some(Ok(response)) => responses.push(response),
+                Some(Err(error)) if !error.is_unreachable() => failure = error,
+                Some(Err(_)) => {}
+                None if responses.is_empty() => return Err(failure),
+                None => break,
+            }
+        }
+        let deadline = Instant::now() + 2 * self.hedge_delay;
+        while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, asked.next()).await {
+            responses.extend(reply);
+        }
+        Ok(responses)
+    }
+
     /// Takes note of a checkpoint that the caller has verified, and logs any news of an upgrade.
     pub fn observe(&self, checkpoint: Checkpoint) {
         let mut clock = self.inner.clock.lock();
@@ -274,6 +317,22 @@ impl Uplink {
 
     fn routes(&self) -> Arc<[Arc<dyn Route>]> {
         self.inner.routes.lock().clone()
+    }
+}
+
+/// The way to one of the validators behind a route.
+struct Skipping {
+    route: Arc<dyn Route>,
+    skip: u8,
+}
+
+#[async_trait]
+impl Route for Skipping {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if self.skip == 0 {
+            return self.route.exchange(request).await;
+        }
+        self.route.exchange_after(self.skip, request).await.unwrap_or(Err(RpcError::Unreachable))
     }
 }
 
