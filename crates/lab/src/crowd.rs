@@ -22,8 +22,8 @@ use tollgate_checker::Recorder;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     AccountId, AccountTx, Action, AddressTag, Amount, Denomination, Discover, Epoch, Generation,
-    Note, NoteRequest, Params, Purpose, Rate, Refusal, SecretKey, Signed, Spend, Transaction,
-    testing,
+    Note, NoteRequest, Params, Purpose, Query, Rate, Refusal, SecretKey, Signed, Spend,
+    Transaction, testing,
 };
 use tollgate_uplink::{Answer, Uplink};
 use tollgate_wallet::ChannelSize;
@@ -254,8 +254,8 @@ impl Wallet {
         for _ in 0..2 {
             retry(|| self.uplink.account(account.id())).await?;
         }
-        let unused = Request::Mint(vec![(Generation(0), self.request(&account, pass).blinded)]);
-        retry(|| self.uplink.ask_all(&unused)).await?;
+        let unused = Query::Issued(vec![(Generation(0), self.request(&account, pass).blinded)]);
+        retry(|| self.uplink.submit(Transaction::query(unused.clone()))).await?;
 
         let bought = self.spend(&cash[1..2], Purpose::Pass).await?.proof;
         let pass_key = cash[1].1.bind(Generation(0));

@@ -263,6 +263,12 @@ impl BlockRun<'_> {
                 Ok(committee) => TxResult::Committee(committee),
                 Err(refusal) => TxResult::Refused(refusal),
             },
+            Query::Issued(notes) => TxResult::Notes(
+                notes
+                    .iter()
+                    .map(|(generation, note)| state.notes.is_issued(self.now, *generation, note))
+                    .collect(),
+            ),
             Query::Notes(serials) => TxResult::Notes(
                 serials
                     .iter()

@@ -33,6 +33,12 @@ impl Notes {
             && self.nullifiers.has(now.params, &Lookup::spent(generation, key))
     }
 
+    /// Whether a blinded note has been paid for, so that the mint signs it. A void one has not.
+    pub fn is_issued(&self, now: Now, generation: Generation, blinded: &BlindedMessage) -> bool {
+        generation.is_redeemable_in(now.generation(), now.params)
+            && self.nullifiers.has(now.params, &Lookup::issued(generation, blinded))
+    }
+
     /// What these notes cost. A blinded note is issued once, or it could be had in two sizes.
     pub fn quote(&self, now: Now, requests: &[NoteRequest]) -> Result<Amount, Refusal> {
         let blinded = requests.iter().map(|request| request.blinded);
@@ -141,6 +147,11 @@ impl Lookup {
                 Body::Query(Query::Notes(serials)) => {
                     all.extend(
                         serials.iter().map(|&(generation, key)| Self::spent(generation, key)),
+                    );
+                }
+                Body::Query(Query::Issued(notes)) => {
+                    all.extend(
+                        notes.iter().map(|(generation, note)| Self::issued(*generation, note)),
                     );
                 }
                 _ => {}

@@ -8,7 +8,7 @@
 //! [`LookupResults`] along with the block. So the ledger does no I/O, and its results do not depend on
 //! how much was flushed. A ledger that is never flushed keeps every nullifier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use borsh::BorshSerialize;
@@ -51,8 +51,8 @@ pub struct Lookup {
     pub made_in: RangeInclusive<Generation>,
 }
 
-/// The answer to each of a block's [`Lookup`]s: the newest such nullifier, and when it was made.
-pub type LookupResults = BTreeMap<Fingerprint, Option<(Generation, Denomination)>>;
+/// The answers to a block's [`Lookup`]s: the generations in which each nullifier was found to be made.
+pub type LookupResults = BTreeMap<Fingerprint, BTreeSet<Generation>>;
 
 /// Nullifiers that a snapshot has given up.
 #[derive(Debug)]
@@ -65,16 +65,14 @@ pub struct FlushedNullifiers {
 
 /// Gathers the answers to a block's lookups.
 ///
-/// Two lookups can have one fingerprint and different ranges, if someone has found a collision. The
-/// newest answer is then right for both, since every range is open-ended. The last one need not be: it
-/// could hide that a note is spent.
+/// Two lookups can have one fingerprint and different ranges, if a blinded note was paid for again or
+/// someone has found a collision. Both answers are kept, since either alone could hide the other.
 pub fn gather_results(
     answers: impl IntoIterator<Item = (Fingerprint, Option<(Generation, Denomination)>)>,
 ) -> LookupResults {
     let mut results = LookupResults::new();
     for (fingerprint, found) in answers {
-        let newest = results.entry(fingerprint).or_default();
-        *newest = found.max(*newest);
+        results.entry(fingerprint).or_default().extend(found.map(|(made, _)| made));
     }
     results
 }
@@ -111,7 +109,7 @@ impl Nullifiers {
         let results = || self.results.get(&lookup.fingerprint).expect("a lookup was left out");
         self.find_recent(params, lookup).is_some()
             || (self.may_be_flushed(params, lookup)
-                && results().is_some_and(|(made, _)| lookup.made_in.contains(&made)))
+                && results().iter().any(|made| lookup.made_in.contains(made)))
     }
 
     /// Looks in memory only.
@@ -169,6 +167,17 @@ impl Record for Nullifier {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn paying_for_a_blinded_note_again_does_not_hide_the_first_payment() {
+        let params = Params::for_epoch_ms(600_000);
+        let first = Lookup::issued(Generation(0), &tollgate_protocol::BlindedMessage([7; 48]));
+        let found = |made| (first.fingerprint, Some((Generation(made), Denomination::SMALLEST)));
+        let mut nullifiers = Nullifiers::default();
+        nullifiers.drop_before(Epoch(4 * params.generation_epochs));
+        nullifiers.set_results(gather_results([found(0), found(3)]));
+        assert!(nullifiers.has(&params, &first));
+    }
 
     #[test]
     fn a_colliding_lookup_with_a_later_range_does_not_hide_a_spent_note() {

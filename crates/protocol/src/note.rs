@@ -175,6 +175,7 @@ impl Serial {
 /// assert_ne!(note.signature, signed.signature);
 /// # Ok::<(), tollgate_protocol::BadCertificate>(())
 /// ```
+#[derive(Clone)]
 pub struct BlindedNote {
     serial: Serial,
     factor: Scalar,

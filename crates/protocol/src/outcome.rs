@@ -58,7 +58,7 @@ message! {
         Channels(Vec<Option<ChannelState>>),
         /// Answers an account transaction or a deposit, or a query in the order asked.
         Accounts(Vec<AccountState>),
-        /// Answers a query: whether each note is spent.
+        /// Answers a query: whether each note is spent, or each blinded note paid for.
         Notes(Vec<bool>),
         /// This key has paid for a pass.
         Pass(PublicKey),

@@ -7,10 +7,10 @@ use std::iter::{once, repeat};
 use std::sync::Arc;
 
 use crate::{
-    AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
-    Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt, Refusal,
-    RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement, ValidatorId,
-    Verified, Version,
+    AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Digest, Endpoint,
+    Epoch, Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt,
+    Refusal, RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement,
+    ValidatorId, Verified, Version,
 };
 
 message! {
@@ -131,6 +131,8 @@ message! {
         Notes(Vec<(Generation, PublicKey)>),
         /// The probers drawn for a relay, while that epoch is being measured.
         Committee(Epoch, RelayId),
+        /// Whether blinded notes have been paid for. The mint cannot prove that one has not.
+        Issued(Vec<(Generation, BlindedMessage)>),
     }
 
     struct Consent {
@@ -245,6 +247,7 @@ impl Transaction {
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
             Self::Query { query: Query::Notes(ids), .. } => ids.len(),
+            Self::Query { query: Query::Issued(notes), .. } => notes.len(),
         };
         if longest > Self::MAX_ITEMS { Err(Refusal::Oversized) } else { Ok(()) }
     }

@@ -108,7 +108,7 @@ impl Transaction {
             },
             Self::Query { query, .. } => match query {
                 Query::Accounts(_) | Query::Channels(_) => Version::FIRST,
-                Query::Notes(_) | Query::Committee(..) => Version::FIRST,
+                Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
             },
         }
     }

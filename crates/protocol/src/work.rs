@@ -138,6 +138,7 @@ impl Transaction {
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Committee(..), .. } => LOOKUP,
             Self::Query { query: Query::Notes(ids), .. } => LOOKUP_ON_DISK * ids.len(),
+            Self::Query { query: Query::Issued(notes), .. } => LOOKUP_ON_DISK * notes.len(),
         };
         (REQUEST + own) as u64
     }

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedNote, Certified, ChannelId,
-    ChannelState, Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Listing, Locate,
-    Measurement, Note, Payout, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix, Row,
-    RowProof, SecretKey, Signed, Transaction, TxResult,
+    AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
+    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary,
+    Generation, Listing, Locate, Measurement, Note, Payout, ProberId, Proof, Query, Refusal,
+    RelayId, RoutedPrefix, Row, RowProof, SecretKey, Signed, Transaction, TxResult,
 };
 
 use crate::Uplink;
@@ -148,20 +148,30 @@ impl Uplink {
         }
     }
 
-    /// Whichever of these notes were ever paid for, checked. For restoring a wallet: a missing note
-    /// cannot be proved, so every route is asked.
+    /// Whichever of these notes were ever paid for, checked. The ledger certifies which those are, so
+    /// a validator that withholds one can only delay it.
     pub async fn find_notes(
         &self,
         blinded_notes: &[BlindedNote],
     ) -> Result<Vec<Option<Note>>, CallError> {
-        let mut found = vec![None; blinded_notes.len()];
-        for response in self.ask_all(&self.mint_request(blinded_notes)).await? {
-            let Response::Minted(signatures) = response else { continue };
-            for (slot, note) in found.iter_mut().zip(self.unblind(blinded_notes, &signatures)) {
-                *slot = slot.or(note);
-            }
+        let are_paid = self.are_paid_for(blinded_notes).await?;
+        let paid = blinded_notes.iter().zip(&are_paid).filter(|(_, is_paid)| **is_paid);
+        let paid: Vec<_> = paid.map(|(blinded_note, _)| blinded_note.clone()).collect();
+        let notes = if paid.is_empty() { Vec::new() } else { self.notes(&paid).await? };
+        let mut notes = notes.into_iter();
+        Ok(are_paid.into_iter().map(|is_paid| is_paid.then(|| notes.next()).flatten()).collect())
+    }
+
+    /// Whether each of these notes was paid for, as of some moment during this call.
+    pub async fn are_paid_for(
+        &self,
+        blinded_notes: &[BlindedNote],
+    ) -> Result<Vec<bool>, CallError> {
+        let query = Transaction::query(Query::Issued(self.blind(blinded_notes)));
+        match self.submit(query).await?.result {
+            TxResult::Notes(are_paid) if are_paid.len() == blinded_notes.len() => Ok(are_paid),
+            _ => Err(CallError::Forged),
         }
-        Ok(found)
     }
 
     /// A settled epoch. If it is about to settle, this waits.
@@ -305,10 +315,14 @@ impl Uplink {
     }
 
     fn mint_request(&self, blinded_notes: &[BlindedNote]) -> Request {
+        Request::Mint(self.blind(blinded_notes))
+    }
+
+    fn blind(&self, blinded_notes: &[BlindedNote]) -> Vec<(Generation, BlindedMessage)> {
         let ask = |blinded_note: &BlindedNote| {
             (blinded_note.generation(), blinded_note.blind(self.network().id()))
         };
-        Request::Mint(blinded_notes.iter().map(ask).collect())
+        blinded_notes.iter().map(ask).collect()
     }
 
     /// One entry for each blinded note: its note, if a genuine one came.

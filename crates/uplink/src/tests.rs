@@ -64,10 +64,14 @@ impl Validator {
     fn answer(&self, authority: &Authority, request: Request) -> Response {
         match request {
             Request::Submit(transaction) => {
+                let asked = match &transaction {
+                    Transaction::Query { query: Query::Issued(notes), .. } => notes.len(),
+                    _ => 0,
+                };
                 let (transaction, result) = match self {
                     Self::Evasive => (Digest::ZERO, TxResult::Refused(Refusal::Malformed)),
                     Self::Refusing => (transaction.digest(), TxResult::Refused(Refusal::Oversized)),
-                    _ => (transaction.digest(), TxResult::Notes(Vec::new())),
+                    _ => (transaction.digest(), TxResult::Notes(vec![true; asked])),
                 };
                 Response::Proof(
                     authority.prove(Outcome { transaction, result }, checkpoint(1, 5_000)),
@@ -297,8 +301,7 @@ async fn a_liar_can_neither_hide_notes_nor_misprice_them() {
     use Validator::*;
     let blinded_notes = [(); 3].map(|()| BlindedNote::new(&SecretKey::generate(), Generation(0)));
     assert_eq!(uplink(&[Evasive]).notes(&blinded_notes).await, Err(CallError::Forged));
-    let partial = uplink(&[Evasive]).find_notes(&blinded_notes).await.unwrap();
-    assert_eq!(partial.iter().map(Option::is_some).collect::<Vec<_>>(), [false, true, false]);
+    assert_eq!(uplink(&[Evasive]).find_notes(&blinded_notes).await, Err(CallError::Forged));
 
     let notes = uplink(&[Evasive, Honest]).notes(&blinded_notes).await.unwrap();
     let found = uplink(&[Evasive, Silent, Honest]).find_notes(&blinded_notes).await.unwrap();

@@ -1,8 +1,9 @@
 //! Reading a wallet back from the ledger, after a lost disk, an old backup or a clone.
 //!
-//! The mint is asked for the notes that would come next, until a long run of them was never paid
-//! for. The ledger is asked which notes are spent, and what became of those: a channel, change, or
-//! neither. This is done for every generation since the record was last up to date, because a copy of
+//! The ledger is asked about the notes that would come next, until it certifies that a long run of them
+//! was never paid for, and the mint signs the rest. The ledger is then asked which notes are spent,
+//! and what became of those: a channel, change, or neither.
+//! This is done for every generation since the record was last up to date, because a copy of
 //! the wallet may have been killed in any of them, with notes in hand.
 //!
 //! Recovery shows all of the wallet's notes and channels together, so it starts only on evidence that

@@ -117,8 +117,7 @@ impl Core {
         Ok(found)
     }
 
-    /// A search goes to every validator, and each has the notes signed. So those that are known to be paid for
-    /// are asked of one, or a busy mint would get all that it had turned away back several times over.
+    /// A search goes through the log, which notes that are known to be paid for can do without.
     async fn ask_mint(
         &self,
         uplink: &Uplink,

@@ -78,6 +78,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Committee(..), .. } => ITEM,
         Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
+        Transaction::Query { query: Query::Issued(notes), .. } => MARK * notes.len(),
     };
     (2 * SIGNATURE + cost) as u64
 }

@@ -50,7 +50,9 @@ impl Snoop {
 impl Route for Snoop {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let request = rpc::decode_request(&request).unwrap();
-        if let Request::Mint(points) = &request {
+        if let Request::Mint(points)
+        | Request::Submit(Transaction::Query { query: Query::Issued(points), .. }) = &request
+        {
             self.asked.lock().extend(points.iter().map(|(_, point)| *point));
             self.front_run(points[0].1).await;
         }
