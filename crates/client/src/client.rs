@@ -114,7 +114,9 @@ impl Client {
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
             let taken = treasury.take_gift(gift).await;
-            if is_new && matches!(taken, Err(WalletError::SpentGift)) {
+            if is_new
+                && matches!(taken, Err(WalletError::SpentGift | WalletError::SmallGift { .. }))
+            {
                 wallet.discard().await?;
                 set_key_aside(&config.key, wallet.account())?;
             }

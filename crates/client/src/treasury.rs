@@ -1,5 +1,8 @@
 //! What the wallet can afford, for those who open channels and buy passes.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{Amount, ByteCount};
 use tollgate_uplink::Backoff;
@@ -61,25 +64,38 @@ impl Treasury {
         self.wallet.expect(self.size_for(funds), 4);
     }
 
-    /// A gift that has gone stops only a client that has nothing else to pay with.
+    /// Only a client that has nothing else to pay with depends on its gift. Any other waits a moment for a
+    /// new one, and leaves the rest to its wallet, since it may have channels and no ledger.
     pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
         const ATTEMPTS: usize = 10;
+        const MOMENT: Duration = Duration::from_secs(5);
+        let has_credit = || self.wallet.balance().total() > Amount::ZERO;
+        if has_credit() && self.wallet.knows(gift) {
+            return Ok(());
+        }
         self.expect(self.wallet.balance().total().saturating_add(gift.amount()));
-        let mut backoff = Backoff::default();
-        let mut outcome = self.wallet.redeem(gift).await;
-        for _ in 1..ATTEMPTS {
-            if !matches!(outcome, Err(WalletError::Ledger(_))) {
-                break;
+        let taking = async {
+            let mut backoff = Backoff::default();
+            let mut outcome = self.wallet.redeem(gift).await;
+            for _ in 1..ATTEMPTS {
+                if !matches!(outcome, Err(WalletError::Ledger(_))) {
+                    break;
+                }
+                backoff.pause().await;
+                outcome = self.wallet.redeem(gift).await;
             }
-            backoff.pause().await;
-            outcome = self.wallet.redeem(gift).await;
-        }
-        if let Err(WalletError::SpentGift) = outcome {
-            self.wallet.refresh().await?;
-            self.wallet.catch_up().await?;
-        }
+            if let Err(WalletError::SpentGift | WalletError::SmallGift { .. }) = outcome {
+                self.wallet.catch_up().await?;
+            }
+            outcome.map(drop)
+        };
+        let outcome = if has_credit() {
+            timeout(MOMENT, taking).await.unwrap_or(Ok(()))
+        } else {
+            taking.await
+        };
         match outcome {
-            Err(error) if self.wallet.balance().total() > Amount::ZERO => {
+            Err(error) if has_credit() => {
                 tracing::warn!("the invitation's gift was not taken: {error}");
                 Ok(())
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
 use tollgate_protocol::Amount;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_uplink::CallError;
 
 /// Why a wallet could not do something. Nothing is lost by any of these.
@@ -17,6 +18,8 @@ pub enum WalletError {
     Empty { needed: Amount, available: Amount },
     #[error("spent gift: its credit has already been taken; ask for a new one")]
     SpentGift,
+    #[error("that gift holds only {left}, which does not cover the fee for moving it")]
+    SmallGift { left: Amount },
     #[error("another copy of this wallet keeps spending its notes; give each device its own")]
     Contested,
     #[error("the data folder belongs to another key or network; choose another folder")]
@@ -25,4 +28,15 @@ pub enum WalletError {
     Ledger(#[from] CallError),
     #[error(transparent)]
     File(#[from] Arc<FileError>),
+}
+
+impl WalletError {
+    /// Whether any other work would fail in the same way just now.
+    pub(crate) fn is_outage(&self) -> bool {
+        use RpcError::{Busy, CatchingUp, NotYet, Unreachable};
+        matches!(
+            self,
+            Self::Ledger(CallError::Unanswered(Unreachable | Busy | CatchingUp | NotYet))
+        )
+    }
 }

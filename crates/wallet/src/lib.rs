@@ -28,6 +28,7 @@ mod pass;
 mod phrase;
 mod record;
 mod recover;
+mod redeem;
 mod size;
 mod spend;
 mod state;

@@ -97,22 +97,29 @@ impl Maintenance<'_> {
         // What is in channels moves with every receipt, and is saved at its own pace.
         let balance = || Balance { channels: Amount::ZERO, ..core.state.lock().record.balance() };
         let before = balance();
-        self.run_jobs().await?;
+        let outcome = self.run_jobs().await;
         if balance() != before {
             core.save().await?;
         }
-        Ok(())
+        outcome
     }
 
+    /// Only an outage ends a round early. Any other trouble with one gift, note or account waits for its end.
     async fn run_jobs(&mut self) -> Result<(), WalletError> {
         let core = self.core;
-        core.conclude_abandoned().await?;
-        core.collect_pending().await?;
-        if core.state.lock().record.gifts.iter().any(|taken| !taken.emptied) {
-            let _guard = core.account_lock.lock().await;
-            core.empty_gifts().await?;
-        }
-        core.catch_up().await?;
+        let mut trouble = Ok(());
+        let mut carry_on = |outcome: Result<(), WalletError>| {
+            match outcome {
+                Err(error) if error.is_outage() => return Err(error),
+                Err(error) => trouble = Err(error),
+                Ok(()) => {}
+            }
+            Ok(())
+        };
+        carry_on(core.conclude_abandoned().await)?;
+        carry_on(core.collect_pending().await)?;
+        carry_on(core.catch_up().await)?;
+        carry_on(core.finish_gifts().await)?;
         if core.account_may_have_changed.load(SeqCst) {
             self.review = self.review.min(self.reviewed + REVIEW_PAUSE);
         }
@@ -123,22 +130,23 @@ impl Maintenance<'_> {
             self.review = Instant::now() + EPOCHS_UNASKED * self.epoch;
         }
         let Some(epoch) = core.uplink.latest().map(|checkpoint| checkpoint.epoch) else {
-            return Ok(());
+            return trouble;
         };
         let params = core.uplink.network().params();
         let current = params.generation(epoch);
         core.state.lock().catch_up_to(current);
         core.state.lock().record.expire(epoch, params);
         // Before restocking, or the account would be drawn on for notes that the wallet has.
-        core.exchange_unusable().await?;
-        self.check_channels().await?;
-        core.empty_one_time_accounts().await?;
+        carry_on(core.exchange_unusable().await)?;
+        carry_on(self.check_channels().await)?;
+        carry_on(core.empty_one_time_accounts().await)?;
         // An empty one-time account may have shown that the record is behind.
-        core.catch_up().await?;
-        core.exchange_unusable().await?;
-        self.restock().await?;
-        self.return_surplus().await?;
-        self.renew(epoch, current).await
+        carry_on(core.catch_up().await)?;
+        carry_on(core.exchange_unusable().await)?;
+        carry_on(self.restock().await)?;
+        carry_on(self.return_surplus().await)?;
+        carry_on(self.renew(epoch, current).await)?;
+        trouble
     }
 
     async fn restock(&mut self) -> Result<(), WalletError> {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch,
-    Generation, NetworkId, Note, Params, Proof, Purpose,
+    AccountId, AccountTx, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination,
+    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose,
 };
 
 use crate::gift::Gift;
@@ -72,7 +72,7 @@ impl KeySlot {
 /// point is seen both beside the wallet's account and in an order that a channel's key signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum KeyChain {
-    /// Notes paid for by the wallet's account, or by a gift.
+    /// Notes paid for by the wallet's account.
     Account,
     /// Notes paid for by a one-time account.
     Change,
@@ -86,14 +86,13 @@ impl KeyChain {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum PayingAccount {
     Account,
-    Gift(Gift),
     OneTime(KeySlot),
 }
 
 impl PayingAccount {
     fn chain(self) -> KeyChain {
         match self {
-            Self::Account | Self::Gift(_) => KeyChain::Account,
+            Self::Account => KeyChain::Account,
             Self::OneTime(_) => KeyChain::Change,
         }
     }
@@ -110,14 +109,14 @@ pub(crate) struct PendingNote {
     pub refused: bool,
 }
 
-/// A gift that the wallet has accepted.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TakenGift {
-    pub gift: Gift,
-    /// The part that has not been seen in notes or in the account.
-    pub left: Amount,
-    /// Whether its account is known to be empty.
-    pub emptied: bool,
+/// How far the wallet has got with a gift. None of it is credit until it is in the account.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum GiftStage {
+    /// With the transfer that may have been sent.
+    Taking(Option<AccountTx>),
+    Taken,
+    /// It had nothing to take.
+    Gone,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -142,7 +141,7 @@ pub(crate) struct WalletRecord {
     pub passes: BTreeMap<KeySlot, Proof>,
     /// One-time accounts that may hold money, and how much it is thought to be.
     pub one_time_accounts: BTreeMap<KeySlot, (Amount, ChangeTo)>,
-    pub gifts: Vec<TakenGift>,
+    pub gifts: Vec<(Gift, GiftStage)>,
     /// The last generation in which the record was up to date. For a new record, which may be replacing
     /// a lost one, it is the network's first.
     pub synced: Generation,
@@ -225,9 +224,8 @@ impl WalletRecord {
     pub fn balance(&self) -> Balance {
         let in_hand = self.notes.values().map(|note| note.denomination);
         let paid_for = self.blinded_notes.values().filter_map(|blinded_note| blinded_note.paid);
-        let gifts = self.gifts.iter().map(|taken| taken.left);
         let mut balance = Balance {
-            account: gifts.fold(self.account, Amount::saturating_add),
+            account: self.account,
             notes: in_hand.chain(paid_for).map(Denomination::value).sum(),
             channels: Amount::ZERO,
             returning: self.one_time_accounts.values().map(|(amount, _)| *amount).sum(),
@@ -248,16 +246,13 @@ impl WalletRecord {
         balance
     }
 
-    /// Records the account's certified balance. A rise is taken to come from gifts that are being
-    /// moved there, so that they are not counted twice.
-    pub fn set_account(&mut self, balance: Amount) {
-        let mut rise = balance.saturating_sub(self.account);
-        for taken in &mut self.gifts {
-            let arrived = taken.left.min(rise);
-            taken.left -= arrived;
-            rise -= arrived;
-        }
-        self.account = balance;
+    pub fn stage_of(&self, gift: Gift) -> Option<GiftStage> {
+        self.gifts.iter().find(|(known, _)| *known == gift).map(|(_, stage)| stage.clone())
+    }
+
+    pub fn set_stage(&mut self, gift: Gift, stage: GiftStage) {
+        self.gifts.retain(|(known, _)| *known != gift);
+        self.gifts.push((gift, stage));
     }
 
     /// Records a one-time account's certified balance. Only the wallet's keys can empty one, so if
@@ -346,7 +341,7 @@ impl WalletRecord {
                 Some(PayingAccount::OneTime(one_time)) => {
                     self.one_time_accounts.get_mut(&one_time).map(|(amount, _)| amount)
                 }
-                Some(PayingAccount::Gift(_)) | None => None,
+                None => None,
             };
             if let Some(balance) = balance {
                 *balance = balance.saturating_sub(note.denomination.value());
@@ -447,7 +442,7 @@ impl WalletRecord {
         while self.spending.len() > Self::EPOCHS_OF_SPENDING {
             self.spending.pop_first();
         }
-        if self.gifts.len() > Self::GIFTS && self.gifts[0].emptied {
+        if self.gifts.len() > Self::GIFTS && !matches!(self.gifts[0].1, GiftStage::Taking(_)) {
             self.gifts.remove(0);
         }
     }

@@ -133,13 +133,15 @@ impl Core {
                 .filter(|intent| !state.busy.contains(&intent.first()));
             idle.cloned().collect()
         };
+        let mut outcome = Ok(());
         for intent in abandoned {
             match self.conclude(&intent).await {
                 Ok(_) | Err(WalletError::Ledger(CallError::Refused(_))) => {}
-                Err(error) => return Err(error),
+                Err(error) if error.is_outage() => return Err(error),
+                Err(error) => outcome = Err(error),
             }
         }
-        Ok(())
+        outcome
     }
 
     fn set_aside(&self, size: ChannelSize, purpose: Purpose) -> Option<(Reservation<'_>, Intent)> {
@@ -236,7 +238,6 @@ impl Core {
             match source {
                 Source::Paid => self.collect_pending().await?,
                 Source::Account => {
-                    self.empty_gifts().await?;
                     self.withdraw(
                         PayingAccount::Account,
                         self.recent_reading(),

@@ -37,6 +37,7 @@ pub(crate) struct Core {
     pub state: Mutex<State>,
     /// Held while notes are fetched for a need, so that many needs make one withdrawal.
     pub account_lock: tokio::sync::Mutex<()>,
+    pub gift_lock: tokio::sync::Mutex<()>,
     pub recovery_lock: tokio::sync::Mutex<()>,
     /// Held while change is collected or notes exchanged, so that a need does not find the wallet empty.
     pub sweep_lock: tokio::sync::Mutex<()>,

@@ -45,7 +45,7 @@ pub(crate) fn restock(
     order
 }
 
-/// The notes to withdraw from a gift: the part of the stock that a newcomer needs to connect, which a
+/// The notes to withdraw after a gift: the part of the stock that a newcomer needs to connect, which a
 /// busy mint signs first. That is one of each size in turn, the largest first. The rest follows later.
 pub(crate) fn starter(
     held: &[(KeySlot, Denomination)],

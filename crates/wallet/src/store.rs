@@ -28,7 +28,7 @@ impl Store {
     const NAME: &str = "wallet";
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 
     pub fn open(
         folder: &Path,
@@ -46,7 +46,12 @@ impl Store {
                 WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
             }
             Ok(record) => record.unwrap_or_else(|| WalletRecord::new(genesis, account)),
-            Err(error) if matches!(error.problem, Problem::Damaged) => {
+            Err(error)
+                if matches!(
+                    error.problem,
+                    Problem::Damaged | Problem::Format { found: ..Self::FORMAT, .. }
+                ) =>
+            {
                 tracing::warn!("{error}; reading the wallet back from the ledger");
                 WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
             }

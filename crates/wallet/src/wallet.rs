@@ -103,6 +103,7 @@ impl Wallet {
                 reading: None,
             }),
             account_lock: tokio::sync::Mutex::new(()),
+            gift_lock: tokio::sync::Mutex::new(()),
             recovery_lock: tokio::sync::Mutex::new(()),
             sweep_lock: tokio::sync::Mutex::new(()),
             withdrawals: Semaphore::new(withdraw::CONCURRENT_WITHDRAWALS),
@@ -121,7 +122,7 @@ impl Wallet {
         let Some(mut record) = Store::read(folder)? else {
             return Ok(Balance { account, ..Balance::default() });
         };
-        record.set_account(account);
+        record.account = account;
         Ok(record.balance())
     }
 
@@ -228,10 +229,16 @@ impl Wallet {
         ChannelSize::covering(self.network().params().pass_fee.buys())
     }
 
-    /// Takes a gift: the first few [expected](Self::expect) notes, and the rest into the account.
-    /// Taking the same one again does nothing.
-    pub async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
+    /// Moves a gift into the account, withdraws a newcomer's first few [expected](Self::expect) notes, and
+    /// returns what arrived. Taking the same one again does nothing, and returns zero. If the ledger does not
+    /// answer, the wallet goes on trying by itself.
+    pub async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
         self.core.redeem(gift).await
+    }
+
+    /// Whether this wallet has been asked to [redeem](Self::redeem) a gift before, whatever came of it.
+    pub fn knows(&self, gift: Gift) -> bool {
+        self.core.state.lock().record.stage_of(gift).is_some()
     }
 
     /// Has the next wallet that is opened in this folder [restore](Self::restore) itself.

@@ -1,4 +1,4 @@
-//! Turning balances into notes: the wallet's own account, gifts, and the change of channels.
+//! Turning balances into notes: the wallet's own account, and the change of channels.
 
 use std::time::Duration;
 
@@ -12,8 +12,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Answer, CallError, Uplink};
 
 use crate::error::WalletError;
-use crate::gift::Gift;
-use crate::record::{ChangeTo, KeyChain, KeySlot, MAX_NOTES, PayingAccount, TakenGift};
+use crate::record::{ChangeTo, KeyChain, KeySlot, MAX_NOTES, PayingAccount};
 use crate::size::ChannelSize;
 use crate::spend::ATTEMPTS;
 use crate::state::{Core, OwnReading, Reading, State};
@@ -38,7 +37,6 @@ impl Core {
     ) -> Result<Amount, WalletError> {
         let key = match payer {
             PayingAccount::Account => self.key.clone(),
-            PayingAccount::Gift(gift) => gift.key(),
             PayingAccount::OneTime(slot) => self.key_of(slot),
         };
         for _ in 0..ATTEMPTS {
@@ -141,49 +139,6 @@ impl Core {
         Ok(self.record_account(id, &answer)?)
     }
 
-    pub(crate) async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
-        let _guard = self.account_lock.lock().await;
-        if self.state.lock().record.gifts.iter().any(|taken| taken.gift == gift) {
-            return Ok(());
-        }
-        let checkpoint = match self.uplink.latest() {
-            Some(checkpoint) => checkpoint,
-            None => self.uplink.tip().await?,
-        };
-        let before = self.state.lock().record.balance().notes;
-        let untouched = AccountState { balance: gift.amount(), ..AccountState::default() };
-        let plan = |state: &State, budget| stock::starter(&state.held(), &state.wanted(), budget);
-        let guess = Some((untouched, checkpoint.epoch));
-        let guess = guess.filter(|_| !plan(&self.state.lock(), gift.amount()).is_empty());
-        let left = self.withdraw(PayingAccount::Gift(gift), guess, plan).await?;
-        if left == Amount::ZERO && self.state.lock().record.balance().notes <= before {
-            return Err(WalletError::SpentGift);
-        }
-        self.state.lock().record.gifts.push(TakenGift {
-            gift,
-            left,
-            emptied: left == Amount::ZERO,
-        });
-        self.save().await?;
-        self.wake_maintenance.notify_one();
-        Ok(())
-    }
-
-    /// Moves what is left of gifts out of their givers' reach.
-    pub(crate) async fn empty_gifts(&self) -> Result<(), WalletError> {
-        let gifts = self.state.lock().record.gifts.clone();
-        for TakenGift { gift, .. } in gifts.into_iter().filter(|taken| !taken.emptied) {
-            self.transfer_to_account(&gift.key()).await?;
-            self.read_account(self.key.id()).await?;
-            let record = &mut self.state.lock().record;
-            for taken in record.gifts.iter_mut().filter(|taken| taken.gift == gift) {
-                *taken = TakenGift { gift, left: Amount::ZERO, emptied: true };
-            }
-            self.save_later();
-        }
-        Ok(())
-    }
-
     pub(crate) async fn empty_one_time_accounts(&self) -> Result<(), WalletError> {
         let _guard = self.sweep_lock.lock().await;
         let reservation = {
@@ -218,22 +173,12 @@ impl Core {
                 while self.withdraw(payer, reading.take(), plan).await? >= smallest {}
             }
             ChangeTo::Account => {
-                self.transfer_to_account(&self.key_of(slot)).await?;
+                self.empty_into_account(&self.key_of(slot), None).await?;
                 self.refresh_later();
             }
         }
         self.state.lock().record.one_time_accounts.remove(&slot);
         self.save_later();
-        Ok(())
-    }
-
-    /// Sends all of another key's balance to the wallet's account.
-    async fn transfer_to_account(&self, key: &SecretKey) -> Result<(), WalletError> {
-        let (AccountState { balance, next_nonce, .. }, epoch) = self.read_account(key.id()).await?;
-        if balance > Amount::ZERO {
-            let action = Action::Transfer { to: self.key.id(), amount: balance };
-            self.order(key, next_nonce, epoch.plus(AccountTx::LIFE_EPOCHS), action).await?;
-        }
         Ok(())
     }
 
@@ -268,7 +213,8 @@ impl Core {
         // otherwise have bought notes that had.
         let next_generation = Epoch((generation.0 + 1).saturating_mul(params.generation_epochs));
         let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS).min(next_generation);
-        let outcome = self.order(key, nonce, valid_through, Action::Withdraw(requests)).await;
+        let order = AccountTx { nonce, valid_through, action: Action::Withdraw(requests) };
+        let outcome = self.order(key, order).await;
         let account = {
             let record = &mut self.state.lock().record;
             for (slot, size) in reservation.slots.iter().zip(sizes) {
@@ -301,15 +247,12 @@ impl Core {
         Ok(account.balance)
     }
 
-    async fn order(
+    pub(crate) async fn order(
         &self,
         key: &SecretKey,
-        nonce: u64,
-        valid_through: Epoch,
-        action: Action,
+        order: AccountTx,
     ) -> Result<AccountState, CallError> {
-        let payee = if let Action::Transfer { to, .. } = action { to } else { key.id() };
-        let order = AccountTx { nonce, valid_through, action };
+        let payee = if let Action::Transfer { to, .. } = order.action { to } else { key.id() };
         let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
         Ok(self.record_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
     }
@@ -329,7 +272,7 @@ impl Core {
             let mut state = self.state.lock();
             let version = (answer.checkpoint.height, account.next_nonce);
             if state.reading.as_ref().is_none_or(|last| last.version <= version) {
-                state.record.set_account(account.balance);
+                state.record.account = account.balance;
                 state.reading =
                     Some(OwnReading { reading: reading.clone(), version, at: Instant::now() });
             }

@@ -159,8 +159,10 @@ async fn take(site: Arc<Site>, client: Arc<Client>, text: String) -> anyhow::Res
         client.introduce(invitation)?;
     }
     if let Some(gift) = link.gift() {
-        client.wallet().redeem(gift).await?;
-        history::record(&site.wallet_key, history::Event::Redeemed { amount: gift.amount() });
+        let amount = client.wallet().redeem(gift).await?;
+        if amount > Amount::ZERO {
+            history::record(&site.wallet_key, history::Event::Redeemed { amount });
+        }
     }
     Ok(())
 }

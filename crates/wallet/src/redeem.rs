@@ -1,0 +1,118 @@
+//! Moving all that another key holds into the wallet's account: a gift, or a probe's change.
+//!
+//! A gift moves in one transfer, so only one taker gets any of it. It is counted as credit once the
+//! ledger has certified that transfer, and from then on the phrase alone finds it.
+
+use tollgate_protocol::{AccountTx, Action, Amount, Refusal, SecretKey};
+use tollgate_uplink::CallError;
+
+use crate::error::WalletError;
+use crate::gift::Gift;
+use crate::record::{GiftStage, PayingAccount};
+use crate::spend::ATTEMPTS;
+use crate::state::{Core, State};
+use crate::stock;
+
+impl Core {
+    /// Takes a gift, and returns what arrived. If the ledger does not answer, maintenance goes on with it.
+    pub(crate) async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
+        let _gifts = self.gift_lock.lock().await;
+        {
+            let record = &mut self.state.lock().record;
+            match record.stage_of(gift) {
+                Some(GiftStage::Taken) => return Ok(Amount::ZERO),
+                Some(GiftStage::Taking(_)) => {}
+                // It may not have been paid for yet when it was last read.
+                Some(GiftStage::Gone) | None => record.set_stage(gift, GiftStage::Taking(None)),
+            }
+        }
+        self.save_later();
+        self.wake_maintenance.notify_one();
+        let arrived = self.take(gift).await?;
+        let _account = self.account_lock.lock().await;
+        if self.state.lock().withdrawn() == Amount::ZERO {
+            let plan =
+                |state: &State, budget| stock::starter(&state.held(), &state.wanted(), budget);
+            // The gift is safe whatever becomes of these.
+            self.withdraw(PayingAccount::Account, self.recent_reading(), plan).await.ok();
+        }
+        self.save().await?;
+        self.wake_maintenance.notify_one();
+        Ok(arrived)
+    }
+
+    /// Goes on with each gift whose taking was cut short.
+    pub(crate) async fn finish_gifts(&self) -> Result<(), WalletError> {
+        let _gifts = self.gift_lock.lock().await;
+        let gifts = self.state.lock().record.gifts.clone();
+        let mut outcome = Ok(());
+        for (gift, _) in gifts.iter().filter(|(_, stage)| matches!(stage, GiftStage::Taking(_))) {
+            match self.take(*gift).await {
+                Ok(arrived) => tracing::info!("a gift of {arrived} has arrived"),
+                Err(error @ (WalletError::SpentGift | WalletError::SmallGift { .. })) => {
+                    tracing::warn!("{error}");
+                }
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
+    }
+
+    async fn take(&self, gift: Gift) -> Result<Amount, WalletError> {
+        let (moved, left) = self.empty_into_account(&gift.key(), Some(gift)).await?;
+        // Even an empty gift may have gone there, by a transfer whose answer was lost.
+        self.read_account(self.key.id()).await?;
+        let stage = if moved > Amount::ZERO { GiftStage::Taken } else { GiftStage::Gone };
+        self.state.lock().record.set_stage(gift, stage);
+        self.save().await?;
+        match (moved, left) {
+            (Amount::ZERO, Amount::ZERO) => Err(WalletError::SpentGift),
+            (Amount::ZERO, left) => Err(WalletError::SmallGift { left }),
+            _ => Ok(moved),
+        }
+    }
+
+    /// Returns what it moved, and what is left because it would not cover the fee. A gift's transfer is on
+    /// disk before it is sent, so that a repeat can tell its own taking from someone else's.
+    pub(crate) async fn empty_into_account(
+        &self,
+        key: &SecretKey,
+        gift: Option<Gift>,
+    ) -> Result<(Amount, Amount), WalletError> {
+        let mut sent = match gift.and_then(|gift| self.state.lock().record.stage_of(gift)) {
+            Some(GiftStage::Taking(sent)) => sent,
+            _ => None,
+        };
+        // Only a refusal shows that an account may not be emptied for free.
+        let mut charged_balance = None;
+        for _ in 0..ATTEMPTS {
+            let (account, epoch) = self.read_account(key.id()).await?;
+            let is_charged = charged_balance == Some(account.balance);
+            let fee = self.uplink.network().params().transfer_fee();
+            let rest = account.balance.saturating_sub(if is_charged { fee } else { Amount::ZERO });
+            let action = Action::Transfer { to: self.key.id(), amount: rest };
+            let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS);
+            let new = AccountTx { nonce: account.next_nonce, valid_through, action };
+            let order = sent.take().filter(|sent| sent.valid_through >= epoch).unwrap_or(new);
+            let amount = match order.action {
+                Action::Transfer { amount, .. } if amount > Amount::ZERO => amount,
+                _ => return Ok((Amount::ZERO, account.balance)),
+            };
+            if let Some(gift) = gift {
+                self.state.lock().record.set_stage(gift, GiftStage::Taking(Some(order.clone())));
+                self.save().await?;
+            }
+            match self.order(key, order).await {
+                Ok(account) => return Ok((amount, account.balance)),
+                Err(CallError::Refused(Refusal::InsufficientFunds { available, .. }))
+                    if available == amount =>
+                {
+                    charged_balance = Some(available);
+                }
+                Err(CallError::Refused(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Err(WalletError::Contested)
+    }
+}
