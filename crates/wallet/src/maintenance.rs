@@ -134,7 +134,7 @@ impl Maintenance<'_> {
         };
         let params = core.uplink.network().params();
         let current = params.generation(epoch);
-        core.state.lock().catch_up_to(current);
+        core.state.lock().enter(current);
         core.state.lock().record.expire(epoch, params);
         // Before restocking, or the account would be drawn on for notes that the wallet has.
         carry_on(core.exchange_unusable().await)?;

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tollgate_protocol::{AccountState, Amount, Generation, Query, Transaction, TxResult};
+use tollgate_protocol::{AccountState, Amount, Epoch, Generation, Query, Transaction, TxResult};
 use tollgate_uplink::{Answer, CallError};
 
 use crate::error::WalletError;
@@ -25,25 +25,48 @@ use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
 const SCANS_AT_ONCE: usize = 4;
 
 impl Core {
-    /// Recovers if there is evidence that the record is out of date. Once in each run it looks for some.
+    /// Recovers if there is evidence that the record is out of date. It looks for some at the start, when
+    /// someone else has used the account, and when a generation is over.
     pub(crate) async fn catch_up(&self) -> Result<(), WalletError> {
-        let is_behind = || self.state.lock().record.behind;
-        if !is_behind() {
-            self.looked_ahead.get_or_try_init(|| self.look_ahead()).await?;
-        }
         let _guard = self.recovery_lock.lock().await;
+        let is_behind = || self.state.lock().record.behind;
+        let oldest_open = self.uplink.latest().map(|latest| self.oldest_open(latest.epoch));
+        let must_look = {
+            let state = self.state.lock();
+            state.signs > 0 || Some(state.record.synced) < oldest_open
+        };
+        let mut looked = None;
+        if !is_behind() && must_look {
+            let (account, epoch) = self.read_account(self.key.id()).await?;
+            looked = Some((self.state.lock().signs, epoch));
+            self.look_ahead(&account, epoch).await?;
+        }
         if !is_behind() {
             self.check_found_notes().await?;
         }
         if is_behind() {
             self.read_back().await?;
+        } else if let Some((signs, epoch)) = looked {
+            self.mark_synced(signs, epoch);
         }
         Ok(())
     }
 
-    /// Asks the mint whether another copy of the wallet has gone beyond this record's cursors.
-    async fn look_ahead(&self) -> Result<(), WalletError> {
-        let (account, epoch) = self.read_account(self.key.id()).await?;
+    /// The oldest generation whose notes can still be ordered. An order is good until just after its own.
+    fn oldest_open(&self, epoch: Epoch) -> Generation {
+        self.uplink.network().params().generation(epoch.previous().unwrap_or(epoch))
+    }
+
+    /// Notes that a search has ended, which began in this epoch and after so many signs.
+    fn mark_synced(&self, signs: u32, epoch: Epoch) {
+        let mut state = self.state.lock();
+        state.signs -= signs;
+        state.record.synced = state.record.synced.max(self.oldest_open(epoch));
+        self.save_later();
+    }
+
+    /// Asks whether another copy of the wallet has gone beyond this record's cursors.
+    async fn look_ahead(&self, account: &AccountState, epoch: Epoch) -> Result<(), WalletError> {
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
         let mut next = Vec::new();
@@ -90,6 +113,7 @@ impl Core {
         tracing::info!("reading the wallet back from the ledger");
         self.conclude_abandoned().await?;
         let (_, epoch) = self.read_account(self.key.id()).await?;
+        let signs = self.state.lock().signs;
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
         // A copy that had not heard of a new generation went on withdrawing in the one before.
@@ -135,8 +159,8 @@ impl Core {
         }
 
         self.state.lock().record.behind = false;
-        self.state.lock().catch_up_to(current);
-        self.looked_ahead.set(()).ok();
+        self.state.lock().enter(current);
+        self.mark_synced(signs, epoch);
         self.wake_maintenance.notify_one();
         self.save().await
     }

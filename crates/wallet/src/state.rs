@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{
@@ -42,7 +42,6 @@ pub(crate) struct Core {
     /// Held while change is collected or notes exchanged, so that a need does not find the wallet empty.
     pub sweep_lock: tokio::sync::Mutex<()>,
     pub withdrawals: Semaphore,
-    pub looked_ahead: OnceCell<()>,
     /// The account may have been paid since it was last read.
     pub account_may_have_changed: AtomicBool,
     pub wake_maintenance: Notify,
@@ -61,6 +60,10 @@ pub(crate) struct State {
     pub signed: ByteCount,
     /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
     pub reading: Option<OwnReading>,
+    /// The nonce of this copy's last transaction on that account.
+    pub own_nonce: Option<u64>,
+    /// Reasons to look for another copy's work since the last look: the start, and each use of the account.
+    pub signs: u32,
 }
 
 impl State {
@@ -102,11 +105,8 @@ impl State {
         self.generation.is_some_and(|now| slot.generation < now && !slot.generation.is_live_in(now))
     }
 
-    pub fn catch_up_to(&mut self, generation: Generation) {
+    pub fn enter(&mut self, generation: Generation) {
         self.generation = self.generation.max(Some(generation));
-        if !self.record.behind {
-            self.record.synced = self.record.synced.max(generation);
-        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
@@ -101,13 +101,14 @@ impl Wallet {
                 anticipated: None,
                 signed: ByteCount::ZERO,
                 reading: None,
+                own_nonce: None,
+                signs: 1,
             }),
             account_lock: tokio::sync::Mutex::new(()),
             gift_lock: tokio::sync::Mutex::new(()),
             recovery_lock: tokio::sync::Mutex::new(()),
             sweep_lock: tokio::sync::Mutex::new(()),
             withdrawals: Semaphore::new(withdraw::CONCURRENT_WITHDRAWALS),
-            looked_ahead: OnceCell::new(),
             account_may_have_changed: AtomicBool::new(false),
             wake_maintenance: Notify::new(),
             stop: CancellationToken::new(),

@@ -253,6 +253,9 @@ impl Core {
         order: AccountTx,
     ) -> Result<AccountState, CallError> {
         let payee = if let Action::Transfer { to, .. } = order.action { to } else { key.id() };
+        if key.public() == self.key.public() {
+            self.state.lock().own_nonce = Some(order.nonce);
+        }
         let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
         Ok(self.record_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
     }
@@ -272,6 +275,13 @@ impl Core {
             let mut state = self.state.lock();
             let version = (answer.checkpoint.height, account.next_nonce);
             if state.reading.as_ref().is_none_or(|last| last.version <= version) {
+                let before = state.reading.as_ref().map(|last| last.version.1);
+                let is_own = before == state.own_nonce
+                    && before.is_some_and(|before| before + 1 == account.next_nonce);
+                if before.is_some_and(|before| before != account.next_nonce) && !is_own {
+                    state.signs += 1;
+                    self.wake_maintenance.notify_one();
+                }
                 state.record.account = account.balance;
                 state.reading =
                     Some(OwnReading { reading: reading.clone(), version, at: Instant::now() });

@@ -40,6 +40,8 @@ pub enum Fate {
     LoseAnswer,
     /// Says that no note was ever paid for.
     HideNotes,
+    /// Keeps it out of the log, and says so.
+    Deny,
 }
 
 impl Chain {
@@ -203,6 +205,7 @@ impl<F: Fn(&Request) -> Fate + Send + Sync + 'static> Route for Way<F> {
         let epoch = self.0.ledger(Ledger::checkpoint).unwrap().epoch;
         let reply = match request {
             _ if fate == Fate::LoseRequest => return Err(RpcError::Unreachable),
+            _ if fate == Fate::Deny => Err(RpcError::NotAdmitted(Refusal::Malformed)),
             Request::Mint(asked) if fate == Fate::HideNotes => {
                 Ok(Response::Minted(vec![None; asked.len()]))
             }
