@@ -122,11 +122,16 @@ impl Uplink {
 
     /// The notes of a withdrawal that the ledger has accepted: all of them, checked.
     pub async fn notes(&self, blinded_notes: &[BlindedNote]) -> Result<Vec<Note>, CallError> {
-        self.ask(&self.mint_request(blinded_notes), |response| {
+        if let Some(notes) = self.notes_if_whole(blinded_notes).await? {
+            return Ok(notes);
+        }
+        // A relay cannot see that its validator withholds them, and would go on asking that one.
+        let responses = self.ask_several(&self.mint_request(blinded_notes)).await?;
+        let whole = |response| {
             let Response::Minted(signatures) = response else { return None };
             self.unblind(blinded_notes, &signatures).into_iter().collect()
-        })
-        .await
+        };
+        responses.into_iter().find_map(whole).ok_or(CallError::Forged)
     }
 
     /// Like [`Self::notes`], but `None` if the validators that answered all lacked some, as they do

@@ -1,15 +1,17 @@
 //! Joining by a link, through relays that may be blocked or may lie.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::time::timeout;
 use tollgate_client::{Access, Client, Config, Hooks, StartError};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Contact, NetworkId, RelayId, SecretKey};
+use tollgate_protocol::{Contact, NetworkId, Params, RelayId, SecretKey};
 use tollgate_uplink::Route;
-use tollgate_wallet::{Introduction, Invitation, WalletError};
+use tollgate_wallet::{Gift, Introduction, Invitation, WalletError};
 
 use crate::world::{GIFT, World, until};
 
@@ -175,5 +177,28 @@ async fn a_user_whose_relays_have_moved_comes_back_by_the_one_contact_that_still
     assert!(passed_on.relays.iter().any(|relay| relay.contact.is_on_https_port()));
 
     let client = world.client(config, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_credit_starts_without_the_ledger_whatever_gift_its_invitation_has() {
+    let world = World::under(Params::for_epoch_ms(600_000), &[true]).await;
+    let client = world.client(world.config(), 1).await;
+    client.stop().await.unwrap();
+    drop(client);
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().gift = Some(Gift::new(GIFT));
+    until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
+
+    struct Silent;
+    #[async_trait]
+    impl Route for Silent {
+        async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+            std::future::pending().await
+        }
+    }
+    let hooks = Hooks { route: Some(Arc::new(|_| Arc::new(Silent))), ..Hooks::default() };
+    let start = Client::start_with(config, world.key.clone(), None, hooks);
+    let client = timeout(Duration::from_secs(60), start).await.unwrap().unwrap();
     world.fetch(&client, 1000).await.unwrap();
 }
