@@ -70,7 +70,9 @@ impl Soak {
             let epoch = Epoch(second / EPOCH_S);
             // Every note is new, so the disk would say that it has none of them.
             let lookups = Lookup::all(&params, epoch, &transactions);
-            let results = lookups.into_iter().map(|lookup| (lookup.fingerprint, None)).collect();
+            let results = tollgate_ledger::gather_results(
+                lookups.into_iter().map(|lookup| (lookup.fingerprint, None)),
+            );
             let block = Block {
                 height: second + 1,
                 time: Timestamp(second * 1000),
