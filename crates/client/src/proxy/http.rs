@@ -23,7 +23,9 @@ use crate::error::ConnectError;
 
 type Answer = Response<Either<Incoming, Full<Bytes>>>;
 
-pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
+pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
+    // An answer to HTTP/1.0 may have no length. hyper shuts the socket down only after a whole one.
+    application.reset_unless_shut_down()?;
     let service = service_fn(|request| {
         let dialer = dialer.clone();
         async move { Ok::<_, Infallible>(answer(request, dialer).await) }

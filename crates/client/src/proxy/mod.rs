@@ -65,8 +65,8 @@ impl Accepted {
     }
 
     /// Carries the connection to its end. `early` was read from the application along with its
-    /// request, and `reply` is what it has yet to be told. Any failure resets it, so that a cut
-    /// download cannot pass for a whole one.
+    /// request, and `reply` is what it has yet to be told. Any failure, stop or kill resets it, so
+    /// that a cut download cannot pass for a whole one.
     async fn carry(
         self,
         dialer: &Dialer,
@@ -74,29 +74,23 @@ impl Accepted {
         early: &[u8],
         reply: &[u8],
     ) -> io::Result<()> {
-        let carried = async {
-            let (reader, mut writer) = application.split();
-            let mut early_data = EarlyData::new(early.chain(reader));
-            let dialled = async {
-                match self {
-                    Self::Connected(connection) => Ok(*connection),
-                    Self::Optimistic(target) => dialer.dial(&target, &mut early_data).await,
-                }
-            };
-            // The request to the relay has much further to go, so it leaves first.
-            let replied = async {
-                yield_now().await;
-                writer.write_all(reply).await
-            };
-            let (connection, replied) = tokio::join!(dialled, replied);
-            let connection = replied.and(connection.map_err(io::Error::other))?;
-            let (reader, already_sent) = early_data.into_parts();
-            pipe::carry(reader, writer, connection, &already_sent).await
+        application.reset_unless_shut_down()?;
+        let (reader, mut writer) = application.split();
+        let mut early_data = EarlyData::new(early.chain(reader));
+        let dialled = async {
+            match self {
+                Self::Connected(connection) => Ok(*connection),
+                Self::Optimistic(target) => dialer.dial(&target, &mut early_data).await,
+            }
         };
-        let carried = carried.await;
-        if carried.is_err() {
-            application.set_zero_linger()?;
-        }
-        carried
+        // The request to the relay has much further to go, so it leaves first.
+        let replied = async {
+            yield_now().await;
+            writer.write_all(reply).await
+        };
+        let (connection, replied) = tokio::join!(dialled, replied);
+        let connection = replied.and(connection.map_err(io::Error::other))?;
+        let (reader, already_sent) = early_data.into_parts();
+        pipe::carry(reader, writer, connection, &already_sent).await
     }
 }

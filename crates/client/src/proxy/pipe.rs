@@ -18,6 +18,8 @@ const UPLOAD_BUFFER: usize = 32 << 10;
 
 impl Connection {
     /// Serves an application on a socket of its own, as the proxies do once it has named a destination.
+    ///
+    /// The socket is shut down only at the end of a whole download. After an error, reset it.
     pub async fn carry(self, application: impl AsyncRead + AsyncWrite) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(application);
         carry(reader, writer, self, &[]).await
@@ -42,8 +44,13 @@ pub(super) async fn carry(
         let sent = upload.poll(cx, &mut reader, &mut connection, |bytes| {
             framing.sent(bytes);
             true
-        })?;
-        if received.is_ready() && sent.is_ready() { Poll::Ready(Ok(())) } else { Poll::Pending }
+        });
+        match sent {
+            // A destination that has stopped listening may have answered in full.
+            Poll::Ready(Err(_)) if upload.is_refused && received.is_pending() => Poll::Pending,
+            Poll::Ready(Ok(())) => received.map(Ok),
+            sent => sent,
+        }
     });
     let carried = carried.await;
     if framing.is_broken() {

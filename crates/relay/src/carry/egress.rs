@@ -99,7 +99,8 @@ impl Internet {
     async fn exit(&self, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
         let allowed = self.allowed(host, port).await?;
         let stream = TcpStream::connect_to_any(allowed, self.source).await;
-        let stream = stream.map_err(|_| Denial::Refused)?;
+        let mut stream = stream.map_err(|_| Denial::Refused)?;
+        stream.reset_unless_shut_down().map_err(|_| Denial::Refused)?;
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
         stream.limit_unsent(self.unsent_bytes);
         // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded

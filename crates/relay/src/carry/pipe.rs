@@ -21,7 +21,7 @@ use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
 
 use super::Dial;
 use super::meter::Meter;
-use super::server::{Peer, deny};
+use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
 use crate::status::Status;
 
 /// A client may ask for a stream before its channel has been answered for.
@@ -89,6 +89,7 @@ impl Pipes {
             reading: true,
             writing: true,
             is_answered: false,
+            failure: None,
             order: [Direction::Up, Direction::Down(stream)],
         };
         peer.meter.handle_streams_changed();
@@ -142,6 +143,8 @@ struct Pipe<'a> {
     writing: bool,
     /// The destination has sent something.
     is_answered: bool,
+    /// How the connection to the destination broke, if it has.
+    failure: Option<io::ErrorKind>,
     /// The direction that carried last comes second.
     order: [Direction; 2],
 }
@@ -156,8 +159,9 @@ impl Pipe<'_> {
         let [first, second] = self.order;
         for (direction, other) in [(first, second), (second, first)] {
             let carried = match direction {
-                // A destination that stops listening may still have an answer on its way.
-                Direction::Up if self.writing => self.poll_upload(cx).map(|sent| sent.unwrap_or(0)),
+                Direction::Up if self.writing => self
+                    .poll_upload(cx)
+                    .map(|sent| sent.unwrap_or_else(|error| self.stop_upload(&error))),
                 Direction::Down(_) if self.reading => self.poll_download(cx)?,
                 _ => continue,
             };
@@ -173,7 +177,33 @@ impl Pipe<'_> {
                 }
             }
         }
-        if self.reading || self.writing { Poll::Pending } else { Poll::Ready(Ok(())) }
+        match self.failure {
+            _ if self.reading => Poll::Pending,
+            Some(failure) => self.poll_sent(cx).map(|()| Err(failure.into())),
+            None if self.writing => Poll::Pending,
+            None => Poll::Ready(Ok(())),
+        }
+    }
+
+    /// A destination that stops listening may still have an answer on its way, so this returns 0.
+    ///
+    /// Linux reports a reset or a timeout once. If a write gets it, reads show a clean end.
+    /// The other errors mean that the destination finished first, or are still there for a read.
+    fn stop_upload(&mut self, error: &io::Error) -> usize {
+        use io::ErrorKind::{BrokenPipe, NotConnected};
+        if self.reading && !matches!(error.kind(), BrokenPipe | NotConnected) {
+            self.failure = Some(error.kind());
+        }
+        0
+    }
+
+    /// Waits until the last byte has left, since a reset discards what is queued.
+    fn poll_sent(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.send.reserve_capacity(STREAM_QUEUE_BYTES);
+        while self.send.capacity() < STREAM_QUEUE_BYTES {
+            let Some(Ok(_)) = ready!(self.send.poll_capacity(cx)) else { break };
+        }
+        Poll::Ready(())
     }
 
     /// Passes a chunk on, and returns its size, or 0 at the end.
@@ -204,7 +234,11 @@ impl Pipe<'_> {
         // The buffer lives only while there is data in it, so an idle stream costs no memory.
         let mut chunk = Vec::with_capacity(room);
         let onward = Pin::new(&mut self.onward);
-        let bytes = ready!(poll_read_buf(onward, cx, &mut (&mut chunk).limit(room)))?;
+        let read = ready!(poll_read_buf(onward, cx, &mut (&mut chunk).limit(room)));
+        let bytes = read.inspect_err(|error| self.failure = Some(error.kind())).unwrap_or(0);
+        if bytes == 0 && self.failure.is_some() {
+            return Poll::Ready(Ok(0));
+        }
         chunk.shrink_to_fit();
         self.is_answered |= bytes > 0;
         self.send.send_data(chunk.into(), bytes == 0).map_err(io::Error::other)?;

@@ -44,10 +44,14 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(75);
 /// A stream takes no quantum while this much of its last is unwritten. What queues here is out of the
 /// scheduler's hands, and hides from it that the network is taking less than it grants.
-const STREAM_QUEUE_BYTES: usize = 1024;
+pub(super) const STREAM_QUEUE_BYTES: usize = 1024;
 /// Most users leave without a word, and TCP would send to each of them for over a minute more. So a
 /// connection that acknowledges nothing for this long is dropped. Its session can still be resumed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
+/// Streams that a client may open and reset before the relay has looked at any, as when it moves a
+/// page's connections elsewhere during a silence. Beyond this, h2 ends the session as an attack
+/// (CVE-2023-44487). It is as many connections as a client's proxy takes.
+const MAX_RESET_STREAMS: usize = 16 * wire::MAX_STREAMS as usize;
 /// Time for the last frames to be written.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -186,6 +190,7 @@ impl Server {
         let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, preamble).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)
+            .max_pending_accept_reset_streams(MAX_RESET_STREAMS)
             .max_header_list_size(16 << 10)
             .max_send_buffer_size(STREAM_QUEUE_BYTES)
             .handshake(stream);
