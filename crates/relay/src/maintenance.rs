@@ -17,7 +17,7 @@ use crate::Config;
 use crate::registration::Registration;
 use crate::sessions::SessionTable;
 use crate::settle::store::{Archive, Store};
-use crate::settle::{Earnings, expiry_epoch, ledger_time};
+use crate::settle::{Earnings, PAY_AT_RISK, is_pay_at_risk, ledger_time};
 use crate::status::{self, Status};
 
 /// Why a relay takes no new streams.
@@ -75,16 +75,19 @@ pub(crate) async fn enforce_hours_and_quota(
     }
 }
 
-/// Ends channels as they expire.
+/// Ends channels as certified epochs expire them, and warns when none has come for too long.
 pub(crate) async fn expire_channels(uplink: Uplink, sessions: SessionTable) {
-    // With the half that a relay may have spent cut off, a quarter is left to claim in.
+    // A holder has this long to yield a channel, which leaves three quarters to claim in.
     let grace = uplink.network().params().claim_epochs / 4;
     let mut expired = None;
+    let mut warned = None;
     loop {
-        let epoch = expiry_epoch(&uplink);
-        if expired.replace(epoch) != Some(epoch) {
-            let time = ledger_time(&uplink);
-            sessions.with(|sessions| sessions.expire(epoch, grace, time));
+        let time = ledger_time(&uplink);
+        if expired.replace(time.epoch) != Some(time.epoch) {
+            sessions.with(|sessions| sessions.expire(time.epoch, grace, time));
+        }
+        if is_pay_at_risk(&uplink) && warned.replace(time.epoch) != Some(time.epoch) {
+            tracing::warn!("{}", PAY_AT_RISK.join(" "));
         }
         sleep(TICK).await;
     }

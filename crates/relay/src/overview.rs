@@ -12,7 +12,7 @@ use crate::maintenance::Traffic;
 use crate::registration::Registration;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
-use crate::settle::{Earnings, ledger_time};
+use crate::settle::{Earnings, PAY_AT_RISK, is_pay_at_risk, ledger_time};
 use crate::status::Status;
 use crate::{EpochRecord, Reachability, Statement};
 
@@ -130,6 +130,10 @@ impl Overview {
             overview.add_notice(true, "The ledger is not answering.", advice);
         } else if let Some(error) = &registration.error {
             overview.add_notice(true, error, error.remedy());
+        }
+        if is_pay_at_risk(&relay.uplink) {
+            let [what, advice] = PAY_AT_RISK;
+            overview.add_notice(true, what, advice);
         }
         if let Some(reason) = status.drain_reason {
             overview.add_notice(

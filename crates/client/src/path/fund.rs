@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Amount, ByteCount};
+use tollgate_protocol::{Amount, ByteCount, Epoch};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{SessionId, Shortage};
 use tollgate_transport::{
@@ -166,24 +166,25 @@ impl<'a> ChannelFunder<'a> {
 
     /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
     fn is_passing(&self, channel: &ChannelUse) -> bool {
-        channel.superseded || self.is_expiring(channel)
+        self.is_passing_in(self.wallet.epoch(), channel)
     }
 
-    fn is_expiring(&self, channel: &ChannelUse) -> bool {
+    fn is_passing_in(&self, epoch: Option<Epoch>, channel: &ChannelUse) -> bool {
         let margin = Self::LAST_EPOCHS.min(self.wallet.network().params().channel_epochs / 2);
-        // The guess runs ahead of a halted ledger, but then no successor can relieve the channel.
-        self.wallet.epoch().is_some_and(|epoch| channel.terms.expires <= epoch.plus(margin))
+        channel.superseded || epoch.is_some_and(|epoch| channel.terms.expires <= epoch.plus(margin))
     }
 
     /// Gives back channels that are spent, and those that are passing once another can take over.
     async fn tidy(&self, status: &TunnelStatus) {
         let lasts = |channel: &ChannelUse| channel.remaining().0 > 0 && !self.is_passing(channel);
         let is_relieved = status.channels.iter().any(lasts);
+        // The wallet's guess at the epoch runs ahead of a halted ledger.
+        let certified = self.wallet.uplink().latest().map(|latest| latest.epoch);
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
                 self.wallet.give_back(id, ChangeTo::Notes);
-            } else if is_relieved && self.is_passing(channel) {
+            } else if is_relieved && self.is_passing_in(certified, channel) {
                 self.session.release_channel(id, ChangeTo::Notes).await.ok();
             }
         }

@@ -13,14 +13,19 @@ pub(crate) fn ledger_time(uplink: &Uplink) -> LedgerTime {
     known.map_or(unknown, |(now, latest)| LedgerTime::new(now, &latest))
 }
 
-/// The epoch by which channels expire.
+/// What the operator is told while [`is_pay_at_risk`], and what to do about it.
+pub(crate) const PAY_AT_RISK: [&str; 2] = [
+    "No epoch has been seen to settle for over half of the claim window.",
+    "Users are still served. If the network has halted, nothing is lost. If only this relay is cut \
+     off, it loses the pay on each channel whose claim window ends, so check its way to the validators.",
+];
+
+/// Whether the relay has been without the ledger for half of the claim window.
 ///
-/// A relay that hears nothing cannot tell a halted ledger, which passes no deadline, from a
-/// running one that it is cut off from. It serves on for half of the claim window, which leaves
-/// the other half to get back in touch.
-pub(crate) fn expiry_epoch(uplink: &Uplink) -> Epoch {
+/// A relay that hears nothing cannot tell a halted ledger, which passes no deadline, from a running
+/// one that it is cut off from. Promise 5 comes first, so only a certified epoch ends a channel.
+pub(crate) fn is_pay_at_risk(uplink: &Uplink) -> bool {
     let time = ledger_time(uplink);
     let params = uplink.network().params();
-    let unheard = time.now.ms_since(time.epoch_ends) / params.epoch_ms;
-    time.epoch.plus(unheard.saturating_sub(params.claim_epochs / 2))
+    time.now.ms_since(time.epoch_ends) / params.epoch_ms > params.claim_epochs / 2
 }
