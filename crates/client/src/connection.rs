@@ -51,6 +51,7 @@ impl Connection {
     /// Reports that the data is wrong. Nothing unconsumed is paid for, the path's other connections
     /// end too, and the exit is not used again for a day.
     pub fn reject(self) {
+        self.stream.refuse_rest();
         self.slot.reject();
     }
 
@@ -79,6 +80,9 @@ impl Connection {
 
     /// Ends the connection, and counts that against its path.
     pub(crate) fn fail(mut self, stall: Stall) {
+        if stall == Stall::Garbled {
+            self.stream.refuse_rest();
+        }
         self.slot.fail(stall, self.opened);
     }
 

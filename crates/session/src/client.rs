@@ -8,9 +8,11 @@ use tollgate_protocol::{
 };
 use tollgate_runtime::Instant;
 
+use crate::cancelled::CancelledDownloads;
 use crate::frame_size::FrameSize;
 use crate::jitter::Jitter;
 use crate::liveness::Due;
+use crate::relay::CreditRule;
 use crate::wire::{Attach, FromClient, FromRelay, Highest};
 use crate::{Ending, Liveness, Payer, Rejection, Responsiveness};
 
@@ -21,6 +23,7 @@ use crate::{Ending, Liveness, Payer, Rejection, Responsiveness};
 #[derive(Debug)]
 pub struct ClientSession {
     payer: Payer,
+    cancelled: CancelledDownloads,
     liveness: Liveness,
     frame_size: FrameSize,
     /// Known once a channel is attached.
@@ -84,6 +87,7 @@ impl ClientSession {
     pub fn new(now: Instant) -> Self {
         Self {
             payer: Payer::default(),
+            cancelled: CancelledDownloads::default(),
             liveness: Liveness::new(now),
             frame_size: FrameSize::new(now),
             network: None,
@@ -159,6 +163,19 @@ impl ClientSession {
         self.pay(now);
     }
 
+    /// The application has hung up on a stream before its end.
+    pub fn handle_cancel(&mut self, now: Instant) {
+        if let Some(network) = &self.network {
+            self.cancelled.handle_cancel(CreditRule::first_window_under(network.params()));
+        }
+        self.handle_end(now);
+    }
+
+    /// These bytes have arrived on cancelled streams, and no application has taken them.
+    pub fn handle_discarded(&mut self, bytes: ByteCount) {
+        self.cancelled.handle_arrived(bytes);
+    }
+
     /// The relay said this on the control stream.
     pub fn handle_message(&mut self, message: FromRelay, now: Instant) -> Result<(), SessionError> {
         self.liveness.handle_message();
@@ -173,7 +190,10 @@ impl ClientSession {
                 }
             }
             FromRelay::CreditBlocked(is_credit_blocked) => {
-                self.is_credit_blocked = is_credit_blocked
+                self.is_credit_blocked = is_credit_blocked;
+                if is_credit_blocked {
+                    self.cancelled.handle_credit_blocked(now);
+                }
             }
             FromRelay::Draining => self.is_draining = true,
             FromRelay::Overloaded(is_overloaded) => self.is_overloaded = is_overloaded,
@@ -234,8 +254,8 @@ impl ClientSession {
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Instant {
-        let ping = self.liveness.poll_timeout();
-        self.payer.poll_timeout().map_or(ping, |payment| payment.min(ping))
+        let payments = [self.payer.poll_timeout(), self.cancelled.poll_timeout()];
+        payments.into_iter().flatten().fold(self.liveness.poll_timeout(), Instant::min)
     }
 
     /// The next thing for the driver to do.
@@ -281,6 +301,7 @@ impl ClientSession {
                 let total = proved(highest, &network, terms.id)?.max(signed);
                 self.payer.attach(network.id(), key, terms, total);
                 self.is_credit_blocked = false;
+                self.cancelled.handle_new_channel();
                 self.network = Some(network);
                 Ok(total)
             }
@@ -291,6 +312,9 @@ impl ClientSession {
     }
 
     fn pay(&mut self, now: Instant) {
+        if let Some(bytes) = self.cancelled.take_due(now) {
+            self.payer.handle_cancelled(bytes, now);
+        }
         let Some(payment) = self.payer.poll_payment(now) else { return };
         for usage in self.payer.channels() {
             if payment.receipts.iter().any(|receipt| receipt.channel == usage.terms.id) {

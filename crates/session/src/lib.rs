@@ -13,6 +13,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod cancelled;
 mod client;
 mod delivery;
 mod frame_size;

@@ -1,7 +1,7 @@
 //! The client's meter: what it owes, and when to sign for it.
 //!
-//! A downloaded byte counts when the application takes it, not when it arrives, so nothing is paid
-//! for what a reset stream leaves unread. An uploaded byte counts when the relay says that it has
+//! A downloaded byte counts when the application takes it, not when it arrives. What a reset stream
+//! leaves unread is paid for only to end a shortage of credit (`cancelled.rs`). An uploaded byte counts when the relay says that it has
 //! passed it on, and never unless it was sent. Counted bytes go to the attached channels in order.
 //!
 //! Most sessions are short and end without a goodbye, so the payer does not wait for a round sum.
@@ -141,6 +141,12 @@ impl Payer {
     pub fn handle_taken(&mut self, stream: u32, bytes: ByteCount, now: Instant) {
         *self.taken.entry(stream).or_default() += bytes;
         self.count(bytes, now);
+    }
+
+    /// These bytes arrived on cancelled streams, and are to be paid for at once.
+    pub(crate) fn handle_cancelled(&mut self, bytes: ByteCount, now: Instant) {
+        self.count(bytes, now);
+        self.handle_end();
     }
 
     /// The application wrote these bytes to a stream.

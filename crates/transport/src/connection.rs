@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use http::{Method, Request, Response};
+use parking_lot::Mutex;
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
@@ -18,6 +19,7 @@ use tollgate_runtime::net::TcpStream;
 use tollgate_session::wire::{self, Binding};
 use tollgate_session::{Denial, Liveness, Resume, Target};
 
+use crate::arrivals::Arrivals;
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::padding::{Padding, StreamOpenings};
@@ -37,6 +39,7 @@ pub struct RelayConnection {
     binding: Binding,
     heard: Arc<AtomicU64>,
     pub(crate) legs: Legs,
+    pub(crate) arrivals: Arc<Mutex<Arrivals>>,
     task: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -259,6 +262,10 @@ impl RelayConnection {
         leg.follow(&openings);
         let padding = leg.scheme();
         let (stream, legs) = Resumable::client(leg, Resume::ticket(binding));
+        let arrivals = Arc::<Mutex<Arrivals>>::default();
+        let counter = arrivals.clone();
+        let stream =
+            InspectReader::new(stream, move |bytes: &[u8]| counter.lock().handle_bytes(bytes));
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)
             .initial_connection_window_size(Self::CONNECTION_WINDOW)
@@ -271,7 +278,7 @@ impl RelayConnection {
         // How the connection ended is told to each of its streams.
         let task = tokio::spawn(async move { drop(connection.await) });
         let task = AbortOnDropHandle::new(task).into();
-        Ok(Self { requests, padding, openings, binding, heard, legs, task })
+        Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, task })
     }
 
     async fn handshake<T: Transport>(

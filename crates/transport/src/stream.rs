@@ -27,6 +27,7 @@ pub struct Stream {
     send: SendStream<Bytes>,
     receive: Receive,
     unread: Bytes,
+    taken: u64,
     shut: bool,
 }
 
@@ -50,8 +51,16 @@ impl Tunnel {
         self.report(ClientSession::handle_request);
         let (answer, send) =
             self.connection().stream(target).await.map_err(|error| self.explain(error))?;
+        self.connection().arrivals.lock().open(send.stream_id().as_u32());
         let receive = Receive::Asked(answer);
-        Ok(Stream { tunnel: self.clone(), send, receive, unread: Bytes::new(), shut: false })
+        Ok(Stream {
+            tunnel: self.clone(),
+            send,
+            receive,
+            unread: Bytes::new(),
+            taken: 0,
+            shut: false,
+        })
     }
 }
 
@@ -64,6 +73,11 @@ impl Stream {
     /// Waits until the relay has reached the destination.
     pub async fn connected(&mut self) -> Result<(), TunnelError> {
         poll_fn(|cx| self.poll_open(cx).map_ok(drop)).await
+    }
+
+    /// Makes sure that nothing unconsumed is ever paid for, as it may be when a stream is just dropped.
+    pub fn refuse_rest(&self) {
+        self.tunnel.connection().arrivals.lock().close(self.id());
     }
 
     fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<&mut RecvStream, TunnelError>> {
@@ -88,6 +102,7 @@ impl AsyncBufRead for Stream {
         while this.unread.is_empty() {
             let body = ready!(this.poll_open(cx))?;
             let Some(chunk) = ready!(body.poll_data(cx)) else {
+                this.refuse_rest();
                 this.tunnel.report(ClientSession::handle_end);
                 break;
             };
@@ -102,6 +117,7 @@ impl AsyncBufRead for Stream {
     fn consume(mut self: Pin<&mut Self>, bytes: usize) {
         if bytes > 0 {
             self.unread.advance(bytes);
+            self.taken += bytes as u64;
             let id = self.send.stream_id().as_u32();
             self.tunnel
                 .report(|session, now| session.handle_taken(id, ByteCount(bytes as u64), now));
@@ -143,6 +159,11 @@ impl AsyncWrite for Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.tunnel.report(ClientSession::handle_end);
+        let is_cancelled = self.tunnel.connection().arrivals.lock().cancel(self.id(), self.taken);
+        self.tunnel.report(if is_cancelled {
+            ClientSession::handle_cancel
+        } else {
+            ClientSession::handle_end
+        });
     }
 }

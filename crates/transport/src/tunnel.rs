@@ -60,7 +60,7 @@ pub struct TunnelStatus {
     pub remaining: ByteCount,
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
-    /// Streams are stuck, or crawl, until another channel is attached.
+    /// Streams are stuck, or crawl, until another channel is attached or cancelled ones are paid for.
     pub credit_blocked: bool,
     /// The relay is stopping, and new streams should go elsewhere.
     pub draining: bool,
@@ -386,6 +386,7 @@ impl Driver {
         if let Some(error) = &state.ended {
             return Err(error.clone());
         }
+        state.session.handle_discarded(self.connection.arrivals.lock().take_discarded());
         let outcome = event(state, Instant::now());
         while let Some(output) = state.session.poll_output() {
             self.perform(state, output);
