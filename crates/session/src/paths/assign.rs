@@ -291,6 +291,10 @@ impl Pool {
         best: SessionId,
         now: Instant,
     ) -> bool {
+        // An unreliable exit may still deliver, and one that gives no credit may not.
+        if self.is_credit_blocked(home) {
+            return false;
+        }
         if !self.is_reliable(home) {
             return !self.is_reliable(best);
         }

@@ -24,7 +24,7 @@ pub enum Health {
     Good,
     /// It delivers no more than half of what it should, and takes connections as a last resort.
     Poor,
-    /// Its channels are spent, and a successor is on its way.
+    /// Its channels are spent or its relay gives no credit, and a successor is on its way.
     Unfunded,
     /// It has not answered a ping in time, and takes no connections until it does.
     Silent,
@@ -104,7 +104,7 @@ impl Pool {
         self.relay_of(path).history.delivery.reliability() > POOR && !self.is_credit_blocked(path)
     }
 
-    fn is_credit_blocked(&self, path: SessionId) -> bool {
+    pub(super) fn is_credit_blocked(&self, path: SessionId) -> bool {
         self.hops(path).any(|hop| self.sessions[&hop].status.is_credit_blocked)
     }
 
@@ -115,7 +115,7 @@ impl Pool {
     pub(super) fn health(&self, path: SessionId) -> Health {
         if !self.is_responsive(path) {
             Health::Silent
-        } else if !self.is_open(path) {
+        } else if !self.is_open(path) || self.is_credit_blocked(path) {
             Health::Unfunded
         } else if self.quality(path, ServiceRecord::conclusive_speed) <= POOR {
             Health::Poor

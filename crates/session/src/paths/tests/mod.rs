@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::world::{Relay, SECOND, State, World, exit, volunteer};
-use super::{Closing, Hops};
+use super::{Closing, Hops, Stall};
 
 const MB: u64 = 1_000_000;
 const HOUR: Duration = Duration::from_secs(3600);
@@ -115,6 +115,22 @@ fn a_site_stays_on_its_exit_while_that_is_good_and_leaves_when_it_is_not() {
     world.relays[home].mbps = 4.0;
     let exits = exits_of_the_bank(&mut world);
     assert!(exits.len() == 2 && exits[0] == home, "{exits:?}");
+}
+
+#[test]
+fn a_site_leaves_an_exit_that_gives_no_credit_even_for_one_with_a_bad_record() {
+    let mut world = busy(Hops::One, &[exit(20.0); 2], 0);
+    world.is_ledger_up = false;
+    world.fetch("video.example", MB);
+    let home = world.last_exit();
+    let other = world.pool.session_with(world::id(1 - home)).unwrap();
+    for _ in 0..20 {
+        world.pool.handle_failure(other, Stall::Abandoned, world.now, world.now);
+    }
+    world.relays[home].is_credit_blocked = true;
+    world.run(SECOND);
+    world.fetch("video.example", MB);
+    assert_ne!(world.last_exit(), home);
 }
 
 #[test]

@@ -34,6 +34,7 @@ pub struct Relay {
     pub reaches_relays: bool,
     pub is_overloaded: bool,
     pub is_draining: bool,
+    pub is_credit_blocked: bool,
 }
 
 pub fn exit(mbps: f64) -> Relay {
@@ -48,6 +49,7 @@ pub fn exit(mbps: f64) -> Relay {
         reaches_relays: true,
         is_overloaded: false,
         is_draining: false,
+        is_credit_blocked: false,
     }
 }
 
@@ -461,6 +463,7 @@ impl World {
             received: ByteCount(link.received),
             is_overloaded: self.relays[link.relay].is_overloaded,
             is_draining: self.relays[link.relay].is_draining,
+            is_credit_blocked: self.relays[link.relay].is_credit_blocked,
             ..SessionStatus::default()
         };
         self.pool.handle_status(session, status, now);
