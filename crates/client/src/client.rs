@@ -23,6 +23,7 @@ use crate::path::{Paths, Supervisor};
 use crate::proxy;
 use crate::relays::access::{Access, introduce};
 use crate::relays::directory::Directory;
+use crate::relays::membership;
 use crate::status::Status;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
@@ -83,7 +84,9 @@ impl Client {
         let local = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
-        let access = Arc::new(Access::find(&config, network, hooks.route.clone()).await?);
+        let account = key.as_ref().map(SecretKey::id);
+        let access = Access::find_for(account, &config, network, hooks.route.clone()).await?;
+        let access = Arc::new(access);
         let is_new = key.is_none();
         let key = key.unwrap_or_else(SecretKey::generate);
         let wallet = Wallet::open_with_account_uplink(
@@ -93,7 +96,7 @@ impl Client {
             access.bank().clone(),
         )?;
         if is_new {
-            save_new_key(&config.key, &key)?;
+            save_new_key(&config, &key, wallet.network())?;
         }
         let (tasks, running) = Tasks::new();
         let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
@@ -203,11 +206,12 @@ impl Client {
     }
 }
 
-fn save_new_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    if let Some(folder) = path.parent().filter(|folder| *folder != "") {
+fn save_new_key(config: &Config, key: &SecretKey, network: &Network) -> Result<(), FileError> {
+    if let Some(folder) = config.key.parent().filter(|folder| *folder != "") {
         files::create_folder(folder)?;
     }
-    files::write_key(path, key)
+    membership::note(config, key.id(), network)?;
+    files::write_key(&config.key, key)
 }
 
 /// The ledger has shown that the key has nothing. It is kept all the same, since a key cannot be made again.

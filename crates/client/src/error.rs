@@ -18,9 +18,14 @@ pub enum StartError {
     NoNetwork,
     #[error(
         "foreign invitation: it is for network {invited:.12}, and this client is on {own:.12}; \
-         use another folder for it, or if the network was restarted, give its new file with --network"
+         give it a new wallet in another folder, or if the network was restarted, give its new file with --network"
     )]
     ForeignInvitation { invited: NetworkId, own: NetworkId },
+    #[error(
+        "unproven restart: the invitation says that its network was restarted, and a false one could take \
+         this wallet's credit; get the network's file from those who run it, and give it with --network"
+    )]
+    UnprovenRestart,
     #[error("foreign invitation: its relays are not on the network that it names; ask for another")]
     ForeignRelays,
     #[error("none of the invitation's relays answered ({0}); try again, or ask for a newer one")]

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::{AccountId, Network};
+use tollgate_protocol::{AccountId, Network, NetworkId};
 
 use crate::error::WalletError;
 use crate::record::WalletRecord;
@@ -37,9 +37,13 @@ impl Store {
     ) -> Result<(Self, WalletRecord), WalletError> {
         let lock = FolderLock::take(folder).map_err(Arc::new)?;
         let genesis = network.genesis_hash();
+        // A folder that was moved by a false network file can go back to a genesis that it has left.
+        let mark = |genesis: NetworkId| folder.join(format!("left-{genesis}"));
+        let may_move = |from| from != genesis && (network.succeeds(from) || mark(genesis).exists());
         let mut record = match Self::read(folder) {
             // The new mint signs every note that was paid for, and the new ledger proves every channel.
-            Ok(Some(old)) if network.succeeds(old.owner.0) && old.owner.1 == account => {
+            Ok(Some(old)) if may_move(old.owner.0) && old.owner.1 == account => {
+                files::write(&mark(old.owner.0), &[]).map_err(Arc::new)?;
                 tracing::info!(
                     "the network was restarted; reading the wallet back from the ledger"
                 );

@@ -12,7 +12,8 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, Purpose, RelayId, SecretKey, Spend,
+    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId,
+    SecretKey, Spend,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::Uplink;
@@ -125,6 +126,11 @@ impl Wallet {
         };
         record.account = account;
         Ok(record.balance())
+    }
+
+    /// The genesis and the account that a folder's record is for, if it can be read.
+    pub fn saved_owner(folder: &Path) -> Option<(NetworkId, AccountId)> {
+        Some(Store::read(folder).ok()??.owner)
     }
 
     /// The [channels](Self::channels) in a wallet's folder, even while that wallet is open elsewhere.

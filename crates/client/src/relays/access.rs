@@ -22,7 +22,7 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
+use tollgate_protocol::{AccountId, Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_session::paths::{EndCause, Hops};
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
@@ -31,6 +31,7 @@ use tollgate_wallet::{Introduction, Invitation};
 use super::dial_log::DialLog;
 use super::greeting::greet;
 use super::links::LinkCache;
+use super::membership;
 use super::roster::{Entry, Known, RelayTable};
 use crate::config::{Config, RouteHook};
 use crate::error::StartError;
@@ -61,6 +62,20 @@ impl Access {
         given: Option<(Network, Vec<Endpoint>)>,
         hook: Option<RouteHook>,
     ) -> Result<Self, StartError> {
+        let account = match files::read_key(&config.key) {
+            Err(error) if error.is_missing() => None,
+            key => Some(key?.id()),
+        };
+        Self::find_for(account, config, given, hook).await
+    }
+
+    /// `account` is that of a key which may already hold credit.
+    pub(crate) async fn find_for(
+        account: Option<AccountId>,
+        config: &Config,
+        given: Option<(Network, Vec<Endpoint>)>,
+        hook: Option<RouteHook>,
+    ) -> Result<Self, StartError> {
         let spares_exits = config.hops == Hops::Two;
         let dial_log = spares_exits.then(|| DialLog::load(&config.data)).transpose()?;
         let saved = Self::load(&config.data)?;
@@ -82,7 +97,11 @@ impl Access {
             }
             (None, Some((network, _)), _) => network.clone(),
             (None, None, Some(invitation)) => {
-                greeting.insert(greet(invitation, &links, spares_exits).await?).network.clone()
+                let greeted = greet(invitation, &links, spares_exits).await?;
+                if let Some(account) = account {
+                    membership::check(config, account, &greeted.network)?;
+                }
+                greeting.insert(greeted).network.clone()
             }
             (None, None, None) => return Err(StartError::NoNetwork),
         };

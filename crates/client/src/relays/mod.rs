@@ -6,6 +6,7 @@ pub(crate) mod directory;
 mod greeting;
 pub(crate) mod links;
 mod longevity;
+pub(crate) mod membership;
 pub(crate) mod roster;
 
 use tollgate_session::paths::{EndCause, Stall};
