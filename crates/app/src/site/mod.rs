@@ -41,7 +41,7 @@ impl Server {
         files::create_folder(&config.data)?;
         let (sender, joins) = mpsc::channel(1);
         let site = Arc::new(Site {
-            key: page_key(config)?,
+            key: page_key(config),
             wallet_key: config.key.clone(),
             client: OnceLock::new(),
             joins: sender,
@@ -96,12 +96,28 @@ fn routes(site: &Arc<Site>) -> Router {
         .merge(api::routes(site.clone()))
 }
 
-/// It is kept so that a bookmark goes on working. Nothing else depends on it, so a damaged one is replaced.
-fn page_key(config: &Config) -> anyhow::Result<String> {
-    let path = config.data.join("page.key");
-    let key = files::read_or_create_key(&path).or_else(|_| {
-        let key = tollgate_protocol::SecretKey::generate();
-        files::write_key(&path, &key).map(|()| key)
-    })?;
-    Ok(hex::encode(&key.seed()[..16]))
+/// Each start has its own, since a tab or a bookmark shows the old one to whoever has the port meanwhile.
+/// The file is only for its owner's scripts, so the page is served even if it cannot be written.
+fn page_key(config: &Config) -> String {
+    let key = tollgate_protocol::SecretKey::generate();
+    if let Err(error) = files::write_key(&config.data.join("page.key"), &key) {
+        tracing::warn!("the page's key was not saved: {error}");
+    }
+    hex::encode(&key.seed()[..16])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_key_that_was_overheard_while_the_client_was_off_is_not_its_next_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::default().within(folder.path());
+        let start = || Server::listen(([127, 0, 0, 1], 0).into(), &config).unwrap();
+        let overheard = start().site.key.clone();
+        let key = start().site.key.clone();
+        assert_ne!(key, overheard);
+        assert!(files::read_secret(&config.data.join("page.key")).unwrap().starts_with(&key));
+    }
 }
