@@ -128,8 +128,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
     tokio::select! {
-        Err(error) = announce(&client, server.as_ref(), output) => return Err(error),
-        () = warn_of_low_credit(&client) => {}
+        _ = async { tokio::join!(announce(&client, server.as_ref(), output), warn_of_low_credit(&client)) } => {}
         () = stop => {}
     }
     drop(server);
@@ -192,7 +191,7 @@ fn open_in_browser(link: &str, data: &Path) {
 }
 
 /// Says how to use the client, once it can be used.
-async fn announce(client: &Client, server: Option<&Server>, output: Output) -> anyhow::Result<()> {
+async fn announce(client: &Client, server: Option<&Server>, output: Output) {
     // The log says what is wrong meanwhile.
     while client.ready().await.is_err() {
         sleep(Duration::from_secs(1)).await;
@@ -207,8 +206,11 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) -> a
     }));
     lines.extend(http.map(|address| format!("  HTTP proxy    {address}")));
     lines.extend(page.as_ref().map(|link| format!("  Your page     {link}")));
-    output
-        .show(&json!({ "socks": socks, "http": http, "api": api, "page": page }), lines.join("\n"))
+    let value = json!({ "socks": socks, "http": http, "api": api, "page": page });
+    // A full disk under its log is no reason to stop a client that works.
+    if let Err(error) = output.show(&value, lines.join("\n")) {
+        tracing::warn!("{error:#}");
+    }
 }
 
 /// Warns each time that credit becomes low, while a friend can still be reached to ask for more.

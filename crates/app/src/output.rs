@@ -1,9 +1,10 @@
 //! What commands print.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::time::Duration;
 
+use anyhow::Context;
 use indicatif::ProgressBar;
 use serde::Serialize;
 
@@ -17,18 +18,17 @@ pub struct Output {
 impl Output {
     /// Prints a result: `value` as one line of JSON, or else `text`.
     pub fn show(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        if self.json {
-            line(serde_json::to_string(value)?);
-        } else {
-            line(text);
-        }
-        Ok(())
+        if self.json { line(serde_json::to_string(value)?) } else { line(text) }
     }
 }
 
 /// Prints a line. Unlike `println!`, it does not mind a reader that has gone, as `head` does.
-pub fn line(text: impl Display) {
-    let _ = writeln!(std::io::stdout(), "{text}");
+/// Any other failure is an error, since the line may be a seed phrase or a gift on its way to a file.
+pub fn line(text: impl Display) -> anyhow::Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("the output could not be written"),
+    }
 }
 
 /// Prints a line on standard error. Unlike `eprintln!`, it does not panic when that is a full disk.

@@ -22,6 +22,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Balance, Gift, Invitation, Link, Wallet, WalletError, key_of, phrase_of};
 
+use self::account_tx::{Orders, Unconfirmed};
 use self::history::Event;
 use self::recipient::Recipient;
 use crate::folder::Home;
@@ -187,12 +188,23 @@ pub(crate) async fn fund(
     key_file: &Path,
 ) -> anyhow::Result<PathBuf> {
     // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
-    let record = key_file.with_extension("gifts");
+    let mut orders = Orders::take_turn(uplink, key_file).await?;
+    let record = gifts_file(key_file);
     let amount = gift.amount();
     files::append(&record, format!("{gift} {amount}\n").as_bytes())?;
-    account_tx::submit(uplink, key, Action::Transfer { to: gift.account(), amount }).await?;
-    history::record(key_file, Event::Gave { amount });
-    Ok(record)
+    let payment = Action::Transfer { to: gift.account(), amount };
+    match orders.submit(key, payment, Event::Gave { amount }).await {
+        Ok(_) => Ok(record),
+        Err(error) if error.is::<Unconfirmed>() => bail!(
+            "{error}. If the gift is paid for, its link is {gift}, and a copy is in {}",
+            record.display()
+        ),
+        Err(error) => Err(error),
+    }
+}
+
+fn gifts_file(key_file: &Path) -> PathBuf {
+    key_file.with_extension("gifts")
 }
 
 /// Writes a key file, unless it would replace another key.
@@ -228,10 +240,20 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::History => {
             let owner = owner().await?;
             retry("Reading the ledger's time", || owner.uplink().tip()).await?;
+            // The history can be read while another command runs, or in a folder that cannot be written.
+            if let Ok(Some(mut orders)) = Orders::if_free(owner.uplink(), &config.key)
+                && let Err(error) = orders.update_history().await
+            {
+                tracing::warn!("{error:#}");
+            }
             let data = is_clients.then_some(config.data.as_path());
             history::show(&config.key, data, owner.uplink(), output)
         }
-        Command::Send { to, amount } => owner().await?.send(to, amount).await,
+        Command::Send { to, amount } => {
+            let owner = owner().await?;
+            let to = to.check(owner.uplink(), output).await?;
+            owner.send(&mut owner.orders().await?, to, amount).await
+        }
         Command::SendList { file, again } => owner().await?.send_list(&file, again).await,
         Command::Gift { amount, invite, count } => {
             owner().await?.gift(&config, amount, invite, count).await
@@ -315,29 +337,36 @@ impl Owner {
         self.output.show(&value, lines.join("\n"))
     }
 
-    async fn send(&self, to: Recipient, amount: Amount) -> anyhow::Result<()> {
-        let to = to.check(self.uplink(), self.output).await?;
-        let left = account_tx::submit(self.uplink(), &self.key, Action::Transfer { to, amount })
-            .await?
-            .balance;
-        history::record(&self.key_file, Event::Sent { amount, to });
+    async fn send(
+        &self,
+        orders: &mut Orders<'_>,
+        to: AccountId,
+        amount: Amount,
+    ) -> anyhow::Result<()> {
+        let payment = Action::Transfer { to, amount };
+        let left = orders.submit(&self.key, payment, Event::Sent { amount, to }).await?.balance;
         let text = format!(
             "Sent {amount} to {}. After any fee, the account has {left} left.",
             to.to_bech32m()
         );
-        self.output.show(&json!({ "to": to, "amount": amount, "balance": left }), text)
+        self.output
+            .show(&json!({ "to": to, "amount": amount, "balance": left }), text)
+            .context("it was sent")
     }
 
     /// It sends nothing unless every line is sound and the account covers them all.
     async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
         let transfers = list::parse(&std::fs::read_to_string(file).map_err(FileError::at(file))?)?;
+        let mut orders = self.orders().await?;
+        orders.update_history().await.context("nothing new was sent")?;
         if !again {
             list::ensure_unsent(&transfers, &history::last_day(&self.key_file)?)?;
         }
         self.ensure_funds(transfers.iter().map(|transfer| transfer.amount)).await?;
         for list::Transfer { line, to, amount } in transfers {
             let stopped = || format!("stopped at line {line}; every line before it was sent");
-            self.send(to, amount).await.with_context(stopped)?;
+            let to = to.check(self.uplink(), self.output).await.with_context(stopped)?;
+            self.send(&mut orders, to, amount).await.with_context(stopped)?;
         }
         Ok(())
     }
@@ -360,7 +389,8 @@ impl Owner {
                 gift.to_string()
             };
             let record = fund(gift, self.uplink(), &self.key, &config.key).await?;
-            self.output.show(&json!({ "link": link, "amount": amount }), &link)?;
+            let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
+            shown.with_context(|| format!("the gifts made so far are in {}", record.display()))?;
             if made == count && !self.output.json {
                 // Standard output has the links alone, so that it can be saved as a list.
                 crate::output::error_line(format_args!(
@@ -390,16 +420,15 @@ impl Owner {
     }
 
     async fn redeem(&self, gift: Gift) -> anyhow::Result<()> {
-        let amount =
+        let mut orders = self.orders().await?;
+        let mut amount =
             retry("Reading the gift", || self.uplink().account(gift.account())).await?.balance;
-        ensure!(amount > Amount::ZERO, WalletError::SpentGift);
-        account_tx::submit(
-            self.uplink(),
-            &gift.key(),
-            Action::Transfer { to: self.key.id(), amount },
-        )
-        .await?;
-        history::record(&self.key_file, Event::Redeemed { amount });
+        if amount == Amount::ZERO {
+            amount = orders.taken_from(gift.account()).await?.ok_or(WalletError::SpentGift)?;
+        } else {
+            let payment = Action::Transfer { to: self.key.id(), amount };
+            orders.submit(&gift.key(), payment, Event::Redeemed { amount }).await?;
+        }
         self.output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
     }
 
@@ -428,7 +457,7 @@ impl Owner {
                 Action::Validator { stake: bond.stake.unwrap_or(params.validator_stake), endpoint }
             }
         };
-        self.show_bonds(&account_tx::submit(self.uplink(), &self.key, action).await?)
+        self.show_bonds(&self.order(action).await?)
     }
 
     async fn collect(&self) -> anyhow::Result<()> {
@@ -436,7 +465,7 @@ impl Owner {
         let before = retry("Reading the account", || self.uplink().account(id)).await?;
         let has_earned = before.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
         ensure!(has_earned, "this account has no prober's pay to collect");
-        let account = account_tx::submit(self.uplink(), &self.key, Action::Collect).await?;
+        let account = self.order(Action::Collect).await?;
         self.output.show(&account, format_args!("Collected. The account has {}.", account.balance))
     }
 
@@ -446,15 +475,24 @@ impl Owner {
             RoleName::Prober => Role::Prober,
             RoleName::Validator => Role::Validator,
         };
-        self.show_bonds(&account_tx::submit(self.uplink(), &self.key, Action::Unbond(role)).await?)
+        self.show_bonds(&self.order(Action::Unbond(role)).await?)
     }
 
     async fn vote(&self, action: Action, verb: &str, validator: ValidatorId) -> anyhow::Result<()> {
-        account_tx::submit(self.uplink(), &self.key, action).await?;
+        self.order(action).await?;
         let text = format!(
             "Voted to {verb} validator {validator:.12}. Any validator's /v1/validators has the count."
         );
         self.output.show(&json!({ "validator": validator, "vote": verb }), text)
+    }
+
+    async fn orders(&self) -> anyhow::Result<Orders<'_>> {
+        Orders::take_turn(self.uplink(), &self.key_file).await
+    }
+
+    /// Anything but a payment.
+    async fn order(&self, action: Action) -> anyhow::Result<AccountState> {
+        self.orders().await?.submit(&self.key, action, Event::Other).await
     }
 
     fn show_bonds(&self, account: &AccountState) -> anyhow::Result<()> {

@@ -177,6 +177,36 @@ impl FolderLock {
     }
 }
 
+/// A turn at something that processes share. It ends when this is dropped, or the process dies.
+#[derive(Debug)]
+pub struct FileLock {
+    _file: File,
+}
+
+impl FileLock {
+    /// Takes the lock with this name, or returns `None` if another has it.
+    pub fn try_take(path: &Path) -> Result<Option<Self>, FileError> {
+        let file = Self::open(path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self { _file: file })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(FileError::at(path)(error)),
+        }
+    }
+
+    /// Blocks until it has the lock.
+    pub fn take(path: &Path) -> Result<Self, FileError> {
+        let file = Self::open(path)?;
+        file.lock().map_err(FileError::at(path))?;
+        Ok(Self { _file: file })
+    }
+
+    fn open(path: &Path) -> Result<File, FileError> {
+        os::open_private(path, File::options().write(true).create(true).truncate(false))
+            .map_err(FileError::at(path))
+    }
+}
+
 /// A new name is only durable once the folder that lists it is.
 fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());

@@ -88,8 +88,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "tollgate", &mut script);
-            output::line(String::from_utf8(script)?);
-            Ok(())
+            output::line(String::from_utf8(script)?)
         }
     }
 }

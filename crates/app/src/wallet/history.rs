@@ -1,6 +1,10 @@
 //! `tollgate wallet history`. The ledger keeps no account's past, so this is what one machine remembers:
 //! a line of JSON beside the key for each payment that was made here, and the wallet's channels.
+//!
+//! It is also the write-ahead log of [`Orders`](super::account_tx::Orders). A transaction has one line from before it
+//! is sent, and a later one, which replaces that, for how it ended.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -13,38 +17,73 @@ use tollgate_wallet::Wallet;
 use crate::output::Output;
 
 /// Something that moved credit.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    Sent { amount: Amount, to: AccountId },
-    Gave { amount: Amount },
-    Redeemed { amount: Amount },
-    Channel { relay: RelayId, signed_bytes: ByteCount, fee: Amount },
+    Sent {
+        amount: Amount,
+        to: AccountId,
+    },
+    Gave {
+        amount: Amount,
+    },
+    Redeemed {
+        amount: Amount,
+    },
+    Channel {
+        relay: RelayId,
+        signed_bytes: ByteCount,
+        fee: Amount,
+    },
+    /// A stake or a vote, which does no harm if it runs twice. It is not listed.
+    Other,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-struct Entry {
-    time_ms: Timestamp,
+/// What is known of a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Outcome {
+    /// It may have run, or may yet, and the ledger can still say which.
+    Pending,
+    #[default]
+    Done,
+    /// It never ran, and never can.
+    NotDone,
+    /// It has expired, and the ledger no longer remembers whether it ran.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub time_ms: Timestamp,
     #[serde(flatten)]
-    event: Event,
+    pub event: Event,
+    #[serde(default)]
+    pub outcome: Outcome,
+    /// The network and the signed transaction, encoded, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<String>,
 }
 
 /// The credit has moved whether or not this can be written, so a failure is only logged.
 pub fn record(key_file: &Path, event: Event) {
-    let entry = Entry { time_ms: clock::now(), event };
-    // The line break comes first, so that a line which a crash cut short spoils no other.
-    let line = format!("\n{}", serde_json::json!(entry));
-    if let Err(error) = files::append(&file_of(key_file), line.as_bytes()) {
+    let entry = Entry { time_ms: clock::now(), event, outcome: Outcome::Done, order: None };
+    if let Err(error) = append(key_file, &entry) {
         tracing::warn!("this will be missing from `tollgate wallet history`: {error}");
     }
 }
 
+/// Returns once the entry would survive a power cut.
+pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
+    // The line break comes first, so that a line which a crash cut short spoils no other.
+    files::append(&file_of(key_file), format!("\n{}", serde_json::json!(entry)).as_bytes())
+}
+
 /// What this machine has done with the key in the last 24 hours.
-pub(super) fn last_day(key_file: &Path) -> Result<Vec<Event>, FileError> {
+pub(super) fn last_day(key_file: &Path) -> Result<Vec<Entry>, FileError> {
     const DAY_MS: u64 = 24 * 60 * 60 * 1000;
     let since = Timestamp(clock::now().0.saturating_sub(DAY_MS));
-    let entries = read(key_file)?.into_iter().filter(|entry| entry.time_ms >= since);
-    Ok(entries.map(|entry| entry.event).collect())
+    Ok(read(key_file)?.into_iter().filter(|entry| entry.time_ms >= since).collect())
 }
 
 /// `data` is the client's folder. The uplink must have seen a checkpoint, to date its channels by.
@@ -56,6 +95,8 @@ pub fn show(
 ) -> anyhow::Result<()> {
     let params = uplink.network().params();
     let mut entries = read(key_file)?;
+    entries.retain(|entry| entry.event != Event::Other && entry.outcome != Outcome::NotDone);
+    entries.iter_mut().for_each(|entry| entry.order = None);
     for channel in data.map(Wallet::saved_channels).transpose()?.unwrap_or_default() {
         let time_ms = uplink.start_of(params.opening(channel.expires)).unwrap_or_default();
         let relay = channel.relay;
@@ -63,10 +104,15 @@ pub fn show(
         entries.push(Entry {
             time_ms,
             event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
+            outcome: Outcome::Done,
+            order: None,
         });
     }
     entries.sort_by_key(|entry| entry.time_ms);
     let mut lines: Vec<_> = entries.iter().map(Entry::describe).collect();
+    if entries.iter().any(|entry| matches!(entry.event, Event::Gave { .. })) {
+        lines.push(format!("Every gift's link is in {}.", super::gifts_file(key_file).display()));
+    }
     lines.push(
         "Not listed: the invitation that you joined by, what others sent, stakes, and what was done on other machines."
             .into(),
@@ -75,8 +121,9 @@ pub fn show(
 }
 
 impl Entry {
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let (sign, amount, what) = match self.event {
+            Event::Other => (' ', Amount::ZERO, "a stake or a vote".into()),
             Event::Sent { amount, to } => ('-', amount, format!("sent to {}", to.to_bech32m())),
             Event::Gave { amount } => ('-', amount, "made into a gift".into()),
             Event::Redeemed { amount } => ('+', amount, "redeemed from a gift".into()),
@@ -86,17 +133,33 @@ impl Entry {
                 format!("for {signed_bytes} through relay {relay:.8}, with the channel's fee"),
             ),
         };
-        format!("{}  {:>10}  {what}", self.time_ms.utc(), format!("{sign}{amount}"))
+        let outcome = match self.outcome {
+            Outcome::Done => "",
+            Outcome::Pending => " (not confirmed: it may still take effect)",
+            Outcome::NotDone => " (not done, and now it never will be)",
+            Outcome::Unknown => " (not confirmed, and too old for the ledger to say)",
+        };
+        format!("{}  {:>10}  {what}{outcome}", self.time_ms.utc(), format!("{sign}{amount}"))
     }
 }
 
-fn read(key_file: &Path) -> Result<Vec<Entry>, FileError> {
+/// The last line about each transaction.
+pub(super) fn read(key_file: &Path) -> Result<Vec<Entry>, FileError> {
     let path = file_of(key_file);
     let bytes = match std::fs::read(&path).map_err(FileError::at(&path)) {
         Err(error) if error.is_missing() => Vec::new(),
         bytes => bytes?,
     };
-    Ok(bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice).collect())
+    let mut entries = Vec::new();
+    let mut places = BTreeMap::new();
+    for entry in bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Entry>) {
+        let place = entry.order.clone().map(|order| *places.entry(order).or_insert(entries.len()));
+        match place.and_then(|place| entries.get_mut(place)) {
+            Some(earlier) => *earlier = entry,
+            None => entries.push(entry),
+        }
+    }
+    Ok(entries)
 }
 
 fn file_of(key_file: &Path) -> PathBuf {

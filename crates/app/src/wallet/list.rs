@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use tollgate_protocol::Amount;
 
-use super::history::Event;
+use super::history::{Entry, Event, Outcome};
 use super::recipient::Recipient;
 
 /// One line of the file.
@@ -35,17 +35,26 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Transfer>> {
 }
 
 /// A transfer cannot be taken back, so a list that is run twice, or again after it stopped, is refused.
-pub(super) fn ensure_unsent(transfers: &[Transfer], done: &[Event]) -> anyhow::Result<()> {
-    let was_sent = |transfer: &&Transfer| {
-        done.contains(&Event::Sent { amount: transfer.amount, to: transfer.to.account })
+pub(super) fn ensure_unsent(transfers: &[Transfer], history: &[Entry]) -> anyhow::Result<()> {
+    let lines = |outcome| {
+        let has_it = |transfer: &&Transfer| {
+            let event = Event::Sent { amount: transfer.amount, to: transfer.to.account };
+            history.iter().any(|entry| entry.event == event && entry.outcome == outcome)
+        };
+        let lines = transfers.iter().filter(has_it).map(|transfer| transfer.line.to_string());
+        lines.collect::<Vec<_>>().join(", ")
     };
-    let lines: Vec<_> =
-        transfers.iter().filter(was_sent).map(|transfer| transfer.line.to_string()).collect();
+    let sent = lines(Outcome::Done);
     ensure!(
-        lines.is_empty(),
-        "nothing was sent, because these lines were already sent in the last day: {}; \
-         remove them, or add --again to pay them twice",
-        lines.join(", ")
+        sent.is_empty(),
+        "nothing was sent, because these lines were already sent in the last day: {sent}; \
+         remove them, or add --again to pay them twice"
+    );
+    let doubtful = lines(Outcome::Unknown);
+    ensure!(
+        doubtful.is_empty(),
+        "nothing was sent, because these lines may have been paid, and the ledger no longer remembers: \
+         {doubtful}; ask their payees, and then remove them, or add --again to pay them anyway"
     );
     Ok(())
 }

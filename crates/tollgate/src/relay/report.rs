@@ -42,7 +42,7 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
     if csv {
         output::line(
             "epoch,end_ms,capacity_bps,signed_bytes,probe_bytes,paid_bytes,burned_bytes,held_bytes,fee,amount,returned_bytes",
-        );
+        )?;
         for (record, row) in epochs.iter().filter_map(|record| Some((record, record.payout?))) {
             let score = row.capacity_bps.map_or(String::new(), |score| score.0.to_string());
             let bytes = [
@@ -58,7 +58,7 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
             let fee = row.fee.0;
             let amount = row.amount.0;
             let returned = row.returned_bytes.0;
-            output::line(format!("{epoch},{end},{score},{bytes},{fee},{amount},{returned}"));
+            output::line(format!("{epoch},{end},{score},{bytes},{fee},{amount},{returned}"))?;
         }
         return Ok(());
     }

@@ -38,6 +38,20 @@ fn a_missing_or_misspelt_configuration_is_named() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_backup_to_a_full_disk_fails() {
+    let folder = tempfile::tempdir().unwrap();
+    let key = folder.path().join("wallet.key");
+    let key = key.to_str().unwrap();
+    assert!(tollgate(&["found", "--key", key]).status.success());
+    let mut backup = std::process::Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    backup.args(["wallet", "backup", "--key", key]).stdout(fs::File::create("/dev/full").unwrap());
+    let error = backup.output().unwrap();
+    assert_eq!(error.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&error.stderr).contains("could not be written"));
+}
+
+#[test]
 fn garbage_and_a_port_in_use_are_refused_and_users_carry_on() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
     let origin = Origin::start();
