@@ -6,6 +6,7 @@
 
 use std::any::Any;
 use std::error::Error;
+use std::io::ErrorKind;
 
 use commonware_runtime::Error as RuntimeError;
 use commonware_storage::archive;
@@ -29,6 +30,10 @@ impl Failure {
         let text = error.to_string();
         match runtime_error(&error) {
             Some(RuntimeError::BlobAlreadyOpen(..)) => Self::InUse(text),
+            // The system read all that there was, so the file has been cut short.
+            Some(RuntimeError::Io(cause)) if cause.kind() == ErrorKind::UnexpectedEof => {
+                Self::Damaged(text)
+            }
             Some(
                 RuntimeError::Io(_)
                 | RuntimeError::WriteFailed
@@ -58,7 +63,7 @@ pub(crate) fn panic_text(panic: &(dyn Any + Send)) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{self, ErrorKind};
+    use std::io;
 
     use commonware_storage::journal;
 
