@@ -1,8 +1,8 @@
 //! The time that a validator puts in its blocks, and holds other leaders' to.
 //!
-//! That is its wall clock, unless the clock is absurd. After a power cut every machine may come up
-//! in 1970, and then no epoch would end until their clocks were set. So a validator whose clock is
-//! over a day behind the log counts on from the log's own time instead.
+//! That is its wall clock, unless the log is ahead of it. Then no epoch would end until the clock had
+//! caught up, so the validator counts on from the log's own time. It counts a little slowly, so that the
+//! two meet again. If the clock is absurd, as after a boot in 1970, they never would, and it keeps the pace.
 
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use crate::Host;
 /// How far ahead of a voter's clock a block may be, so that small errors cost no time.
 pub(crate) const TOLERANCE_MS: u64 = 500;
 const ABSURD_MS: u64 = 24 * 3_600_000;
+/// A log that is ahead loses 1 ms in so many.
+const SLEW: u64 = 10;
 
 /// The log's time at some [uptime](Host::uptime).
 #[derive(Clone, Copy, Default)]
@@ -29,11 +31,13 @@ impl Clock {
     }
 
     pub fn now(&self, host: &dyn Host) -> Timestamp {
-        let wall = host.now();
-        self.counted(host).filter(|counted| counted.ms_since(wall) > ABSURD_MS).unwrap_or(wall)
+        self.counted(host).unwrap_or_default().max(host.now())
     }
 
     fn counted(&self, host: &dyn Host) -> Option<Timestamp> {
-        self.0.map(|(time, since)| time.plus_ms((host.uptime() - since).as_millis() as u64))
+        let (time, since) = self.0?;
+        let passed_ms = (host.uptime() - since).as_millis() as u64;
+        let is_absurd = time.plus_ms(passed_ms).ms_since(host.now()) > ABSURD_MS;
+        Some(time.plus_ms(if is_absurd { passed_ms } else { passed_ms - passed_ms / SLEW }))
     }
 }
