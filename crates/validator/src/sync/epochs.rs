@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_engine::Watch;
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, Network};
+use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, Network, ValidatorId};
 
 use crate::context::Context;
 use crate::storage::disk::{Disk, EPOCHS_DIR};
@@ -32,6 +32,10 @@ const BACKFILL_ROUND: usize = 256;
 /// The one member that still has an epoch's rows may be the last to connect.
 const AWAIT_ALL_PEERS: Duration = Duration::from_secs(60);
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
+/// A peer's second and last turn at rows that over `f` others have pruned: Driftway's 50 MB across 200 ms.
+const RARE_ROWS_WITHIN: Duration = Duration::from_secs(60);
+/// One that had such a turn, and did not send them, gets no other for this long.
+const SLOW_FOR: Duration = Duration::from_secs(600);
 const REPAIR_RETRY: Duration = Duration::from_millis(300);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
@@ -62,6 +66,8 @@ pub struct Archive {
     /// that reads holds it, since a reader who hangs up does not stop that thread.
     older: Arc<tokio::sync::Mutex<()>>,
     last_read: Mutex<VecDeque<Arc<Settled>>>,
+    /// Until when. The engine admits only so many peers, so this is bounded.
+    slow: Mutex<BTreeMap<ValidatorId, Duration>>,
 }
 
 /// Every epoch below `next` is pending, missing, or else on disk.
@@ -81,7 +87,8 @@ impl Archive {
         let state = Default::default();
         let older = Default::default();
         let last_read = Default::default();
-        let archive = Arc::new(Self { history, context, peers, state, older, last_read });
+        let slow = Default::default();
+        let archive = Arc::new(Self { history, context, peers, state, older, last_read, slow });
         archive.context.spawn(archive.clone().backfill());
         archive.context.spawn(archive.clone().scrub());
         archive
@@ -278,17 +285,32 @@ impl Archive {
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
         let mut pruned_by = BTreeSet::new();
         let mut file = None;
-        for attempt in self.peers.attempts(FETCH_WITHIN) {
+        let max_liars = self.context.committee().max_faults();
+        let mut tried = BTreeSet::new();
+        let mut retried = BTreeSet::new();
+        for mut attempt in self.peers.attempts(FETCH_WITHIN) {
+            let peer = attempt.peer;
+            if !tried.insert(peer) && pruned_by.len() > max_liars {
+                let now = self.context.now();
+                let is_slow = self.slow.lock().get(&peer).is_some_and(|until| now < *until);
+                if is_slow || !retried.insert(peer) {
+                    continue;
+                }
+                attempt.ends = now + RARE_ROWS_WITHIN;
+            }
             let Some(fetched) = self.fetch(attempt, epoch, wants_rows).await else { continue };
             if !wants_rows || !Settled::is_pruned(&fetched) {
+                retried.remove(&peer);
                 file = Some(fetched);
                 break;
             }
-            pruned_by.insert(attempt.peer);
+            pruned_by.insert(peer);
             if pruned_by.len() >= enough_pruned {
                 file = Some(fetched);
             }
         }
+        let until = self.context.now() + SLOW_FOR;
+        self.slow.lock().extend(retried.into_iter().map(|peer| (peer, until)));
         let Some(file) = file else { return };
         let bytes = file.len() as u64;
         let disk = self.context.disk.clone();

@@ -44,7 +44,7 @@ pub struct Attempts<'a> {
 #[derive(Clone, Copy)]
 pub struct Attempt {
     pub peer: ValidatorId,
-    ends: Duration,
+    pub ends: Duration,
 }
 
 struct Asked {
