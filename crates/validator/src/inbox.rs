@@ -17,7 +17,7 @@ const TICK: Duration = Duration::from_millis(100);
 const READS_PER_PEER: usize = 48;
 
 pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
-    let Validator { context, mempool, admission, peers, .. } = &*validator;
+    let Validator { context, mempool, admission, peers, snapshots, .. } = &*validator;
     // The engine admits only so many peers, so this is bounded.
     let mut reads = BTreeMap::<ValidatorId, Arc<Semaphore>>::new();
     loop {
@@ -27,12 +27,13 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             Some((slots.clone().try_acquire_owned().ok()?, validator.clone()))
         };
         match PeerMessage::decode(&body) {
-            Ok(PeerMessage::Batch { .. } | PeerMessage::Offer(_)) if !context.is_admitted(from) => {
-            }
+            Ok(PeerMessage::Batch { .. } | PeerMessage::Offer(_) | PeerMessage::Needs(_))
+                if !context.is_admitted(from) => {}
             Ok(PeerMessage::Batch { eager, bytes }) => mempool.receive(from, eager, bytes.into()),
             Ok(PeerMessage::Held(digests)) => mempool.held(from, &digests),
             Ok(PeerMessage::Vouch(digest)) => mempool.vouched(from, digest),
             Ok(PeerMessage::Offer(digests)) => mempool.offered(from, digests),
+            Ok(PeerMessage::Needs(height)) => snapshots.hear_need(from, height),
             Ok(PeerMessage::Answer(serial, answer)) => peers.answered(from, serial, answer),
             Ok(PeerMessage::Behind(epoch, behind)) => {
                 if context.committee().contains(from) {
@@ -60,10 +61,11 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
 }
 
 pub async fn tick(validator: Arc<Validator>) {
-    let Validator { context, mempool, admission, .. } = &*validator;
+    let Validator { context, mempool, admission, snapshots, .. } = &*validator;
     loop {
         context.host.sleep(TICK).await;
         mempool.offer();
+        snapshots.tell_need();
         admission.unpark();
         if let Some((epoch, behind)) = admission.backlog(|backlog| backlog.word()) {
             context.send(&context.peers(), &PeerMessage::Behind(epoch, behind));

@@ -199,13 +199,18 @@ fn assess(run: &Run, at: &EngineState, reports: &[(ValidatorId, PeerStatus)], st
     let mut heights: Vec<_> = members.map(|(_, report)| report.finalized).collect();
     heights.sort_unstable_by(|a, b| b.cmp(a));
     let ahead = || reports.iter().filter(|(_, report)| report.finalized > at.height());
-    let pruned = ahead().filter(|(_, report)| report.oldest > at.height() + 1).count();
+    let pruners = || ahead().filter(|(_, report)| report.oldest > at.height() + 1);
+    let pruned = pruners().count();
+    // Then an honest member has pruned it. Whoever still sends blocks may be a liar, and as slow as it likes.
+    let is_far_behind = pruners().filter(|(peer, _)| at.committee().contains(*peer)).count()
+        > at.committee().max_faults();
     run.shared.progress.update(|progress| {
         progress.heard = heights.get(at.committee().max_faults()).copied().unwrap_or_default();
         let certain = progress.heard > at.height() && pruned == ahead().count();
-        progress.needs_snapshot = progress.stored <= at.height()
+        let is_stranded = progress.stored <= at.height()
             && pruned > 0
             && stalled >= if certain { TICK } else { STRANDED };
+        progress.needs_snapshot = is_far_behind || is_stranded;
     });
 }
 

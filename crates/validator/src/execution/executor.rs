@@ -124,6 +124,8 @@ impl Cursor<'_> {
         if let Some((manifest, loaded)) = self.shortcut().await {
             self.jump(manifest, loaded).await;
         }
+        // It outlives the blocks that come meanwhile, or a liar could put it off by sending a few.
+        let mut rescuing = Box::pin(rescue(executor));
         loop {
             executor.context.require(executor.context.tip().version).await;
             let next = async {
@@ -137,11 +139,18 @@ impl Cursor<'_> {
                 biased;
                 next = next => match next {
                     Ok((block, payload, batches, lookup_results)) => {
+                        // The log has got there first, and will write that snapshot itself.
+                        if executor.snapshots.fetching().is_some_and(|height| height <= block.height) {
+                            rescuing = Box::pin(rescue(executor));
+                        }
                         self.execute(block, payload, batches, lookup_results).await;
                     }
                     Err(stop) => return stop,
                 },
-                (manifest, loaded) = rescue(executor) => self.jump(manifest, loaded).await,
+                (manifest, loaded) = &mut rescuing => {
+                    self.jump(manifest, loaded).await;
+                    rescuing = Box::pin(rescue(executor));
+                }
             }
         }
     }
@@ -160,7 +169,7 @@ impl Cursor<'_> {
         if context.engine.status().finalized <= LONG_LOG {
             return None;
         }
-        context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0, 1)).await?
+        context.host.within(SHORTCUT_WITHIN, snapshots.fetch(1)).await?
     }
 
     async fn execute(
@@ -363,15 +372,16 @@ fn bonded_claimants<'a>(
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.
 async fn rescue(executor: &Executor) -> (Manifest, Loaded) {
     let context = &executor.context;
-    let began = executor.context.now();
     loop {
         context.host.sleep(WATCH_EVERY).await;
         let status = context.engine.status();
-        let stuck = status.finalized > status.acknowledged && context.now() > began + STUCK_AFTER;
+        let executed_at = context.progress.read(|progress| progress.executed_at);
+        let stuck =
+            status.finalized > status.acknowledged && context.now() > executed_at + STUCK_AFTER;
         // A liar might offer an old one that only it has, and then send it slowly.
         let one_honest = context.committee().max_faults() + 1;
         if (status.needs_snapshot || stuck)
-            && let Some(fetched) = executor.snapshots.fetch(status.acknowledged, one_honest).await
+            && let Some(fetched) = executor.snapshots.fetch(one_honest).await
         {
             return fetched;
         }

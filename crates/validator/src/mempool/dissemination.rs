@@ -48,6 +48,8 @@ const REPEATED_BYTES: usize = 1 << 20;
 const LEAST_VOUCHED_BYTES: usize = 32 << 10;
 /// From one origin: more than all of Driftway's receipts.
 const BUFFERED_BYTES_PER_S: u32 = 8 << 20;
+/// From one origin: four times its window. An offer's answer goes to every validator.
+const OFFERED_PER_S: u32 = 2048;
 
 /// A batch's transactions, ready for the ledger.
 pub type Transactions = Arc<Vec<Verified<Checked>>>;
@@ -75,6 +77,7 @@ pub struct Mempool {
     origins: Mutex<BTreeMap<ValidatorId, Author>>,
     threads_per_origin: usize,
     buffered: Limit<ValidatorId>,
+    offers: Limit<ValidatorId>,
     unordered: Mutex<Unordered>,
     /// Woken when this validator's window may have opened.
     room: Notify,
@@ -113,6 +116,7 @@ impl Mempool {
             origins: Mutex::default(),
             threads_per_origin: context.workers.available_permits().div_ceil(2),
             buffered: Limit::new(BUFFERED_BYTES_PER_S, u32::MAX),
+            offers: Limit::new(OFFERED_PER_S, u32::MAX),
             unordered: Mutex::new(Unordered::new()),
             room: Notify::new(),
             unwritten: Watch::default(),
@@ -262,6 +266,9 @@ impl Mempool {
 
     pub fn offered(&self, from: ValidatorId, mut digests: Vec<Digest>) {
         digests.truncate(Payload::MAX_BATCHES);
+        if !self.offers.allows(from, digests.len(), self.context.now()) {
+            return;
+        }
         self.held(from, &digests);
         let mut held = Vec::new();
         let mut missing = Vec::new();

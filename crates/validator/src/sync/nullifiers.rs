@@ -46,8 +46,8 @@ pub struct NullifierStore {
     current: Mutex<Current>,
     /// The current segments whose files are missing or damaged.
     missing: Watch<BTreeMap<Span, Arc<Missing>>>,
-    /// How far the newest finished snapshot had flushed.
-    kept: Mutex<Epoch>,
+    /// How far each snapshot that is kept had flushed, newest first.
+    kept: Mutex<Vec<Epoch>>,
     /// Held by whoever changes a segment's file, until the last write is over even if it was cancelled.
     write_lock: Arc<AsyncMutex<()>>,
     for_snapshot: Download,
@@ -96,7 +96,7 @@ impl NullifierStore {
             peers,
             current: Mutex::default(),
             missing: Watch::default(),
-            kept: Mutex::new(catalogue.flushed),
+            kept: Mutex::new(vec![catalogue.flushed]),
             write_lock: Arc::default(),
             for_snapshot: Download::for_snapshot(),
             page_reads: Semaphore::new(CONCURRENT_PAGES),
@@ -189,9 +189,14 @@ impl NullifierStore {
         self.set_catalogue(catalogue, absent);
     }
 
-    /// A snapshot that had flushed this far is finished. Deletes what neither it nor the one before needs.
-    pub async fn prune(&self, flushed: Epoch) {
-        let older = std::mem::replace(&mut *self.kept.lock(), flushed).min(flushed);
+    /// A snapshot that had flushed this far is finished. Deletes what none of the last `count` needs.
+    pub async fn prune(&self, flushed: Epoch, count: usize) {
+        let older = {
+            let mut kept = self.kept.lock();
+            kept.insert(0, flushed);
+            kept.truncate(count);
+            kept.iter().copied().fold(flushed, Epoch::min)
+        };
         let context = self.context.clone();
         let delete = move || {
             let names = context.disk.list(NOTES_DIR);

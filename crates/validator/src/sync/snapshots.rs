@@ -3,6 +3,9 @@
 //! Every validator takes them at the same blocks, so that they can be certified: in the middle of
 //! an epoch, when no payout waits, and after so many bytes that a restart would be slow. Two are
 //! kept, and the log back to the older: a peer may be fetching it, or the newer may get damaged.
+//!
+//! A large one takes longer to fetch than two last under load. So a validator that is behind says which
+//! height it needs, and its peers put off pruning that, within a limit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,9 +26,12 @@ use crate::storage::snapshot::{self, Loaded, Manifest, Position, SnapshotDigest}
 use crate::sync::epochs::Archive;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
-use crate::wire::message::Fetch;
+use crate::wire::message::{Fetch, PeerMessage};
 
 const KEPT: usize = 2;
+/// While a peer needs the oldest. At Driftway's peak that gives it over 10 minutes for 3.4 GB.
+const MAX_KEPT: usize = 8;
+const NEEDED_FOR: Duration = Duration::from_secs(10);
 /// Five million receipts, which eight cores replay in five seconds.
 const REPLAY_BYTES: u64 = 512 << 20;
 /// However short the epochs, a snapshot must last long enough to be fetched.
@@ -44,6 +50,10 @@ pub struct Snapshots {
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
     /// Oldest first.
     kept: Mutex<Vec<Manifest>>,
+    /// The height of the one that is being fetched.
+    fetching: Mutex<Option<u64>>,
+    /// The height from which each peer that is behind needs the log, and when it said so.
+    needs: Mutex<BTreeMap<ValidatorId, (u64, Duration)>>,
 }
 
 /// Whether a snapshot follows the block that led from `before` to `after`, with so many bytes of
@@ -66,7 +76,9 @@ impl Snapshots {
     ) -> Arc<Self> {
         let due = Watch::new(None);
         let kept = Mutex::new(kept);
-        let this = Arc::new(Self { context, peers, nullifiers, due, kept });
+        let fetching = Mutex::default();
+        let needs = Mutex::default();
+        let this = Arc::new(Self { context, peers, nullifiers, due, kept, fetching, needs });
         this.context.spawn(this.clone().keep(archive, batches));
         this
     }
@@ -81,6 +93,27 @@ impl Snapshots {
         self.kept.lock().iter().any(|manifest| *manifest.seal.unverified() == seal)
     }
 
+    /// The height of the snapshot that is being fetched.
+    pub fn fetching(&self) -> Option<u64> {
+        *self.fetching.lock()
+    }
+
+    /// Asks peers to keep what this validator is catching up from.
+    pub fn tell_need(&self) {
+        let context = &self.context;
+        let replaying = || context.is_behind().then(|| context.tip().height);
+        if let Some(height) = self.fetching().or_else(replaying) {
+            context.send(&context.peers(), &PeerMessage::Needs(height));
+        }
+    }
+
+    /// A peer is catching up from this height. That is of no use if it is already pruned here.
+    pub fn hear_need(&self, peer: ValidatorId, height: u64) {
+        if self.kept.lock().first().is_some_and(|oldest| oldest.height() <= height) {
+            self.needs.lock().insert(peer, (height, self.context.now()));
+        }
+    }
+
     /// Answers [`Fetch::Manifest`].
     pub fn serve_manifest(&self) -> Option<Vec<u8>> {
         self.kept.lock().last().map(Manifest::encode)
@@ -93,16 +126,18 @@ impl Snapshots {
         self.context.host.compute(read).await
     }
 
-    /// The newest certified snapshot that peers have above this height, once it is durable here.
+    /// The newest certified snapshot that peers have ahead of the executor, once it is durable here.
     /// When `enough` of them have offered one, the rest are not waited for long. It is safe to cancel.
-    pub async fn fetch(&self, above: u64, enough: usize) -> Option<(Manifest, Loaded)> {
+    pub async fn fetch(&self, enough: usize) -> Option<(Manifest, Loaded)> {
         let context = &self.context;
         let peers = self.peers.shuffled();
-        let offers = self.offers(&peers, above, enough).await;
+        let offers = self.offers(&peers, context.tip().height, enough).await;
         let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
         let manifest = offers.into_values().max_by_key(Manifest::height)?;
         context.require(manifest.version()).await;
-        let height = manifest.height();
+        // Blocks may have been executed meanwhile.
+        let height = Some(manifest.height()).filter(|height| *height > context.tip().height)?;
+        let _fetching = Fetching::new(&self.fetching, height);
         tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
         let unfinished = Unfinished::new(context, height);
         self.download(&manifest, &peers, silent).await?;
@@ -241,14 +276,22 @@ impl Snapshots {
         let saved = manifest.clone();
         self.context.host.compute(move || saved.save(&*disk)).await;
         self.context.metrics.snapshots.inc();
-        let (dropped, oldest) = {
+        let needed = {
+            let now = self.context.now();
+            let mut needs = self.needs.lock();
+            needs.retain(|_, (_, said_at)| now < *said_at + NEEDED_FOR);
+            needs.values().map(|(height, _)| *height).min().unwrap_or(u64::MAX)
+        };
+        let (dropped, oldest, count) = {
             let mut kept = self.kept.lock();
             kept.push(manifest);
             kept.sort_by_key(Manifest::height);
             kept.dedup_by_key(|manifest| manifest.height());
-            let extra = kept.len().saturating_sub(KEPT);
+            let unneeded = kept.iter().skip(1).filter(|next| next.height() <= needed).count();
+            let extra = unneeded
+                .clamp(kept.len().saturating_sub(MAX_KEPT), kept.len().saturating_sub(KEPT));
             let dropped: Vec<_> = kept.drain(..extra).map(|manifest| manifest.height()).collect();
-            (dropped, (kept.len() == KEPT).then(|| kept[0].height()))
+            (dropped, (kept.len() >= KEPT).then(|| kept[0].height()), kept.len().max(KEPT))
         };
         let disk = self.context.disk.clone();
         let delete = move || {
@@ -257,8 +300,24 @@ impl Snapshots {
             }
         };
         self.context.host.compute(delete).await;
-        self.nullifiers.prune(flushed).await;
+        self.nullifiers.prune(flushed, count).await;
         oldest
+    }
+}
+
+/// Shows a height for as long as its snapshot is being fetched.
+struct Fetching<'a>(&'a Mutex<Option<u64>>);
+
+impl<'a> Fetching<'a> {
+    fn new(shown: &'a Mutex<Option<u64>>, height: u64) -> Self {
+        *shown.lock() = Some(height);
+        Self(shown)
+    }
+}
+
+impl Drop for Fetching<'_> {
+    fn drop(&mut self) {
+        *self.0.lock() = None;
     }
 }
 

@@ -31,6 +31,8 @@ pub enum PeerMessage {
     Answer(u64, Option<Vec<u8>>),
     /// The sender has itself checked every receipt in this batch, and none is forged.
     Vouch(Digest),
+    /// The sender is catching up from this height, so a snapshot at or before it should be kept.
+    Needs(u64),
 }
 
 /// What one validator can fetch from another.
