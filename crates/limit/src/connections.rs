@@ -1,7 +1,8 @@
-//! A fair cap on the connections of unauthenticated peers.
+//! A fair cap on connections, or on anything else that peers hold.
 //!
-//! When the cap is reached, the IP prefix with the most connections loses its oldest. So a newcomer
-//! always gets in, and a flood from one prefix pushes out only itself.
+//! When the cap is reached, the source with the most connections loses its oldest. So a newcomer
+//! always gets in, and a flood from one source pushes out only itself. Unauthenticated peers are told
+//! apart by their IP prefixes.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,52 +15,59 @@ use tollgate_protocol::IpPrefix;
 
 /// The open connections. Clones share them.
 #[derive(Clone, Debug)]
-pub struct ConnectionCap {
+pub struct ConnectionCap<Source = IpPrefix> {
     capacity: usize,
-    table: Arc<Mutex<Table>>,
+    table: Arc<Mutex<Table<Source>>>,
 }
 
 /// One connection's place under the cap, until the permit is dropped.
 #[derive(Debug)]
-pub struct Permit {
-    table: Arc<Mutex<Table>>,
-    prefix: IpPrefix,
+pub struct Permit<Source: Ord + Copy = IpPrefix> {
+    table: Arc<Mutex<Table<Source>>>,
+    source: Source,
     number: u64,
     /// Cancelled when the connection must close to admit another.
     pub evicted: CancellationToken,
 }
 
-#[derive(Debug, Default)]
-struct Table {
+#[derive(Debug)]
+struct Table<Source> {
     arrivals: u64,
     present: usize,
-    prefixes: BTreeMap<IpPrefix, Permits>,
-    /// Prefixes by their count, then by the age of their oldest connection. The last is evicted next.
-    ranks: BTreeSet<(usize, Reverse<u64>, IpPrefix)>,
+    sources: BTreeMap<Source, Permits>,
+    /// Sources by their count, then by the age of their oldest connection. The last is evicted next.
+    ranks: BTreeSet<(usize, Reverse<u64>, Source)>,
 }
 
 type Permits = BTreeMap<u64, CancellationToken>;
 
 impl ConnectionCap {
-    /// A cap of `capacity` connections.
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, table: Arc::default() }
-    }
-
     /// Admits a connection, evicting another if the cap is reached.
     pub fn enter(&self, address: IpAddr) -> Permit {
+        self.enter_with(address, CancellationToken::new())
+    }
+
+    /// The same, for a connection that already closes when this token is cancelled.
+    pub fn enter_with(&self, address: IpAddr, evicted: CancellationToken) -> Permit {
+        self.admit(&mut self.table.lock(), IpPrefix::of(address), evicted)
+    }
+}
+
+impl<Source: Ord + Copy> ConnectionCap<Source> {
+    /// A cap of `capacity` connections.
+    pub fn new(capacity: usize) -> Self {
+        let table =
+            Table { arrivals: 0, present: 0, sources: BTreeMap::new(), ranks: BTreeSet::new() };
+        Self { capacity, table: Arc::new(Mutex::new(table)) }
+    }
+
+    /// Admits a connection, unless the cap is reached and its source would have as many as any other.
+    pub fn try_enter(&self, source: Source) -> Option<Permit<Source>> {
         let mut table = self.table.lock();
-        if table.present >= self.capacity
-            && let Some(&(_, Reverse(oldest), prefix)) = table.ranks.last()
-        {
-            table.change(prefix, |permits| permits.remove(&oldest).inspect(|token| token.cancel()));
-        }
-        table.arrivals += 1;
-        let prefix = IpPrefix::of(address);
-        let number = table.arrivals;
-        let evicted = CancellationToken::new();
-        table.change(prefix, |permits| permits.insert(number, evicted.clone()));
-        Permit { table: self.table.clone(), prefix, number, evicted }
+        let held = table.sources.get(&source).map_or(0, Permits::len);
+        let most = table.ranks.last().map_or(0, |(count, ..)| *count);
+        let has_room = table.present < self.capacity || held + 1 < most;
+        has_room.then(|| self.admit(&mut table, source, CancellationToken::new()))
     }
 
     /// How many connections it admits.
@@ -71,27 +79,44 @@ impl ConnectionCap {
     pub fn present(&self) -> usize {
         self.table.lock().present
     }
+
+    fn admit(
+        &self,
+        table: &mut Table<Source>,
+        source: Source,
+        evicted: CancellationToken,
+    ) -> Permit<Source> {
+        if table.present >= self.capacity
+            && let Some(&(_, Reverse(oldest), loser)) = table.ranks.last()
+        {
+            table.change(loser, |permits| permits.remove(&oldest).inspect(|token| token.cancel()));
+        }
+        table.arrivals += 1;
+        let number = table.arrivals;
+        table.change(source, |permits| permits.insert(number, evicted.clone()));
+        Permit { table: self.table.clone(), source, number, evicted }
+    }
 }
 
-impl Permit {
+impl<Source: Ord + Copy> Permit<Source> {
     /// Keeps the permit for as long as some work takes. If it is evicted first, the work is dropped.
     pub async fn during<T>(self, work: impl Future<Output = T>) -> Option<T> {
         self.evicted.run_until_cancelled(work).await
     }
 }
 
-impl Drop for Permit {
+impl<Source: Ord + Copy> Drop for Permit<Source> {
     fn drop(&mut self) {
-        self.table.lock().change(self.prefix, |permits| permits.remove(&self.number));
+        self.table.lock().change(self.source, |permits| permits.remove(&self.number));
     }
 }
 
-impl Table {
-    fn change<T>(&mut self, prefix: IpPrefix, change: impl FnOnce(&mut Permits) -> T) {
+impl<Source: Ord + Copy> Table<Source> {
+    fn change<T>(&mut self, source: Source, change: impl FnOnce(&mut Permits) -> T) {
         let rank = |permits: &Permits| {
-            Some((permits.len(), Reverse(*permits.first_key_value()?.0), prefix))
+            Some((permits.len(), Reverse(*permits.first_key_value()?.0), source))
         };
-        let mut permits = self.prefixes.remove(&prefix).unwrap_or_default();
+        let mut permits = self.sources.remove(&source).unwrap_or_default();
         if let Some(before) = rank(&permits) {
             self.ranks.remove(&before);
         }
@@ -100,7 +125,7 @@ impl Table {
         self.present += permits.len();
         if let Some(after) = rank(&permits) {
             self.ranks.insert(after);
-            self.prefixes.insert(prefix, permits);
+            self.sources.insert(source, permits);
         }
     }
 }
@@ -119,6 +144,17 @@ mod tests {
         assert!(cap.present() == 100 && !user.evicted.is_cancelled());
         drop((user, flood));
         let table = cap.table.lock();
-        assert_eq!((table.present, table.prefixes.len(), table.ranks.len()), (0, 0, 0));
+        assert_eq!((table.present, table.sources.len(), table.ranks.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn at_the_cap_the_source_with_the_most_is_refused_and_gives_way_until_the_shares_are_even() {
+        let cap = ConnectionCap::new(10);
+        let take_all = |source| std::iter::from_fn(|| cap.try_enter(source)).collect::<Vec<_>>();
+        let first = take_all('a');
+        assert!(first.len() == 10 && first.iter().all(|permit| !permit.evicted.is_cancelled()));
+        let second = take_all('b');
+        assert_eq!(second.len(), 5);
+        assert_eq!(first.iter().filter(|permit| permit.evicted.is_cancelled()).count(), 5);
     }
 }

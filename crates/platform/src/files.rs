@@ -47,6 +47,12 @@ impl FileError {
     pub fn is_missing(&self) -> bool {
         matches!(&self.problem, Problem::Io(error) if error.kind() == io::ErrorKind::NotFound)
     }
+
+    /// Whether the process or the system has too many files open, which says nothing of the disk.
+    pub fn is_out_of_files(&self) -> bool {
+        let Problem::Io(error) = &self.problem else { return false };
+        error.raw_os_error().is_some_and(|code| os::OUT_OF_FILES.contains(&code))
+    }
 }
 
 /// Replaces a file. When this returns, the new content survives a power cut; until then, the old does.

@@ -8,6 +8,8 @@ use std::path::Path;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub const HOW_TO_HIDE: &str = "run `chmod 600` on it";
+/// `ENFILE` and `EMFILE`, which have these numbers on every Unix.
+pub const OUT_OF_FILES: &[i32] = &[23, 24];
 
 pub fn open_private(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     options.mode(0o600).open(path)

@@ -21,6 +21,8 @@ use windows_sys::Win32::Security::{
 use windows_sys::Win32::Storage::FileSystem::{FILE_FLAG_BACKUP_SEMANTICS, WRITE_DAC};
 
 pub const HOW_TO_HIDE: &str = "run `icacls FILE /inheritance:r /grant:r %USERNAME%:F` on it";
+/// `ERROR_TOO_MANY_OPEN_FILES`.
+pub const OUT_OF_FILES: &[i32] = &[4];
 
 /// The system and the administrators, who can take any file anyway.
 const PRIVILEGED: [&str; 2] = ["S-1-5-18", "S-1-5-32-544"];

@@ -104,11 +104,12 @@ pub(crate) async fn persist(
     let _stopped = stop.clone().drop_guard();
     let mut written = 0;
     let mut archived = Instant::now();
+    let mut has_failed = false;
     loop {
         let is_last = timeout(TICK, stop.cancelled()).await.is_ok();
         let changes = sessions.with(|sessions| {
             let has_news = std::mem::replace(&mut written, sessions.revision()) != written;
-            let is_due = is_last || (has_news && archived.elapsed() >= ARCHIVE_EVERY);
+            let is_due = is_last || has_failed || (has_news && archived.elapsed() >= ARCHIVE_EVERY);
             let archive = (earnings.take_archive_request() || is_due).then(|| Archive {
                 checkpoint: uplink.latest(),
                 channels: sessions.stored(),
@@ -121,7 +122,13 @@ pub(crate) async fn persist(
         if archive.is_some() {
             archived = Instant::now();
         }
-        store.save(unsaved, archive).await?;
+        has_failed = match store.save(unsaved, archive).await {
+            Err(error) if error.is_out_of_files() && !is_last => {
+                tracing::warn!("{error}; trying again");
+                true
+            }
+            saved => saved.map(|()| false)?,
+        };
         if is_last {
             return Ok(());
         }

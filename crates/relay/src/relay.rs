@@ -16,6 +16,7 @@ use tollgate_session::relay::{CreditRule, Sessions};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
+use crate::budget::Budget;
 use crate::carry::{
     self, Admission, Control, Cover, LedgerProxy, Lookups, Pipes, Priority, RendezvousService,
     Server, Services,
@@ -293,6 +294,7 @@ fn assemble_server(
     status: &watch::Sender<Status>,
 ) -> Arc<Server> {
     let tasks = Tasks::default();
+    let budget = Budget::of_process(config.max_clients);
     let scheduler = Scheduler::new(config.limit());
     let lookups = Lookups {
         uplink: uplink.clone(),
@@ -316,7 +318,7 @@ fn assemble_server(
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let services = Services {
         control,
-        pipes: Arc::new(Pipes::new(dial, status.subscribe(), earnings.carried.clone())),
+        pipes: Arc::new(Pipes::new(dial, &budget, status.subscribe(), earnings.carried.clone())),
         rendezvous: RendezvousService::new(
             config.clone(),
             uplink.clone(),
@@ -330,10 +332,11 @@ fn assemble_server(
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Arc::new(Server {
         tickets: Default::default(),
+        windows: Default::default(),
         identity: Arc::new(RotatingIdentity::new(key, config, ip_prefix)),
         cover: Arc::new(Cover::new(config)),
         padding: config.padding,
-        admission: Arc::new(Admission::new(config.max_clients)),
+        admission: Arc::new(Admission::new(&budget)),
         cpu_limit: CpuLimit::new(unpaid_us_per_s, 5 * unpaid_us_per_s),
         scheduler,
         sessions: sessions.clone(),

@@ -7,6 +7,7 @@ use std::task::{Poll, Wake, Waker};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use tollgate_session::relay::{self, SessionId, Sessions};
 use tollgate_transport::wire::MAX_STREAMS;
 
@@ -24,6 +25,7 @@ struct Table {
 pub(crate) struct SessionWakers {
     pub control: Arc<Notify>,
     pub streams: Arc<WaitList>,
+    pub ended: CancellationToken,
 }
 
 impl SessionTable {
@@ -38,6 +40,7 @@ impl SessionTable {
             match (table.wakers.get(&id), wake) {
                 (Some(wakers), relay::Wake::Control) => wakers.control.notify_one(),
                 (Some(wakers), relay::Wake::Streams) => wakers.streams.wake_by_ref(),
+                (Some(wakers), relay::Wake::Ended) => wakers.ended.cancel(),
                 (None, _) => {}
             }
         }

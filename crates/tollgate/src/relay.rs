@@ -112,10 +112,6 @@ async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {
         limit_mbps: overrides.limit_mbps.or(config.limit_mbps),
         ..config
     };
-    // The usual limit of 1,024 open files would be reached by a few dozen browsers.
-    if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
     let stop = process::stop_signal()?;
     let relay = tollgate_relay::start(config)?;
     let page = relay.api_address().map(|address| format!("http://{address}"));

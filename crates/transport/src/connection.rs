@@ -23,7 +23,7 @@ use crate::arrivals::Arrivals;
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::padding::{Padding, StreamOpenings};
-use crate::punch::PunchSocket;
+use crate::punch::{PunchSocket, WindowPool};
 use crate::resume::{Legs, Resumable};
 use crate::timeout::waking_timeout;
 use crate::tls::ServerInfo;
@@ -67,23 +67,26 @@ impl RelayConnection {
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
-        let transport = Self::dial(contact, source).await?;
+        let transport = Self::dial(contact, source, None).await?;
         Self::start(transport, contact.into(), Route::Direct, Self::HANDSHAKE_TIMEOUT).await
     }
 
-    /// A byte stream to a relay, on which nothing has been said yet.
+    /// A byte stream to a relay, on which nothing has been said yet. Whoever dials for others
+    /// gives a pool, which bounds what relays behind NAT can make it buffer.
     pub async fn dial(
         contact: &Contact,
         source: Option<IpAddr>,
+        pool: Option<&WindowPool>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
-            Some(rendezvous) => waking_timeout(
-                Self::DIAL_TIMEOUT,
-                Self::punch(contact, rendezvous, source),
-            )
-            .await
-            .map_err(|_| TunnelError::Unreachable("no hole could be punched in time".into()))?,
+            Some(rendezvous) => {
+                waking_timeout(Self::DIAL_TIMEOUT, Self::punch(contact, rendezvous, source, pool))
+                    .await
+                    .map_err(|_| {
+                        TunnelError::Unreachable("no hole could be punched in time".into())
+                    })?
+            }
         }
     }
 
@@ -91,6 +94,7 @@ impl RelayConnection {
         contact: &Contact,
         rendezvous: Rendezvous,
         source: Option<IpAddr>,
+        pool: Option<&WindowPool>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
         let unreachable =
             |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
@@ -100,7 +104,7 @@ impl RelayConnection {
         let request = socket.request(contact);
         let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&request).into()).await;
         let port = codec::decode(&answer.map_err(|error| unreachable(&error))?, size_of::<u16>())?;
-        let transport = socket.call(&request, contact, port).await;
+        let transport = socket.call(&request, contact, port, pool).await;
         Ok(Box::new(transport.map_err(|error| unreachable(&error))?))
     }
 
@@ -131,7 +135,7 @@ impl RelayConnection {
         contact: &Contact,
         source: Option<IpAddr>,
     ) -> Result<Leg, TunnelError> {
-        let dial = || Self::dial(contact, source);
+        let dial = || Self::dial(contact, source, None);
         let transport = if contact.via.is_none() { tcp::redial(dial).await } else { dial().await };
         self.leg(transport?, contact, Route::Direct).await
     }

@@ -4,11 +4,11 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use h2::{RecvStream, SendStream};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
-use tollgate_session::wire::Deframer;
+use tollgate_session::wire::{self, Deframer};
 
 use crate::error::TunnelError;
 
@@ -16,6 +16,43 @@ use crate::error::TunnelError;
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Transport for T {}
+
+/// The sending half of a stream of messages, for a writer that cannot wait. HTTP/2 alone would queue
+/// without limit for a peer that asks for answers and takes none.
+#[derive(Debug)]
+pub struct MessageSender {
+    stream: SendStream<Bytes>,
+    /// What has been sent since the peer last had room.
+    queued: usize,
+}
+
+impl MessageSender {
+    /// Connection window that other streams can never take, so that messages always get through.
+    const RESERVE: usize = 16 << 10;
+    /// Several times the receipts for all that a client can have buffered when its connection breaks.
+    const MAX_QUEUED: usize = 512 << 10;
+
+    /// Takes a stream over.
+    pub fn new(mut stream: SendStream<Bytes>) -> Self {
+        stream.reserve_capacity(Self::RESERVE);
+        Self { stream, queued: 0 }
+    }
+
+    /// Queues a message. It fails only if too much is waiting: a broken stream is for its reader to report.
+    pub fn send(&mut self, message: &impl BorshSerialize) -> Result<(), TunnelError> {
+        let frame = wire::frame(message);
+        if self.stream.capacity() >= frame.len().min(Self::RESERVE) {
+            self.queued = 0;
+        }
+        self.queued += frame.len();
+        if self.queued > Self::MAX_QUEUED {
+            return Err(TunnelError::Broken("the relay takes no messages".into()));
+        }
+        let _ = self.stream.send_data(frame, false);
+        self.stream.reserve_capacity(Self::RESERVE);
+        Ok(())
+    }
+}
 
 /// The next message of a stream, for a reader that need not hold the sender back. It is safe to cancel.
 pub async fn next_message<T: BorshDeserialize>(

@@ -26,7 +26,7 @@ mod tunnel;
 
 pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;
-pub use io::{Transport, next_message, poll_drained, poll_read_buffered};
+pub use io::{MessageSender, Transport, next_message, poll_drained, poll_read_buffered};
 pub use stream::Stream;
 pub use timeout::waking_timeout;
 pub use tollgate_session::{ChannelUse, Denial, Ending, Payer, Rejection, Target, wire};

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::SendStream;
 use h2::client::ResponseFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -26,7 +25,7 @@ use tollgate_session::{
 
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
-use crate::io::Transport;
+use crate::io::{MessageSender, Transport};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type ReceiptObserver = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
@@ -85,9 +84,6 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
-    /// Connection window that uploads can never take, so that receipts always get through.
-    const CONTROL_RESERVE: usize = 16 << 10;
-
     /// Connects to a relay.
     pub async fn connect(contact: &Contact, options: &TunnelOptions) -> Result<Self, TunnelError> {
         Self::on(RelayConnection::connect(contact, options.source).await?, contact, options).await
@@ -108,8 +104,8 @@ impl Tunnel {
         contact: &Contact,
         options: &TunnelOptions,
     ) -> Result<Self, TunnelError> {
-        let (answer, mut control) = connection.session().await?;
-        control.reserve_capacity(Self::CONTROL_RESERVE);
+        let (answer, control) = connection.session().await?;
+        let control = MessageSender::new(control);
         let now = Instant::now();
         let jitter = Jitter::new(connection.padding().jitter_percent, tollgate_runtime::random());
         let driver = Arc::new(Driver {
@@ -314,7 +310,7 @@ struct Driver {
 
 struct State {
     session: ClientSession,
-    control: SendStream<Bytes>,
+    control: MessageSender,
     offers: VecDeque<oneshot::Sender<Result<ByteCount, Rejection>>>,
     pings: VecDeque<oneshot::Sender<Duration>>,
     /// When the timer will next fire.
@@ -389,7 +385,10 @@ impl Driver {
         state.session.handle_discarded(self.connection.arrivals.lock().take_discarded());
         let outcome = event(state, Instant::now());
         while let Some(output) = state.session.poll_output() {
-            self.perform(state, output);
+            if let Err(error) = self.perform(state, output) {
+                self.end_with(state, error.clone());
+                return Err(error);
+            }
         }
         let due = state.session.poll_timeout();
         if due < state.timer {
@@ -399,13 +398,9 @@ impl Driver {
         Ok(outcome)
     }
 
-    fn perform(&self, state: &mut State, output: Output) {
+    fn perform(&self, state: &mut State, output: Output) -> Result<(), TunnelError> {
         match output {
-            Output::Send(message) => {
-                // A failure here is a broken connection, which the reading side reports.
-                let _ = state.control.send_data(wire::frame(&message), false);
-                state.control.reserve_capacity(Tunnel::CONTROL_RESERVE);
-            }
+            Output::Send(message) => state.control.send(&message)?,
             Output::Signed(terms, total) => {
                 if let Some(observer) = &self.observer {
                     observer(&terms, total);
@@ -423,6 +418,7 @@ impl Driver {
             }
             Output::Changed => self.changes.send_replace(()),
         }
+        Ok(())
     }
 
     async fn ping(&self) -> Result<Duration, TunnelError> {
@@ -470,7 +466,10 @@ impl Driver {
     }
 
     fn end(&self, reason: TunnelError) {
-        let mut state = self.state.lock();
+        self.end_with(&mut self.state.lock(), reason);
+    }
+
+    fn end_with(&self, state: &mut State, reason: TunnelError) {
         state.ended.get_or_insert(reason);
         state.offers.clear();
         state.pings.clear();

@@ -2,7 +2,7 @@
 //!
 //! Unpaid connections have not shown a channel. They are a [`ConnectionCap`], in which a flood from one IP prefix pushes out
 //! only itself. Clients have paid an opening fee. When they fill the relay, the one that has been
-//! idle longest gives way.
+//! idle longest gives way. Only traffic that it pays for keeps a client from being idle.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -13,6 +13,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_limit::connections::{ConnectionCap, Permit};
+use tollgate_protocol::ByteCount;
+
+use crate::budget::Budget;
 
 #[derive(Debug)]
 pub(crate) struct Admission {
@@ -24,8 +27,16 @@ pub(crate) struct Admission {
 #[derive(Debug, Default)]
 struct Table {
     arrivals: u64,
-    /// When each client last paid, by the number of its slot.
-    clients: HashMap<u64, (Instant, CancellationToken)>,
+    /// By the number of each one's slot.
+    clients: HashMap<u64, Client>,
+}
+
+#[derive(Debug)]
+struct Client {
+    /// When it came, or last paid the whole of [`Admission::BUSY_BYTES`].
+    busy_at: Instant,
+    paid_since: ByteCount,
+    evicted: CancellationToken,
 }
 
 /// One connection's slot, until it is dropped.
@@ -33,19 +44,22 @@ struct Table {
 pub(crate) struct Slot {
     admission: Arc<Admission>,
     number: u64,
-    /// Held until the connection has attached a channel.
+    address: IpAddr,
+    /// Held until the connection has attached a channel, and again while it is closing.
     unpaid_permit: Mutex<Option<Permit>>,
     /// Cancelled when it has to make room.
     pub evicted: CancellationToken,
 }
 
 impl Admission {
-    const MAX_UNPAID: usize = 1024;
-    /// A client that paid more recently than this is never evicted.
+    /// A client that has paid for [`Self::BUSY_BYTES`] more recently than this is never evicted.
     const IDLE: Duration = Duration::from_secs(30);
+    /// Holding all of the default places then costs 36 Mbps of paid traffic.
+    const BUSY_BYTES: ByteCount = ByteCount(32 << 10);
 
-    pub fn new(max_clients: usize) -> Self {
-        Self { max_clients, unpaid: ConnectionCap::new(Self::MAX_UNPAID), table: Mutex::default() }
+    pub fn new(budget: &Budget) -> Self {
+        let unpaid = ConnectionCap::new(budget.unpaid);
+        Self { max_clients: budget.clients, unpaid, table: Mutex::default() }
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Slot {
@@ -57,6 +71,7 @@ impl Admission {
         Slot {
             admission: self.clone(),
             number,
+            address,
             unpaid_permit: Mutex::new(Some(unpaid_permit)),
             evicted,
         }
@@ -78,12 +93,12 @@ impl Slot {
         if clients.len() < self.admission.max_clients || clients.contains_key(&self.number) {
             return true;
         }
-        let idlest = clients.iter().map(|(number, (paid, _))| (*paid, *number)).min();
-        let idlest = idlest.filter(|(paid, _)| now >= *paid + Admission::IDLE);
-        let Some((_, evicted)) = idlest.and_then(|(_, number)| clients.remove(&number)) else {
+        let idlest = clients.iter().map(|(number, client)| (client.busy_at, *number)).min();
+        let idlest = idlest.filter(|(busy_at, _)| now >= *busy_at + Admission::IDLE);
+        let Some(client) = idlest.and_then(|(_, number)| clients.remove(&number)) else {
             return false;
         };
-        evicted.cancel();
+        client.evicted.cancel();
         true
     }
 
@@ -91,11 +106,34 @@ impl Slot {
         self.unpaid_permit.lock().is_some()
     }
 
-    /// It has attached a channel, or paid.
-    pub fn mark_paying(&self, now: Instant) {
+    /// It has attached a channel. Attaching is free, so only the first counts.
+    pub fn mark_attached(&self, now: Instant) {
         self.unpaid_permit.lock().take();
-        let mut table = self.admission.table.lock();
-        table.clients.entry(self.number).or_insert_with(|| (now, self.evicted.clone())).0 = now;
+        self.admission.table.lock().clients.entry(self.number).or_insert_with(|| Client {
+            busy_at: now,
+            paid_since: ByteCount::ZERO,
+            evicted: self.evicted.clone(),
+        });
+    }
+
+    /// It has paid for so many more bytes.
+    pub fn mark_paid(&self, bytes: ByteCount, now: Instant) {
+        if let Some(client) = self.admission.table.lock().clients.get_mut(&self.number) {
+            client.paid_since += bytes;
+            if client.paid_since >= Admission::BUSY_BYTES {
+                client.paid_since = ByteCount::ZERO;
+                client.busy_at = now;
+            }
+        }
+    }
+
+    /// Its session is over, so it counts as unpaid until it has closed.
+    pub fn mark_closing(&self) {
+        let was_client = self.admission.table.lock().clients.remove(&self.number).is_some();
+        if was_client {
+            let permit = self.admission.unpaid.enter_with(self.address, self.evicted.clone());
+            *self.unpaid_permit.lock() = Some(permit);
+        }
     }
 }
 
@@ -111,11 +149,26 @@ mod tests {
 
     #[test]
     fn a_full_relay_drops_an_idle_client_for_a_new_one_and_never_a_busy_one() {
-        let admission = Arc::new(Admission::new(1));
+        let admission = Arc::new(Admission::new(&Budget::within(1 << 16, 1)));
         let now = Instant::now();
         let [old, new] = [(); 2].map(|()| admission.enter([192, 0, 2, 1].into()));
-        old.mark_paying(now);
+        old.mark_attached(now);
         assert!(!new.make_room(now + Admission::IDLE / 2));
         assert!(new.make_room(now + Admission::IDLE) && old.evicted.is_cancelled());
+    }
+
+    #[test]
+    fn a_place_is_kept_by_real_traffic_and_not_by_attaching_again_or_paying_for_a_byte() {
+        let admission = Arc::new(Admission::new(&Budget::within(1 << 16, 1)));
+        let began = Instant::now();
+        let [old, new] = [(); 2].map(|()| admission.enter([192, 0, 2, 1].into()));
+        old.mark_attached(began);
+        let later = began + Admission::IDLE;
+        old.mark_paid(Admission::BUSY_BYTES, later);
+        assert!(!new.make_room(later));
+        let last = later + Admission::IDLE;
+        old.mark_attached(last);
+        old.mark_paid(ByteCount(1), last);
+        assert!(new.make_room(last));
     }
 }

@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use tollgate_protocol::{Contact, Digest};
+use tollgate_protocol::{ChannelId, Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
+use tollgate_transport::punch::WindowPool;
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
 
 use super::datagram::UdpFlow;
 use super::own_network::{OwnNetwork, OwnNetworkCache};
+use super::resolver::Resolver;
 use super::source_address::SourceAddresses;
+use crate::budget::Budget;
 use crate::schedule::queue_bytes;
 use crate::{Config, ExitConfig, PayingClient};
 
@@ -38,40 +40,43 @@ pub struct Internet {
     source: Option<IpAddr>,
     sources: SourceAddresses,
     unsent_bytes: u32,
-    lookups: Arc<Semaphore>,
+    resolver: Resolver,
+    windows: WindowPool,
     /// When each address and key was last seen to be a relay's.
     relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
 }
 
 impl Internet {
-    /// Three quarters of a runtime's usual 512 blocking threads.
-    const MAX_LOOKUPS: usize = 384;
-    const MAX_ADDRESSES: usize = 6;
     const RELAY_TRUSTED_FOR: Duration = Duration::from_secs(600);
     const MAX_RELAYS: usize = 4096;
 
     /// Dials as this configuration says.
     pub fn new(config: &Config) -> Self {
-        let lookups = Arc::new(Semaphore::new(Self::MAX_LOOKUPS));
         Self {
             policy: config.exit.clone(),
             own_network: OwnNetworkCache::new(&config.data),
             source: config.source,
             sources: SourceAddresses::default(),
             unsent_bytes: queue_bytes(config.limit()),
-            lookups,
+            resolver: Resolver::default(),
+            windows: WindowPool::default(),
             relays: Mutex::default(),
         }
     }
 
     /// The addresses of a host that the policy allows. There is at least one.
-    async fn allowed(&self, host: &str, port: u16) -> Result<Vec<SocketAddr>, Denial> {
+    async fn allowed(
+        &self,
+        asker: ChannelId,
+        host: &str,
+        port: u16,
+    ) -> Result<Vec<SocketAddr>, Denial> {
         if !self.policy.enabled {
             return Err(Denial::NotAnExit);
         } else if !self.policy.may_resolve(host, port) {
             return Err(Denial::Forbidden);
         }
-        let found = self.resolve(host, port).await?.into_iter();
+        let found = self.resolver.resolve(asker, host, port).await?.into_iter();
         let off_limits = if self.policy.allow_private {
             Arc::<OwnNetwork>::default()
         } else {
@@ -80,15 +85,15 @@ impl Internet {
         let allowed = found.filter(|address| {
             self.policy.may_exit(host, *address) && !off_limits.contains(address.ip())
         });
-        let allowed: Vec<_> = allowed.take(Self::MAX_ADDRESSES).collect();
+        let allowed: Vec<_> = allowed.take(Budget::FILES_PER_DIAL).collect();
         if allowed.is_empty() {
             return Err(Denial::Forbidden);
         }
         Ok(allowed)
     }
 
-    async fn exit_udp(&self, host: &str, port: u16) -> Result<UdpFlow, Denial> {
-        for address in self.allowed(host, port).await? {
+    async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<UdpFlow, Denial> {
+        for address in self.allowed(asker, host, port).await? {
             if let Ok(flow) = UdpFlow::open(address, self.source).await {
                 return Ok(flow);
             }
@@ -96,8 +101,13 @@ impl Internet {
         Err(Denial::Refused)
     }
 
-    async fn exit(&self, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
-        let allowed = self.allowed(host, port).await?;
+    async fn exit(
+        &self,
+        asker: ChannelId,
+        host: &str,
+        port: u16,
+    ) -> Result<impl Transport + use<>, Denial> {
+        let allowed = self.allowed(asker, host, port).await?;
         let stream = TcpStream::connect_to_any(allowed, self.source).await;
         let mut stream = stream.map_err(|_| Denial::Refused)?;
         stream.reset_unless_shut_down().map_err(|_| Denial::Refused)?;
@@ -112,22 +122,6 @@ impl Internet {
         Ok(self.sources.tie(stream, source, net::has_lost_address))
     }
 
-    /// The system's resolver takes a thread and cannot be cancelled. Names that never answer must
-    /// not take the threads that write receipts to disk.
-    async fn resolve(&self, host: &str, port: u16) -> Result<Vec<SocketAddr>, Denial> {
-        if let Ok(address) = host.parse() {
-            return Ok(vec![SocketAddr::new(address, port)]);
-        }
-        let permit = self.lookups.clone().try_acquire_owned().map_err(|_| Denial::Busy)?;
-        let name = host.to_owned();
-        let lookup = move || {
-            let _permit = permit;
-            net::resolve(&name, port)
-        };
-        let found = tollgate_runtime::spawn_blocking(lookup).await;
-        found.ok().and_then(Result::ok).ok_or(Denial::NoSuchHost)
-    }
-
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.
     /// Otherwise calling any server a relay would make this one an exit.
     async fn forward(&self, next: &Contact) -> Result<Box<dyn Transport>, Denial> {
@@ -135,13 +129,11 @@ impl Internet {
         if ![first_stop, next.address].iter().all(|hop| self.policy.may_contact(hop.ip())) {
             return Err(Denial::Forbidden);
         }
+        let dial = || RelayConnection::dial(next, self.source, Some(&self.windows));
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
-            let handshake = async {
-                tls::connect(RelayConnection::dial(next, self.source).await?, next.into()).await
-            };
-            let (stream, _) = tokio::try_join!(RelayConnection::dial(next, self.source), handshake)
-                .map_err(|_| Denial::Refused)?;
+            let handshake = async { tls::connect(dial().await?, next.into()).await };
+            let (stream, _) = tokio::try_join!(dial(), handshake).map_err(|_| Denial::Refused)?;
             let mut relays = self.relays.lock();
             if relays.len() >= Self::MAX_RELAYS {
                 relays.clear();
@@ -149,16 +141,24 @@ impl Internet {
             relays.insert((first_stop, next.pin), Instant::now());
             return Ok(stream);
         }
-        RelayConnection::dial(next, self.source).await.map_err(|_| Denial::Refused)
+        dial().await.map_err(|_| Denial::Refused)
     }
 }
 
 #[async_trait]
 impl Dial for Internet {
-    async fn dial(&self, _: PayingClient, target: &Target) -> Result<Box<dyn Transport>, Denial> {
+    async fn dial(
+        &self,
+        client: PayingClient,
+        target: &Target,
+    ) -> Result<Box<dyn Transport>, Denial> {
         match target {
-            Target::Host { host, port } => Ok(Box::new(self.exit(host, *port).await?)),
-            Target::Datagrams { host, port } => Ok(Box::new(self.exit_udp(host, *port).await?)),
+            Target::Host { host, port } => {
+                Ok(Box::new(self.exit(client.channel, host, *port).await?))
+            }
+            Target::Datagrams { host, port } => {
+                Ok(Box::new(self.exit_udp(client.channel, host, *port).await?))
+            }
             Target::Relay(next) => self.forward(next).await,
         }
     }

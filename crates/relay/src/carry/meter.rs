@@ -66,6 +66,11 @@ impl Meter {
         self.wakers.control.notified().await;
     }
 
+    /// Waits until the state machine has ended the session.
+    pub async fn ended(&self) {
+        self.wakers.ended.cancelled().await;
+    }
+
     /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
         self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });

@@ -13,15 +13,18 @@ use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
 use http::{Request, Response};
 use tokio::io::AsyncWrite;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
+use tollgate_limit::connections::{ConnectionCap, Permit};
+use tollgate_protocol::ChannelId;
 use tollgate_session::relay::Direction;
 use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
 
 use super::Dial;
 use super::meter::Meter;
 use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
+use crate::budget::Budget;
 use crate::status::Status;
 
 /// A client may ask for a stream before its channel has been answered for.
@@ -30,29 +33,37 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Larger reads save no more system calls worth having, and fall out of the cache.
 const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
 
-/// The most streams on all connections together.
-const MAX_STREAMS: usize = 32_768;
-
 /// Serves `CONNECT` streams.
 pub(crate) struct Pipes {
     dial: Arc<dyn Dial>,
     status: watch::Receiver<Status>,
     /// Counts the payload.
     carried: Arc<AtomicU64>,
-    streams: Semaphore,
+    /// Each is shared out by channel, since a channel costs a fee.
+    dials: ConnectionCap<ChannelId>,
+    streams: ConnectionCap<ChannelId>,
+    punched_streams: ConnectionCap<ChannelId>,
 }
 
 impl Pipes {
     pub fn new(
         dial: Arc<dyn Dial>,
+        budget: &Budget,
         status: watch::Receiver<Status>,
         carried: Arc<AtomicU64>,
     ) -> Self {
-        Self { dial, status, carried, streams: Semaphore::new(MAX_STREAMS) }
+        Self {
+            dial,
+            status,
+            carried,
+            dials: ConnectionCap::new(budget.dials),
+            streams: ConnectionCap::new(budget.streams),
+            punched_streams: ConnectionCap::new(budget.punched_streams),
+        }
     }
 
     pub fn open_streams(&self) -> usize {
-        MAX_STREAMS - self.streams.available_permits()
+        self.streams.present() + self.punched_streams.present()
     }
 
     pub(super) async fn serve(
@@ -68,7 +79,7 @@ impl Pipes {
             dialled = self.dial(peer, target) => dialled,
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return peer.dials.lock().charge(1.0),
         };
-        let (onward, _permit) = match dialled {
+        let (onward, permit) = match dialled {
             Ok(dialled) => dialled,
             Err(denial) => {
                 tracing::debug!(%denial, "denied");
@@ -94,7 +105,8 @@ impl Pipes {
         };
         peer.meter.handle_streams_changed();
         tracing::debug!("connected");
-        let outcome = poll_fn(|cx| pipe.poll(cx)).await;
+        let outcome = permit.evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
+        let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
         if outcome.is_err() {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
@@ -112,7 +124,7 @@ impl Pipes {
         &self,
         peer: &Peer,
         target: Result<Target, Denial>,
-    ) -> Result<(Box<dyn Transport>, SemaphorePermit<'_>), Denial> {
+    ) -> Result<(Box<dyn Transport>, Permit<ChannelId>), Denial> {
         let target = target?;
         if self.status.borrow().drain_reason.is_some() {
             return Err(Denial::Resting);
@@ -124,8 +136,13 @@ impl Pipes {
         }
         let client = timeout(CHANNEL_TIMEOUT, poll_fn(|cx| peer.meter.poll_client(cx))).await;
         let client = client.map_err(|_| Denial::Unpaid)?;
-        let permit = self.streams.try_acquire().map_err(|_| Denial::Busy)?;
-        let onward = timeout(DIAL_TIMEOUT, self.dial.dial(client, &target)).await;
+        let is_punched = matches!(&target, Target::Relay(next) if next.via.is_some());
+        let streams = if is_punched { &self.punched_streams } else { &self.streams };
+        let dialling = self.dials.try_enter(client.channel).ok_or(Denial::Busy)?;
+        let permit = streams.try_enter(client.channel).ok_or(Denial::Busy)?;
+        let onward = dialling.during(timeout(DIAL_TIMEOUT, self.dial.dial(client, &target)));
+        let onward = permit.evicted.run_until_cancelled(onward).await.flatten();
+        let onward = onward.ok_or(Denial::Busy)?;
         Ok((onward.map_err(|_| Denial::TimedOut)??, permit))
     }
 }

@@ -29,6 +29,7 @@ use tollgate_uplink::Uplink;
 use super::LedgerProxy;
 use super::server::{Peer, read_body};
 use crate::Config;
+use crate::budget::Budget;
 use crate::identity::RotatingIdentity;
 use crate::status::Status;
 
@@ -76,6 +77,7 @@ pub(crate) struct RendezvousService {
     ledger: Arc<LedgerProxy>,
     status: watch::Receiver<Status>,
     standbys: StandbyTable,
+    callbacks: ConnectionCap,
 }
 
 impl RendezvousService {
@@ -85,7 +87,8 @@ impl RendezvousService {
         ledger: Arc<LedgerProxy>,
         status: watch::Receiver<Status>,
     ) -> Self {
-        Self { config, uplink, ledger, status, standbys: StandbyTable::default() }
+        let callbacks = ConnectionCap::new(Budget::CALLBACKS);
+        Self { config, uplink, ledger, status, standbys: StandbyTable::default(), callbacks }
     }
 
     /// Passes a caller's offer to a relay, and returns that relay's port.
@@ -115,7 +118,9 @@ impl RendezvousService {
             let stream = TcpStream::connect(address, config.source).await.ok()?;
             tls::connect(stream, server).await.ok()
         };
-        let connected = timeout(TIMEOUT / 2, handshake).await.ok().flatten();
+        let permit = self.callbacks.enter(peer.address);
+        let connected = permit.during(timeout(TIMEOUT / 2, handshake)).await.ok_or(Denial::Busy)?;
+        let connected = connected.ok().flatten();
         connected.map(|_| Vec::new()).ok_or(Denial::Refused)
     }
 

@@ -25,6 +25,7 @@ use tollgate_protocol::{IpPrefix, Version};
 use tollgate_runtime::net::TcpListener;
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
+use tollgate_transport::punch::WindowPool;
 use tollgate_transport::wire::{self, Binding};
 use tollgate_transport::{Denial, Ending, Transport};
 use tracing::{Instrument, debug_span};
@@ -66,6 +67,8 @@ pub(crate) struct Server {
     pub scheduler: Scheduler,
     pub sessions: SessionTable,
     pub tickets: Tickets,
+    /// For connections that come by punched holes.
+    pub windows: WindowPool,
     pub tasks: Tasks,
     pub services: Services,
 }
@@ -219,6 +222,14 @@ impl Server {
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
         tasks
             .push(sleep(UNAUTHENTICATED_TIMEOUT).map(|()| !peer.has_control.load(Relaxed)).boxed());
+        // A client that does not take the news of its session's end must not keep its place by that.
+        let ended = async {
+            peer.meter.ended().await;
+            peer.slot.mark_closing();
+            sleep(SHUTDOWN_TIMEOUT).await;
+            true
+        };
+        tasks.push(ended.boxed());
         let mut upload_windows = UploadWindows::default();
         poll_fn(|cx| {
             // The connection is polled before the streams, so that they see what has just come,
@@ -250,6 +261,7 @@ impl Server {
         while let Some(Some(_)) = tasks.next().now_or_never() {}
         drop(tasks);
         peer.meter.with(|sessions, id| sessions.end(id, Ending::Stopped));
+        peer.slot.mark_closing();
         connection.graceful_shutdown();
         let _ = timeout(SHUTDOWN_TIMEOUT, poll_fn(|cx| connection.poll_closed(cx))).await;
     }

@@ -3,8 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
-use h2::{RecvStream, SendStream};
+use h2::RecvStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
@@ -13,14 +12,14 @@ use tollgate_transport::punch::{
     FromRendezvous, PunchRequest, PunchSocket, Registration, ToRendezvous,
 };
 use tollgate_transport::wire::{self, Deframer};
-use tollgate_transport::{RelayConnection, TunnelError};
+use tollgate_transport::{MessageSender, RelayConnection, TunnelError};
 
 use super::Host;
+use crate::budget::Budget;
 
 /// Often enough for any NAT, and to notice a dead rendezvous relay before a whole committee has.
 const PING_EVERY: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(6);
-const MAX_CALLS: usize = 128;
 
 /// Stands by. The future that it returns answers calls until the rendezvous relay is lost.
 pub(super) async fn start(
@@ -32,6 +31,7 @@ pub(super) async fn start(
     let signature = relay.key.sign(relay.uplink.network().id(), &Registration(link.binding()));
     let handshake = async {
         let receive = RelayConnection::granted(answer.await?)?;
+        let send = MessageSender::new(send);
         let mut standby = Standby { send, receive, messages: Deframer::default(), _link: link };
         standby.send(ToRendezvous::Register(relay.key.id(), signature))?;
         standby.receive().await.map(|_| standby)
@@ -44,7 +44,7 @@ pub(super) async fn start(
 }
 
 struct Standby {
-    send: SendStream<Bytes>,
+    send: MessageSender,
     receive: RecvStream,
     messages: Deframer<FromRendezvous>,
     _link: RelayConnection,
@@ -56,8 +56,8 @@ impl Standby {
         relay: &Host,
         rendezvous: Rendezvous,
     ) -> Result<std::convert::Infallible, TunnelError> {
-        let calls = ConnectionCap::new(MAX_CALLS);
-        let (picked_up, mut pick_ups) = mpsc::channel(MAX_CALLS);
+        let calls = ConnectionCap::new(Budget::CALLS);
+        let (picked_up, mut pick_ups) = mpsc::channel(Budget::CALLS);
         let mut heard = Instant::now();
         let mut next_ping = Instant::now() + PING_EVERY;
         loop {
@@ -88,7 +88,7 @@ impl Standby {
     }
 
     fn send(&mut self, message: ToRendezvous) -> Result<(), TunnelError> {
-        Ok(self.send.send_data(wire::frame(&message), false)?)
+        self.send.send(&message)
     }
 
     async fn receive(&mut self) -> Result<FromRendezvous, TunnelError> {
@@ -105,7 +105,8 @@ async fn answer(
 ) -> Option<()> {
     let hole = PunchSocket::open(rendezvous, relay.config.source).await.ok()?;
     pick_up(hole.port)?;
-    let answered = hole.answer(&call, caller, &relay.server.identity.current()).await;
+    let identity = relay.server.identity.current();
+    let answered = hole.answer(&call, caller, &identity, &relay.server.windows).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;
     relay.server.admit(transport, caller);
     Some(())

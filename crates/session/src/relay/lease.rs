@@ -24,15 +24,16 @@ use std::time::Duration;
 use tollgate_protocol::{ByteCount, ChannelId};
 use tollgate_runtime::Instant;
 
-use super::{CreditShortage, LedgerTime, SessionId, Sessions, Wake};
+use super::{CreditShortage, LedgerTime, Session, SessionId, Sessions, Wake};
 use crate::wire::{Ending, FromRelay, Rejection, Revoke};
 
 /// Several round trips, so that handing over is a small part of it, and too short to be a stall.
 const LEASE_TERM: Duration = Duration::from_millis(400);
 /// A holder that has not yielded by now loses the channel, and the relay its last receipts.
 const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
-/// Beyond this many in a channel's queue, the session that has waited longest is ended.
-const MAX_QUEUED: usize = 3;
+/// How many sessions a channel's one fee keeps open beside its holder's: those in its queue, and those
+/// that have left it for no other.
+const MAX_SHARERS: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Lease {
@@ -43,6 +44,8 @@ pub(super) struct Lease {
     /// The last session to attach the channel. The others are advised to get one of their own.
     newest: Option<SessionId>,
     queue: VecDeque<SessionId>,
+    /// The sessions that have released it, oldest first. Those that have another channel do not count.
+    departed: Vec<SessionId>,
 }
 
 impl Lease {
@@ -85,6 +88,12 @@ impl Sessions {
     pub fn handle_release(&mut self, id: SessionId, channel_id: ChannelId, time: LedgerTime) {
         let is_holder = self.holder(channel_id) == Some(id);
         let was_queued = self.dequeue(id, channel_id);
+        if (is_holder || was_queued)
+            && let Some(channel) = self.channels.get_mut(&channel_id)
+        {
+            channel.lease.departed.retain(|departed| *departed != id);
+            channel.lease.departed.push(id);
+        }
         if self.first_in_queue(channel_id).is_some() {
             if is_holder {
                 self.reclaim(channel_id);
@@ -133,8 +142,12 @@ impl Sessions {
         self.reclaim(channel_id);
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.lease.newest = Some(newcomer);
-        if channel.lease.queue.len() > MAX_QUEUED {
-            let oldest = channel.lease.queue[0];
+        let Lease { queue, departed, .. } = &mut channel.lease;
+        departed
+            .retain(|id| *id != newcomer && self.sessions.get(id).is_some_and(Session::is_adrift));
+        if queue.len() + departed.len() > MAX_SHARERS
+            && let Some(&oldest) = departed.first().or(queue.front())
+        {
             self.end(oldest, Ending::Superseded(channel_id));
         }
     }

@@ -24,6 +24,7 @@ mod ice;
 mod quic;
 mod socket;
 pub mod stun;
+mod window;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -34,6 +35,7 @@ use tollgate_protocol::{BridgeSecret, Contact, Digest, RelayId, Rendezvous, Sign
 use tollgate_runtime::net;
 use tollgate_session::wire::Binding;
 
+pub use self::window::WindowPool;
 use crate::io::Transport;
 use crate::monitor::Socket;
 use crate::tls::{ServerInfo, TlsIdentity};
@@ -119,12 +121,13 @@ impl PunchSocket {
         request: &PunchRequest,
         contact: &Contact,
         port: u16,
+        pool: Option<&WindowPool>,
     ) -> io::Result<impl Transport + use<>> {
         let relay = SocketAddr::new(contact.address.ip(), port);
         let secret = contact.bridge_secret;
         let relay =
             ice::punch(&self.socket, ice::Side::Caller, relay, secret, request.nonce).await?;
-        quic::connect(self.socket, relay, contact.into()).await
+        quic::connect(self.socket, relay, contact.into(), pool).await
     }
 
     /// Answers a call.
@@ -133,11 +136,12 @@ impl PunchSocket {
         call: &PunchRequest,
         caller: IpAddr,
         identity: &TlsIdentity,
+        pool: &WindowPool,
     ) -> io::Result<impl Socket + use<>> {
         let caller = SocketAddr::new(caller, call.port);
         ice::punch(&self.socket, ice::Side::Relay, caller, identity.info.bridge_secret, call.nonce)
             .await?;
-        quic::accept(self.socket, identity).await
+        quic::accept(self.socket, identity, pool).await
     }
 }
 

@@ -1,0 +1,23 @@
+//! Runs a test in a process of its own.
+
+use std::process::Command;
+
+const MARK: &str = "TOLLGATE_TEST_IS_APART";
+
+/// Runs the calling test again in a new process, behind the words of `wrapper`, and returns true once
+/// that has passed. In the new process it returns false, and the test goes on.
+pub fn ran_apart(wrapper: &[&str]) -> bool {
+    if std::env::var_os(MARK).is_some() {
+        return false;
+    }
+    let done = Command::new("env")
+        .args(wrapper)
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", "--nocapture", std::thread::current().name().unwrap()])
+        .env(MARK, "1")
+        .output()
+        .unwrap();
+    let [said, complained] = [&done.stdout, &done.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(done.status.success() && said.contains(" 1 passed"), "{said}{complained}");
+    true
+}
