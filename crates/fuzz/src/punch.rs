@@ -3,7 +3,7 @@
 use is::stun::{StunMessage, TransId};
 use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
 use tollgate_protocol::Digest;
-use tollgate_transport::punch::{FromRendezvous, PunchRequest, ToRendezvous, stun};
+use tollgate_transport::punch::{FromRendezvous, PunchAnswer, PunchRequest, ToRendezvous, stun};
 use tollgate_transport::wire;
 
 use crate::control::messages;
@@ -33,6 +33,6 @@ pub fn datagrams() -> Vec<Vec<u8>> {
         encode(StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, true)),
         encode(StunMessage::binding_reply(TransId::new(), contact.address)),
         wire::frame(&FromRendezvous::Offer(1, call, contact.address.ip())).into(),
-        wire::frame(&ToRendezvous::Answer(1, 2)).into(),
+        wire::frame(&ToRendezvous::Answer(1, PunchAnswer { port: 2, prefix: None })).into(),
     ]
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
     Certified, Digest, Disguise, Epoch, ExitPolicy, Network, Payout, Proof, RelayId, RowProof,
-    Signed, Statement,
+    Signed, Statement, is_public,
 };
 
 byte_string! {
@@ -150,7 +150,8 @@ impl Certified<RoutedPrefix> {
 }
 
 impl Signed<Descriptor> {
-    /// The descriptor, if the relay that it names signed it, and its address is in its prefix.
+    /// The descriptor, if the relay that it names signed it, its address is in its prefix, and its
+    /// rendezvous is public if it is.
     pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
         self.verify_descriptor_given(network, None)
     }
@@ -167,6 +168,10 @@ impl Signed<Descriptor> {
         }
         if descriptor.exit.as_ref().is_some_and(|policy| !policy.fits()) {
             return Err(BadListing::Policy);
+        }
+        let Contact { address, via, .. } = descriptor.contact;
+        if is_public(address.ip()) && via.is_some_and(|via| !is_public(via.address.ip())) {
+            return Err(BadListing::Rendezvous);
         }
         let prefix = &descriptor.prefix;
         if *prefix.unverified() != RoutedPrefix::of(descriptor.contact.address.ip())
@@ -200,6 +205,8 @@ pub enum BadListing {
     Descriptor,
     #[error("the relay's address is not in the IP prefix that validators certified for it")]
     RoutedPrefix,
+    #[error("the relay's rendezvous is at a private address, which would be its caller's own")]
+    Rendezvous,
     #[error("the relay's exit policy is too long")]
     Policy,
     #[error("the score is forged, or another relay's")]

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ipnet::IpNet;
@@ -94,6 +95,18 @@ pub fn embedded_ipv4_or_same(address: IpAddr) -> IpAddr {
         }
         plain => plain,
     }
+}
+
+/// Whether an address belongs to the open internet, by IANA's registries of special addresses.
+pub fn is_public(address: IpAddr) -> bool {
+    static SPECIAL: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+        let ranges = "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 \
+            192.0.0.0/24 192.0.2.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 \
+            224.0.0.0/3 ::/3 4000::/2 8000::/1 2001::/23 2001:db8::/32 2002::/16 3fff::/20";
+        ranges.split(' ').map(|range| range.parse().expect("each is a range")).collect()
+    });
+    let address = embedded_ipv4_or_same(address);
+    !SPECIAL.iter().any(|range| range.contains(&address))
 }
 
 impl FromStr for HostRule {

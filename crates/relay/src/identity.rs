@@ -4,8 +4,11 @@
 //! every address. Both are derived from the relay's key, its IP prefix and the configuration's
 //! `secret_generation`, so there is nothing to lose with a disk.
 
+use std::path::{Path, PathBuf};
+
 use parking_lot::Mutex;
-use tollgate_protocol::{Disguise, IpPrefix, SecretKey};
+use tollgate_platform::files;
+use tollgate_protocol::{Certified, Disguise, IpPrefix, RoutedPrefix, SecretKey};
 use tollgate_transport::tls::{ServerInfo, TlsIdentity};
 
 use crate::Config;
@@ -39,5 +42,34 @@ impl RotatingIdentity {
 
     pub fn info(&self) -> ServerInfo {
         self.current.lock().info
+    }
+}
+
+/// The validators' certificate for the relay's IP prefix, which it shows to first hops from behind NAT.
+/// It is kept on disk, for a start while no validator answers.
+pub(crate) struct PrefixCertificate {
+    path: PathBuf,
+    current: Mutex<Option<Certified<RoutedPrefix>>>,
+}
+
+impl PrefixCertificate {
+    const FORMAT: u32 = 1;
+
+    pub fn load(data: &Path) -> Self {
+        let path = data.join("prefix-certificate");
+        Self { current: Mutex::new(files::load(&path, Self::FORMAT).ok().flatten()), path }
+    }
+
+    pub fn get(&self) -> Option<Certified<RoutedPrefix>> {
+        self.current.lock().clone()
+    }
+
+    pub fn set(&self, certificate: &Certified<RoutedPrefix>) {
+        let old = self.current.lock().replace(certificate.clone());
+        if old.as_ref() != Some(certificate)
+            && let Err(error) = files::save(&self.path, Self::FORMAT, certificate)
+        {
+            tracing::warn!(%error, "the certificate for the relay's address was not saved");
+        }
     }
 }

@@ -4,11 +4,9 @@
 //! address, so no trick of DNS leads into the operator's own network. Denials win over allowances.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::LazyLock;
 
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{ExitPolicy, HostRule, embedded_ipv4_or_same};
+use tollgate_protocol::{ExitPolicy, HostRule, is_public};
 
 /// The `[exit]` table of a relay's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,18 +70,6 @@ impl ExitConfig {
         (self.allow_private || is_public(address))
             && !self.deny_hosts.iter().any(|rule| rule.covers(address))
     }
-}
-
-/// Whether an address belongs to the open internet, by IANA's registries of special addresses.
-pub(crate) fn is_public(address: IpAddr) -> bool {
-    static SPECIAL: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
-        let ranges = "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 \
-            192.0.0.0/24 192.0.2.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 \
-            224.0.0.0/3 ::/3 4000::/2 8000::/1 2001::/23 2001:db8::/32 2002::/16 3fff::/20";
-        ranges.split(' ').map(|range| range.parse().expect("each is a range")).collect()
-    });
-    let address = embedded_ipv4_or_same(address);
-    !SPECIAL.iter().any(|range| range.contains(&address))
 }
 
 #[cfg(test)]

@@ -2,12 +2,11 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use tollgate_protocol::{Contact, SecretKey};
+use tollgate_protocol::{Contact, SecretKey, is_public};
 use tollgate_runtime::net::{self, TcpListener};
 use tollgate_web::ListenError;
 
 use crate::config::{Config, split_port};
-use crate::policy::is_public;
 
 /// Below the ports that systems give to outgoing connections.
 const RANDOM_PORTS: std::ops::Range<u16> = 10_000..32_768;

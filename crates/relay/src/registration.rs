@@ -95,6 +95,7 @@ impl Registrar {
     async fn renew(&mut self, claim: Rate) -> Result<(), RegistrationError> {
         let Host { uplink, config, key, .. } = &self.host;
         let (ip_prefix, certificate) = observed_prefix(uplink, config).await?;
+        self.host.server.certificate.set(&certificate);
         if self.recorded != Some(ip_prefix) {
             self.host.server.identity.move_to(ip_prefix);
             match crate::carry::record_public_address(&config.data, ip_prefix) {

@@ -18,10 +18,10 @@ use tollgate_web::ListenError;
 
 use crate::budget::Budget;
 use crate::carry::{
-    self, Admission, Control, Cover, LedgerProxy, Lookups, Pipes, Priority, RendezvousService,
-    Server, Services,
+    self, AddressGuard, Admission, Control, Cover, LedgerProxy, Lookups, Pipes, Priority,
+    RendezvousService, Server, Services,
 };
-use crate::identity::RotatingIdentity;
+use crate::identity::{PrefixCertificate, RotatingIdentity};
 use crate::overview::Sources;
 use crate::reachability::Host;
 use crate::schedule::Scheduler;
@@ -314,13 +314,16 @@ fn assemble_server(
         on_receipt: hooks.on_receipt.clone(),
         is_congested: hooks.is_congested.clone(),
     };
-    let dial = hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config)));
+    let dial =
+        hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config, uplink.network())));
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
+    let guard = Arc::new(AddressGuard::new(config));
     let services = Services {
         control,
         pipes: Arc::new(Pipes::new(dial, &budget, status.subscribe(), earnings.carried.clone())),
         rendezvous: RendezvousService::new(
             config.clone(),
+            guard.clone(),
             uplink.clone(),
             ledger.clone(),
             status.subscribe(),
@@ -333,6 +336,8 @@ fn assemble_server(
     Arc::new(Server {
         tickets: Default::default(),
         windows: Default::default(),
+        guard,
+        certificate: PrefixCertificate::load(&config.data),
         identity: Arc::new(RotatingIdentity::new(key, config, ip_prefix)),
         cover: Arc::new(Cover::new(config)),
         padding: config.padding,

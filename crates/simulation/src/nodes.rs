@@ -59,7 +59,7 @@ impl Launch {
             RelayHooks { on_receipt: Some(Arc::new(on_receipt)), ..RelayHooks::default() };
         if self.bug.is_some() || plan.throttle.is_some() {
             hooks.dial = Some(Arc::new(Tampering {
-                honest: Internet::new(&config),
+                honest: Internet::new(&config, self.validators.network()),
                 validators: self.validators.clone(),
                 bug: self.bug,
                 throttle: plan.throttle.map(|share| Throttle::new(share * plan.access.up.mbps)),

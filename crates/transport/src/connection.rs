@@ -23,7 +23,7 @@ use crate::arrivals::Arrivals;
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::padding::{Padding, StreamOpenings};
-use crate::punch::{PunchSocket, WindowPool};
+use crate::punch::{Forwarder, PunchAnswer, PunchSocket};
 use crate::resume::{Legs, Resumable};
 use crate::timeout::waking_timeout;
 use crate::tls::ServerInfo;
@@ -71,22 +71,21 @@ impl RelayConnection {
         Self::start(transport, contact.into(), Route::Direct, Self::HANDSHAKE_TIMEOUT).await
     }
 
-    /// A byte stream to a relay, on which nothing has been said yet. Whoever dials for others
-    /// gives a pool, which bounds what relays behind NAT can make it buffer.
+    /// A byte stream to a relay, on which nothing has been said yet. A relay that dials for its
+    /// client does so as a [`Forwarder`].
     pub async fn dial(
         contact: &Contact,
         source: Option<IpAddr>,
-        pool: Option<&WindowPool>,
+        forwarder: Option<&Forwarder>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
-            Some(rendezvous) => {
-                waking_timeout(Self::DIAL_TIMEOUT, Self::punch(contact, rendezvous, source, pool))
-                    .await
-                    .map_err(|_| {
-                        TunnelError::Unreachable("no hole could be punched in time".into())
-                    })?
-            }
+            Some(rendezvous) => waking_timeout(
+                Self::DIAL_TIMEOUT,
+                Self::punch(contact, rendezvous, source, forwarder),
+            )
+            .await
+            .map_err(|_| TunnelError::Unreachable("no hole could be punched in time".into()))?,
         }
     }
 
@@ -94,17 +93,27 @@ impl RelayConnection {
         contact: &Contact,
         rendezvous: Rendezvous,
         source: Option<IpAddr>,
-        pool: Option<&WindowPool>,
+        forwarder: Option<&Forwarder>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
         let unreachable =
             |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
-        let (connection, socket) =
-            tokio::join!(Self::meet(rendezvous, source), PunchSocket::open(rendezvous, source));
+        let (meet, open) = (Self::meet(rendezvous, source), PunchSocket::open(rendezvous, source));
+        let (connection, socket) = match forwarder {
+            Some(_) => (Ok(meet.await?), open.await),
+            None => tokio::join!(meet, open),
+        };
         let socket = socket.map_err(|error| unreachable(&error))?;
         let request = socket.request(contact);
         let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&request).into()).await;
-        let port = codec::decode(&answer.map_err(|error| unreachable(&error))?, size_of::<u16>())?;
-        let transport = socket.call(&request, contact, port, pool).await;
+        let answer = answer.map_err(|error| unreachable(&error))?;
+        let answer: PunchAnswer = codec::decode(&answer, wire::MAX_MESSAGE_BYTES)?;
+        if let Some(forwarder) = forwarder
+            && !forwarder.may_punch(&answer, contact.address.ip()).await
+        {
+            return Err(TunnelError::Unreachable("its IP prefix is not certified".into()));
+        }
+        let pool = forwarder.map(|forwarder| &forwarder.windows);
+        let transport = socket.call(&request, contact, answer.port, pool).await;
         Ok(Box::new(transport.map_err(|error| unreachable(&error))?))
     }
 

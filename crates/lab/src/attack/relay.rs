@@ -60,7 +60,8 @@ impl Operator {
         let relay = self.shared.relay;
         let life = self.life();
         let key: SecretKey = setup.later_key(self.context.member, life);
-        let honest = hooks.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config)));
+        let honest =
+            hooks.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config, &setup.network)));
         hooks.dial = Some(Arc::new(Exit { honest, shared: self.shared.clone() }));
         if let Some(adversary) = self.context.adversary() {
             config.drain_seconds = 1;

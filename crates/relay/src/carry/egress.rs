@@ -2,19 +2,18 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{ChannelId, Contact, Digest};
+use tollgate_protocol::{ChannelId, Contact, Digest, Network};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_transport::punch::WindowPool;
+use tollgate_transport::punch::Forwarder;
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
 
 use super::datagram::UdpFlow;
-use super::own_network::{OwnNetwork, OwnNetworkCache};
+use super::own_network::AddressGuard;
 use super::resolver::Resolver;
 use super::source_address::SourceAddresses;
 use crate::budget::Budget;
@@ -36,12 +35,12 @@ pub trait Dial: Send + Sync + 'static {
 #[derive(Debug)]
 pub struct Internet {
     policy: ExitConfig,
-    own_network: OwnNetworkCache,
+    guard: AddressGuard,
     source: Option<IpAddr>,
     sources: SourceAddresses,
     unsent_bytes: u32,
     resolver: Resolver,
-    windows: WindowPool,
+    forwarder: Forwarder,
     /// When each address and key was last seen to be a relay's.
     relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
 }
@@ -50,16 +49,16 @@ impl Internet {
     const RELAY_TRUSTED_FOR: Duration = Duration::from_secs(600);
     const MAX_RELAYS: usize = 4096;
 
-    /// Dials as this configuration says.
-    pub fn new(config: &Config) -> Self {
+    /// Dials as this configuration says, for a relay of this network.
+    pub fn new(config: &Config, network: &Network) -> Self {
         Self {
             policy: config.exit.clone(),
-            own_network: OwnNetworkCache::new(&config.data),
+            guard: AddressGuard::new(config),
             source: config.source,
             sources: SourceAddresses::default(),
             unsent_bytes: queue_bytes(config.limit()),
             resolver: Resolver::default(),
-            windows: WindowPool::default(),
+            forwarder: Forwarder::new(network),
             relays: Mutex::default(),
         }
     }
@@ -76,16 +75,16 @@ impl Internet {
         } else if !self.policy.may_resolve(host, port) {
             return Err(Denial::Forbidden);
         }
-        let found = self.resolver.resolve(asker, host, port).await?.into_iter();
-        let off_limits = if self.policy.allow_private {
-            Arc::<OwnNetwork>::default()
-        } else {
-            self.own_network.get().await.ok_or(Denial::Busy)?
-        };
-        let allowed = found.filter(|address| {
-            self.policy.may_exit(host, *address) && !off_limits.contains(address.ip())
-        });
-        let allowed: Vec<_> = allowed.take(Budget::FILES_PER_DIAL).collect();
+        let mut allowed = Vec::new();
+        for address in self.resolver.resolve(asker, host, port).await? {
+            if self.policy.may_exit(host, address) && allowed.len() < Budget::FILES_PER_DIAL {
+                match self.guard.check(address.ip()).await {
+                    Ok(()) => allowed.push(address),
+                    Err(Denial::Forbidden) => {}
+                    Err(denial) => return Err(denial),
+                }
+            }
+        }
         if allowed.is_empty() {
             return Err(Denial::Forbidden);
         }
@@ -126,10 +125,9 @@ impl Internet {
     /// Otherwise calling any server a relay would make this one an exit.
     async fn forward(&self, next: &Contact) -> Result<Box<dyn Transport>, Denial> {
         let first_stop = next.via.map_or(next.address, |rendezvous| rendezvous.address);
-        if ![first_stop, next.address].iter().all(|hop| self.policy.may_contact(hop.ip())) {
-            return Err(Denial::Forbidden);
-        }
-        let dial = || RelayConnection::dial(next, self.source, Some(&self.windows));
+        self.guard.check(first_stop.ip()).await?;
+        self.guard.check(next.address.ip()).await?;
+        let dial = || RelayConnection::dial(next, self.source, Some(&self.forwarder));
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
             let handshake = async { tls::connect(dial().await?, next.into()).await };

@@ -26,7 +26,7 @@ pub use cover::check_cover;
 pub use egress::{Dial, Internet};
 pub(crate) use ledger::LedgerProxy;
 pub use meter::PayingClient;
-pub(crate) use own_network::{record_public_address, recorded_public_address};
+pub(crate) use own_network::{AddressGuard, record_public_address, recorded_public_address};
 pub(crate) use pipe::Pipes;
 pub(crate) use priority::Priority;
 pub(crate) use rendezvous::{RendezvousService, reflect};

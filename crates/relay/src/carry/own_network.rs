@@ -1,4 +1,4 @@
-//! The addresses that are an exit operator's own, though they look public.
+//! The [`AddressGuard`], and the addresses that are an operator's own though they look public.
 //!
 //! Services on the relay's host, the router's administration page and devices on an IPv6 LAN all
 //! rely on a firewall that a connection from the relay would bypass.
@@ -13,6 +13,9 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{IpPrefix, embedded_ipv4_or_same};
+use tollgate_transport::Denial;
+
+use crate::{Config, ExitConfig};
 
 const FILE: &str = "public-address";
 const FORMAT: u32 = 1;
@@ -28,14 +31,36 @@ pub(crate) fn recorded_public_address(data: &Path) -> Option<IpPrefix> {
     files::load(&data.join(FILE), FORMAT).ok()?
 }
 
+/// The one check on every address that a peer can make a relay dial or send to: a destination, a next
+/// hop, a rendezvous, a caller, or a port to call back.
+#[derive(Debug)]
+pub(crate) struct AddressGuard {
+    policy: ExitConfig,
+    own_network: OwnNetworkCache,
+}
+
+impl AddressGuard {
+    pub fn new(config: &Config) -> Self {
+        Self { policy: config.exit.clone(), own_network: OwnNetworkCache::new(&config.data) }
+    }
+
+    /// It gives `Busy` while it cannot tell which addresses are the operator's.
+    pub async fn check(&self, address: IpAddr) -> Result<(), Denial> {
+        let is_allowed = self.policy.may_contact(address)
+            && (self.policy.allow_private
+                || !self.own_network.get().await.ok_or(Denial::Busy)?.contains(address));
+        if is_allowed { Ok(()) } else { Err(Denial::Forbidden) }
+    }
+}
+
 /// This host's addresses, its on-link prefixes, its gateways and its public address, at one moment.
-#[derive(Debug, Default)]
-pub(super) struct OwnNetwork {
+#[derive(Debug)]
+struct OwnNetwork {
     prefixes: Vec<IpNet>,
 }
 
 impl OwnNetwork {
-    fn read(data: &Path) -> Self {
+    fn read(data: &Path) -> Option<Self> {
         let mut prefixes = Vec::new();
         for interface in netdev::get_interfaces() {
             prefixes.extend(interface.ip_addrs_with_prefix());
@@ -44,10 +69,12 @@ impl OwnNetwork {
                 prefixes.extend(gateway.ipv6.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
             }
         }
-        if let Some(ip_prefix) = recorded_public_address(data) {
-            prefixes.push(ip_prefix.first_address().into());
+        match files::load::<IpPrefix>(&data.join(FILE), FORMAT) {
+            Ok(Some(ip_prefix)) => prefixes.push(ip_prefix.first_address().into()),
+            Err(error) if error.is_out_of_files() => return None,
+            Ok(None) | Err(_) => {}
         }
-        Self { prefixes }
+        Some(Self { prefixes })
     }
 
     /// An IPv6 address stands for its whole /56: a home is often delegated that much, and an address
@@ -63,7 +90,7 @@ impl OwnNetwork {
 
 /// Reads the [`OwnNetwork`] on demand, since addresses change while a relay runs.
 #[derive(Debug)]
-pub(super) struct OwnNetworkCache {
+struct OwnNetworkCache {
     data: PathBuf,
     last: Mutex<Option<(Instant, Arc<OwnNetwork>)>>,
 }
@@ -81,7 +108,7 @@ impl OwnNetworkCache {
         if last.as_ref().is_none_or(|(read_at, _)| read_at.elapsed() > Self::MAX_AGE) {
             let data = self.data.clone();
             let own =
-                tollgate_runtime::spawn_blocking(move || OwnNetwork::read(&data)).await.ok()?;
+                tollgate_runtime::spawn_blocking(move || OwnNetwork::read(&data)).await.ok()??;
             *last = Some((Instant::now(), Arc::new(own)));
         }
         let (_, own) = last.as_ref()?;

@@ -20,14 +20,14 @@ use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::punch::{
-    Callback, FromRendezvous, PunchRequest, Registration, ToRendezvous, stun,
+    Callback, FromRendezvous, PunchAnswer, PunchRequest, Registration, ToRendezvous, stun,
 };
 use tollgate_transport::wire::{self, Deframer};
 use tollgate_transport::{Denial, poll_drained, tls};
 use tollgate_uplink::Uplink;
 
-use super::LedgerProxy;
 use super::server::{Peer, read_body};
+use super::{AddressGuard, LedgerProxy};
 use crate::Config;
 use crate::budget::Budget;
 use crate::identity::RotatingIdentity;
@@ -44,8 +44,8 @@ const LONGEST_REQUEST: usize = 256;
 /// What a call costs of its connection's rate limit on requests.
 const CALL_COST: f64 = 20.0;
 
-/// A call, the caller's address, and where to send the callee's UDP port.
-type Offer = (PunchRequest, IpAddr, oneshot::Sender<u16>);
+/// A call, the caller's address, and where to send the callee's answer.
+type Offer = (PunchRequest, IpAddr, oneshot::Sender<PunchAnswer>);
 
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
@@ -73,6 +73,7 @@ pub(crate) async fn reflect(identity: Arc<RotatingIdentity>, address: SocketAddr
 /// Serves relays behind NAT, and their callers.
 pub(crate) struct RendezvousService {
     config: Arc<Config>,
+    guard: Arc<AddressGuard>,
     uplink: Uplink,
     ledger: Arc<LedgerProxy>,
     status: watch::Receiver<Status>,
@@ -83,39 +84,37 @@ pub(crate) struct RendezvousService {
 impl RendezvousService {
     pub fn new(
         config: Arc<Config>,
+        guard: Arc<AddressGuard>,
         uplink: Uplink,
         ledger: Arc<LedgerProxy>,
         status: watch::Receiver<Status>,
     ) -> Self {
         let callbacks = ConnectionCap::new(Budget::CALLBACKS);
-        Self { config, uplink, ledger, status, standbys: StandbyTable::default(), callbacks }
+        Self { config, guard, uplink, ledger, status, standbys: StandbyTable::default(), callbacks }
     }
 
-    /// Passes a caller's offer to a relay, and returns that relay's port.
+    /// Passes a caller's offer to a relay, and returns that relay's answer.
     pub(super) async fn call(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
         let call: PunchRequest = admit(peer, body).await?;
         let standby = self.standbys.0.lock().get(&call.relay).cloned();
-        let (answer, port) = oneshot::channel();
+        let (answer, answered) = oneshot::channel();
         let offer = (call, peer.address.to_canonical(), answer);
         let (offers, callers) =
             standby.filter(|(offers, _)| !offers.is_closed()).ok_or(Denial::Refused)?;
         let permit = callers.enter(peer.address);
         offers.try_send(offer).map_err(|_| Denial::Busy)?;
-        let port = permit.during(timeout(TIMEOUT, port)).await.ok_or(Denial::Busy)?;
-        let port = port.map_err(|_| Denial::TimedOut)?;
-        Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
+        let answer = permit.during(timeout(TIMEOUT, answered)).await.ok_or(Denial::Busy)?;
+        let answer = answer.map_err(|_| Denial::TimedOut)?;
+        Ok(codec::encode(&answer.map_err(|_| Denial::Refused)?))
     }
 
     /// Tries the asker's own port, and no other.
     pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
         let (port, server): Callback = admit(peer, body).await?;
         let address = SocketAddr::new(peer.address.to_canonical(), port);
-        let config = &self.config;
-        if !config.exit.may_contact(address.ip()) {
-            return Err(Denial::Forbidden);
-        }
+        self.guard.check(address.ip()).await?;
         let handshake = async {
-            let stream = TcpStream::connect(address, config.source).await.ok()?;
+            let stream = TcpStream::connect(address, self.config.source).await.ok()?;
             tls::connect(stream, server).await.ok()
         };
         let permit = self.callbacks.enter(peer.address);
@@ -148,7 +147,7 @@ impl RendezvousService {
         }
         let mut calls = self.standbys.join(id)?;
 
-        let mut pending = HashMap::<u64, oneshot::Sender<u16>>::new();
+        let mut pending = HashMap::<u64, oneshot::Sender<PunchAnswer>>::new();
         let mut last_number = 0;
         let mut outgoing = Some(FromRendezvous::Ready);
         let mut status = self.status.clone();
@@ -159,9 +158,9 @@ impl RendezvousService {
             }
             outgoing = tokio::select! {
                 message = timeout(IDLE_TIMEOUT, next_message()) => match message.ok()?? {
-                    ToRendezvous::Answer(number, port) => {
+                    ToRendezvous::Answer(number, answer) => {
                         if let Some(caller) = pending.remove(&number) {
-                            let _ = caller.send(port);
+                            let _ = caller.send(answer);
                         }
                         None
                     }

@@ -34,8 +34,10 @@ use super::admission::Slot;
 use super::cover::HANDSHAKE_TIMEOUT;
 use super::meter::Meter;
 use super::resume::ResumeEntry;
-use super::{Admission, Control, Cover, LedgerProxy, Pipes, RendezvousService, Tickets};
-use crate::identity::RotatingIdentity;
+use super::{
+    AddressGuard, Admission, Control, Cover, LedgerProxy, Pipes, RendezvousService, Tickets,
+};
+use crate::identity::{PrefixCertificate, RotatingIdentity};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
@@ -69,6 +71,8 @@ pub(crate) struct Server {
     pub tickets: Tickets,
     /// For connections that come by punched holes.
     pub windows: WindowPool,
+    pub guard: Arc<AddressGuard>,
+    pub certificate: PrefixCertificate,
     pub tasks: Tasks,
     pub services: Services,
 }

@@ -234,19 +234,18 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
         FindRendezvous,
     ));
     let listings = relay.uplink.listings(&request).await.unwrap_or_default();
-    let contacts = listings.iter().map(|listing| &listing.descriptor.unverified().contact);
-    let contacts = contacts.filter(|contact| {
-        contact.via.is_none() && relay.config.exit.may_contact(contact.address.ip())
-    });
-    contacts
-        .take(8)
-        .map(|contact| Rendezvous {
-            address: contact.address,
-            pin: contact.pin,
-            bridge_secret: contact.bridge_secret,
-            disguise: contact.disguise,
-        })
-        .collect()
+    let mut helpers = Vec::new();
+    for listing in &listings {
+        let Contact { address, pin, bridge_secret, disguise, via, .. } =
+            listing.descriptor.unverified().contact;
+        if helpers.len() < 8
+            && via.is_none()
+            && relay.server.guard.check(address.ip()).await.is_ok()
+        {
+            helpers.push(Rendezvous { address, pin, bridge_secret, disguise });
+        }
+    }
+    helpers
 }
 
 /// Whether anyone can connect to this port from outside, if any helper tried.

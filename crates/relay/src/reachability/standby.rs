@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::Rendezvous;
 use tollgate_transport::punch::{
-    FromRendezvous, PunchRequest, PunchSocket, Registration, ToRendezvous,
+    FromRendezvous, PunchAnswer, PunchRequest, PunchSocket, Registration, ToRendezvous,
 };
 use tollgate_transport::wire::{self, Deframer};
 use tollgate_transport::{MessageSender, RelayConnection, TunnelError};
@@ -66,13 +66,12 @@ impl Standby {
                     heard = Instant::now();
                     if let FromRendezvous::Offer(number, call, caller) = message?
                         && call.knows(relay.server.identity.info().bridge_secret)
-                        && relay.config.exit.may_contact(caller)
                     {
                         let picked_up = picked_up.clone();
                         let permit = calls.enter(caller);
                         let host = relay.clone();
                         relay.server.tasks.spawn(async move {
-                            let pick_up = |port| picked_up.try_send(ToRendezvous::Answer(number, port)).ok();
+                            let pick_up = |answer| picked_up.try_send(ToRendezvous::Answer(number, answer)).ok();
                             permit.during(answer(&host, rendezvous, call, caller, pick_up)).await;
                         });
                     }
@@ -101,10 +100,11 @@ async fn answer(
     rendezvous: Rendezvous,
     call: PunchRequest,
     caller: IpAddr,
-    pick_up: impl FnOnce(u16) -> Option<()>,
+    pick_up: impl FnOnce(PunchAnswer) -> Option<()>,
 ) -> Option<()> {
+    relay.server.guard.check(caller).await.ok()?;
     let hole = PunchSocket::open(rendezvous, relay.config.source).await.ok()?;
-    pick_up(hole.port)?;
+    pick_up(PunchAnswer { port: hole.port, prefix: relay.server.certificate.get() })?;
     let identity = relay.server.identity.current();
     let answered = hole.answer(&call, caller, &identity, &relay.server.windows).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;

@@ -13,9 +13,9 @@
 //!
 //! Every datagram is masked, so an observer sees neither STUN nor QUIC.
 //!
-//! Nobody names an address, only a port. The rendezvous relay says where the caller is, and the contact
-//! says where the relay is, so neither can be turned on a third party. A call must prove that the
-//! caller knows the relay's bridge secret, or knowing a rendezvous relay would reveal all who are registered there.
+//! A call must prove that the caller knows the relay's bridge secret, or knowing a rendezvous relay would
+//! reveal all who are registered there. A first hop calls for clients, who may make up both the contact
+//! and its rendezvous, so it takes the care of a [`Forwarder`].
 
 #[allow(clippy::disallowed_types, reason = "quinn hands its controllers its own time")]
 mod congestion;
@@ -31,7 +31,10 @@ use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::net::UdpSocket;
-use tollgate_protocol::{BridgeSecret, Contact, Digest, RelayId, Rendezvous, Signature, Statement};
+use tollgate_protocol::{
+    BridgeSecret, Certified, Contact, Digest, Network, RelayId, Rendezvous, RoutedPrefix,
+    Signature, Statement,
+};
 use tollgate_runtime::net;
 use tollgate_session::wire::Binding;
 
@@ -40,7 +43,7 @@ use crate::io::Transport;
 use crate::monitor::Socket;
 use crate::tls::{ServerInfo, TlsIdentity};
 
-/// The body of a `POST` to [`CALL_PATH`](tollgate_session::wire::CALL_PATH). The answer is the relay's port.
+/// The body of a `POST` to [`CALL_PATH`](tollgate_session::wire::CALL_PATH). It gets a [`PunchAnswer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PunchRequest {
     /// Who is wanted.
@@ -60,13 +63,49 @@ impl PunchRequest {
     }
 }
 
+/// How a relay behind NAT takes a call.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PunchAnswer {
+    /// Its port, as seen from outside.
+    pub port: u16,
+    /// Shows that there is a relay in its IP prefix, if validators have ever said so.
+    pub prefix: Option<Certified<RoutedPrefix>>,
+}
+
+/// What a relay needs to call other relays for its clients.
+///
+/// It sends no datagram to a rendezvous that has not shaken hands as a relay, nor to an address whose
+/// IP prefix is not certified. What next hops can make it buffer comes out of one pool.
+#[derive(Debug)]
+pub struct Forwarder {
+    network: Network,
+    pub(crate) windows: WindowPool,
+}
+
+impl Forwarder {
+    /// For a relay of this network.
+    pub fn new(network: &Network) -> Self {
+        Self { network: network.clone(), windows: WindowPool::default() }
+    }
+
+    /// Whether an answer has a genuine certificate for this address.
+    pub(crate) async fn may_punch(&self, answer: &PunchAnswer, address: IpAddr) -> bool {
+        let Some(prefix) = answer.prefix.clone() else { return false };
+        let network = self.network.clone();
+        let check = move || {
+            *prefix.unverified() == RoutedPrefix::of(address) && prefix.verify(&network).is_ok()
+        };
+        tollgate_runtime::spawn_blocking(check).await.unwrap_or(false)
+    }
+}
+
 /// What a relay says on its stream to [`STANDBY_PATH`](tollgate_session::wire::STANDBY_PATH).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToRendezvous {
     /// First, who it is, with its signature over [`Registration`].
     Register(RelayId, Signature),
-    /// Its port for the call with this number.
-    Answer(u64, u16),
+    /// It takes the call with this number.
+    Answer(u64, PunchAnswer),
     /// Keeps the NAT's mapping alive.
     Ping,
 }
