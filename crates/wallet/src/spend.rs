@@ -1,6 +1,6 @@
 //! Spending notes: set them aside, write that down, and repeat the spend until the ledger answers.
 
-use tollgate_protocol::{Amount, Purpose, Refusal, Spend, Transaction, TxResult};
+use tollgate_protocol::{Amount, Denomination, Purpose, Refusal, Spend, Transaction, TxResult};
 use tollgate_uplink::{Answer, CallError};
 
 use crate::error::WalletError;
@@ -200,9 +200,19 @@ impl Core {
             Err(_) => return,
         };
         record.intents.remove(&first);
+        if intent.purpose == Purpose::Pass {
+            if let TxResult::Pass(_) = answer.result {
+                record.passes.insert(first, answer.proof.clone());
+            }
+            let change = intent.value().saturating_sub(self.uplink.network().params().pass_fee);
+            let change = Denomination::split(change).map(Denomination::value).sum();
+            if change > Amount::ZERO {
+                record.one_time_accounts.insert(first, (change, ChangeTo::Notes));
+            }
+            return;
+        }
         match (&answer.result, answer.result.channel(intent.notes[0].1.purchase_key().into())) {
             (_, Some(channel)) => record.update(first, channel, &answer.proof),
-            (TxResult::Pass { .. }, _) => drop(record.passes.insert(first, answer.proof.clone())),
             (TxResult::Accounts(accounts), _)
                 if intent.purpose != Purpose::Deposit(self.key.id()) =>
             {
