@@ -132,7 +132,7 @@ pub(crate) struct WalletRecord {
     /// Notes that another copy of the wallet may have spent. They are neither counted nor used until
     /// the ledger has said that they are unspent.
     pub unchecked: BTreeMap<KeySlot, Note>,
-    /// Notes whose serial numbers others have seen. They are exchanged, and never buy anything.
+    /// Notes whose serial numbers others have seen, or that are in doubt. They are exchanged, and never buy anything.
     pub shown: BTreeSet<KeySlot>,
     /// Spends whose outcome is not known, under their first note.
     pub intents: BTreeMap<KeySlot, Intent>,
@@ -276,14 +276,6 @@ impl WalletRecord {
     pub fn require_full_recovery(&mut self) {
         self.synced = Generation(0);
         self.behind = true;
-        // Another copy may have paid notes into one of these after this copy had emptied it.
-        for channel in self.channels.values() {
-            if matches!(channel.stage, ChannelStage::Closed) {
-                self.one_time_accounts
-                    .entry(channel.slot)
-                    .or_insert((Amount::ZERO, ChangeTo::Notes));
-            }
-        }
     }
 
     /// The slot of the channel whose change goes to this account.
@@ -360,6 +352,14 @@ impl WalletRecord {
             self.notes.insert(slot, note);
             self.shown.insert(slot);
         }
+    }
+
+    /// Has the oldest note of each size exchanged. Another copy would have spent those first, so a refusal
+    /// shows whether there has been one, where asking about every note would link them all.
+    pub fn doubt_notes(&mut self) {
+        let mut sizes = BTreeSet::new();
+        let oldest = self.notes.iter().filter(|(_, note)| sizes.insert(note.denomination));
+        self.shown.extend(oldest.map(|(slot, _)| *slot));
     }
 
     /// Sets notes aside for one purpose.

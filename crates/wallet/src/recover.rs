@@ -88,6 +88,9 @@ impl Core {
         let mut found = self.find_notes(&next).await?;
         // A slot that this run has come to use meanwhile is no news.
         found.retain(|slot| self.state.lock().record.unchecked.contains_key(slot));
+        if !found.is_empty() {
+            self.state.lock().record.doubt_notes();
+        }
         self.scan_all(found.iter().map(|slot| (slot.generation, slot.chain)).collect()).await
     }
 
@@ -128,10 +131,11 @@ impl Core {
         let known: Vec<_> = {
             let record = &mut self.state.lock().record;
             record.unchecked.append(&mut record.notes);
-            let live = record
-                .channels
-                .values()
-                .filter(|channel| !matches!(channel.stage, ChannelStage::Closed));
+            // Another copy may have paid notes into a closed one's account after this one had emptied it.
+            let live = record.channels.values().filter(|channel| {
+                !matches!(channel.stage, ChannelStage::Closed)
+                    || params.generation(channel.terms.expires) >= since
+            });
             live.map(|channel| channel.slot)
                 .chain(record.one_time_accounts.keys().copied())
                 .collect()

@@ -121,7 +121,7 @@ pub(crate) fn round_up(
 /// The notes to pay back into the account, where credit can be sent and never expires.
 ///
 /// They bring what is held down to twice the stock, which [`restock`] never exceeds. The largest go
-/// first, so that the sum is a round one.
+/// first, so that the sum is a round one, and of one size the oldest, as in every spend.
 pub(crate) fn surplus(
     held: &[(KeySlot, Denomination)],
     expected: &BTreeMap<ChannelSize, usize>,
@@ -130,7 +130,7 @@ pub(crate) fn surplus(
     let mut worth: u64 = held.iter().map(|(_, denomination)| denomination.value().0).sum();
     let levels_before = levels(held, expected);
     let mut kept = held.to_vec();
-    kept.sort_by_key(|&(slot, denomination)| (denomination, slot));
+    kept.sort_by_key(|&(slot, denomination)| (denomination, std::cmp::Reverse(slot)));
     let mut spare = Vec::new();
     for place in (0..kept.len()).rev() {
         if stock == 0 || worth <= 2 * stock || spare.len() == Spend::MAX_NOTES {

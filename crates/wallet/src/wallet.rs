@@ -87,7 +87,8 @@ impl Wallet {
         uplink: Uplink,
         account_uplink: Uplink,
     ) -> Result<Self, WalletError> {
-        let (store, record) = Store::open(folder, uplink.network(), key.id())?;
+        let (store, mut record) = Store::open(folder, uplink.network(), key.id())?;
+        record.doubt_notes();
         let generation = record.cursors.last_key_value().map(|((generation, _), _)| *generation);
         let core = Arc::new(Core {
             key,
