@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tollgate_wallet::Wallet;
+use tollgate_wallet::{Balance, Wallet};
 
 /// How long to wait for a ledger that takes nothing in. A prober's large stock takes many deposits.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -12,10 +12,10 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub async fn sweep_notes(wallet: &Wallet) {
     let mut sweeping = std::pin::pin!(wallet.sweep_to_accounts());
     loop {
-        let before = wallet.balance().returning;
+        let before = wallet.balance();
         match timeout(TIMEOUT, &mut sweeping).await {
             Ok(Ok(())) => return,
-            Err(_) if wallet.balance().returning > before => {}
+            Err(_) if Balance { channels: before.channels, ..wallet.balance() } != before => {}
             _ => break,
         }
     }

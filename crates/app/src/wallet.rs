@@ -530,6 +530,8 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
         outcome => Ok(outcome),
     };
     retry("Looking for notes, channels and change", catch_up).await??;
+    // The client may not be started for a long time.
+    crate::sweep::sweep_notes(&wallet).await;
     wallet.stop().await?;
     owner.balance(Some(&config.data)).await
 }

@@ -8,6 +8,9 @@
 //!
 //! Those records are paid for by the fee on a transfer. Each account may be emptied by one transfer
 //! for free, which whatever funded it has paid for; a free transfer does not pass that right on.
+//!
+//! A deposit has no fee, since wallets exchange notes that way. So an account that only deposits have
+//! funded pays a transfer's fee if it lies untouched for a generation with less than [`Params::KEPT_FREE`].
 
 use tollgate_protocol::{
     AccountId, AccountTx, Amount, Denomination, Digest, Epoch, Generation, Params, Refusal,
@@ -30,6 +33,7 @@ state! {
         balance: Amount,
         next_nonce: u64,
         may_empty_for_free: bool,
+        is_paid_for: bool,
     }
 }
 
@@ -75,15 +79,14 @@ impl Accounts {
         self.accounts.get(&id).map_or(0, |account| account.next_nonce)
     }
 
-    /// Adds to a balance.
+    /// Adds to a balance, for a reason that has cost somebody a fee or a stake.
     pub fn credit(&mut self, now: Now, id: AccountId, amount: Amount) {
-        if amount > Amount::ZERO {
-            self.total += amount;
-            self.update(now, id, |account| {
-                account.balance += amount;
-                account.may_empty_for_free = true;
-            });
-        }
+        self.add(now, id, amount, true);
+    }
+
+    /// Adds the worth of notes to a balance.
+    pub fn deposit(&mut self, now: Now, id: AccountId, amount: Amount) {
+        self.add(now, id, amount, false);
     }
 
     /// Moves credit to another account, and returns the fee that the sender paid on top.
@@ -96,11 +99,16 @@ impl Accounts {
     ) -> Result<Amount, Refusal> {
         let is_free = |sender: &Account| sender.may_empty_for_free && sender.balance == amount;
         if self.accounts.get(&from).is_some_and(is_free) {
+            let mut is_paid_for = false;
             self.update(now, from, |sender| {
+                is_paid_for = std::mem::take(&mut sender.is_paid_for);
                 sender.balance = Amount::ZERO;
                 sender.may_empty_for_free = false;
             });
-            self.update(now, to, |payee| payee.balance += amount);
+            self.update(now, to, |payee| {
+                payee.balance += amount;
+                payee.is_paid_for |= is_paid_for;
+            });
             return Ok(Amount::ZERO);
         }
         let fee = now.params.transfer_fee();
@@ -145,23 +153,44 @@ impl Accounts {
     }
 
     /// Forgets so many of the accounts and of the account transactions that are due once an epoch has settled, and
-    /// returns the dust that was left in them.
-    pub fn expire(&mut self, settled: Epoch, most: usize) -> Amount {
+    /// returns the dust that was left in them. One that was never paid for is charged instead, and that is returned too.
+    pub fn expire(&mut self, now: Now, settled: Epoch, most: usize) -> Amount {
         for _ in 0..most {
             if self.executed.pop_due(settled).is_none() {
                 break;
             }
         }
-        let forgotten = std::iter::from_fn(|| self.accounts.pop_due(settled)).take(most);
-        let dust = forgotten.map(|account| account.balance).sum();
-        self.total -= dust;
-        dust
+        let mut taken = Amount::ZERO;
+        for _ in 0..most {
+            let Some(mut account) = self.accounts.pop_due(settled) else { break };
+            let is_dust = account.balance < Denomination::SMALLEST.value();
+            let fee = if is_dust { account.balance } else { now.params.transfer_fee() };
+            taken += fee.min(account.balance);
+            account.balance = account.balance.saturating_sub(fee);
+            account.is_paid_for = true;
+            if account.balance > Amount::ZERO {
+                self.accounts.insert(account.deadline(now), account);
+            }
+        }
+        self.total -= taken;
+        taken
     }
 
     /// Builds the indexes.
     pub fn build_index(&self) {
         self.accounts.build_index();
         self.executed.build_index();
+    }
+
+    fn add(&mut self, now: Now, id: AccountId, amount: Amount, is_paid_for: bool) {
+        if amount > Amount::ZERO {
+            self.total += amount;
+            self.update(now, id, |account| {
+                account.balance += amount;
+                account.may_empty_for_free = true;
+                account.is_paid_for |= is_paid_for;
+            });
+        }
     }
 
     fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
@@ -171,8 +200,13 @@ impl Accounts {
             let deadline = account.deadline(now);
             self.accounts.set_deadline(place, deadline);
         } else {
-            let mut account =
-                Account { id, balance: Amount::ZERO, next_nonce: 0, may_empty_for_free: false };
+            let mut account = Account {
+                id,
+                balance: Amount::ZERO,
+                next_nonce: 0,
+                may_empty_for_free: false,
+                is_paid_for: false,
+            };
             change(&mut account);
             self.accounts.insert(account.deadline(now), account);
         }
@@ -187,6 +221,9 @@ impl Account {
                 let note = Denomination::SMALLEST.value();
                 let share = params.generation_epochs.saturating_mul(2 * dust.0) / note.0;
                 transactions_expire.plus(share).into()
+            }
+            small if small < Params::KEPT_FREE && !self.is_paid_for => {
+                transactions_expire.plus(params.generation_epochs).into()
             }
             _ => Deadline::NEVER,
         }

@@ -204,7 +204,7 @@ impl BlockRun<'_> {
             Purpose::Deposit(account) => {
                 if !repeat(self.state) {
                     let worth = self.redeem(notes, purpose, Amount::ZERO)?;
-                    self.state.accounts.credit(self.now, account, worth);
+                    self.state.accounts.deposit(self.now, account, worth);
                 }
                 Ok(TxResult::Accounts(vec![self.state.account(account)]))
             }

@@ -92,6 +92,6 @@ impl BlockRun<'_> {
             let Some(change) = channels.expire(earnings, settled) else { break };
             self.refund(change);
         }
-        self.state.burned += self.state.accounts.expire(settled, AT_ONCE);
+        self.state.burned += self.state.accounts.expire(self.now, settled, AT_ONCE);
     }
 }

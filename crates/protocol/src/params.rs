@@ -56,6 +56,9 @@ document! {
 }
 
 impl Params {
+    /// The least that an account must hold to be kept for nothing, if no fee was paid to open it.
+    pub const KEPT_FREE: Amount = Amount(64 << 20);
+
     /// The usual rules for epochs of this length. The comments assume ten minutes.
     pub fn for_epoch_ms(epoch_ms: u64) -> Self {
         const DAY: u64 = 144;

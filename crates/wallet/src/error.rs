@@ -22,6 +22,8 @@ pub enum WalletError {
     SmallGift { left: Amount },
     #[error("another copy of this wallet keeps spending its notes; give each device its own")]
     Contested,
+    #[error("the wallet has been stopped")]
+    Stopped,
     #[error("the data folder belongs to another key or network; choose another folder")]
     ForeignFolder,
     #[error(transparent)]

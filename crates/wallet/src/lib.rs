@@ -24,6 +24,7 @@ mod gift;
 mod invitation;
 mod link;
 mod maintenance;
+mod park;
 mod pass;
 mod phrase;
 mod record;

@@ -143,6 +143,7 @@ impl Maintenance<'_> {
         // An empty one-time account may have shown that the record is behind.
         carry_on(core.catch_up().await)?;
         carry_on(core.exchange_unusable().await)?;
+        carry_on(core.place_markers().await)?;
         carry_on(self.restock().await)?;
         carry_on(self.return_surplus().await)?;
         carry_on(self.renew(epoch, current).await)?;

@@ -60,6 +60,25 @@ pub(crate) struct KeySlot {
 }
 
 impl KeySlot {
+    /// How far a recovery searches a void generation that has no [marker](crate::park).
+    const UNMARKED_REACH: u32 = 1024;
+    const MARKERS: u32 = 16;
+
+    /// A generation's markers, at the far end of its change chain. Each says to search twice as far as the last.
+    pub fn markers(generation: Generation) -> impl Iterator<Item = Self> {
+        (0..Self::MARKERS).map(move |rank| Self {
+            generation,
+            chain: KeyChain::Change,
+            index: u32::MAX - rank,
+        })
+    }
+
+    /// If this is a marker, how many slots of each chain it says to search.
+    pub fn reach(&self) -> Option<u32> {
+        let rank = u32::MAX - self.index;
+        (rank < Self::MARKERS).then(|| (2 * Self::UNMARKED_REACH) << rank)
+    }
+
     /// This slot, and those after it in its sequence.
     pub fn onwards(self) -> impl Iterator<Item = Self> {
         (self.index..).map(move |index| Self { index, ..self })
@@ -276,6 +295,37 @@ impl WalletRecord {
     pub fn require_full_recovery(&mut self) {
         self.synced = Generation(0);
         self.behind = true;
+    }
+
+    /// Whether only the ledger can say what this record holds.
+    pub fn needs_checking(&self) -> bool {
+        self.behind || !self.unchecked.is_empty()
+    }
+
+    /// The marker that covers twice the slots that a generation has used, unless that takes none.
+    pub fn needed_marker(&self, generation: Generation) -> Option<KeySlot> {
+        let used = KeyChain::BOTH.map(|chain| self.cursor(generation, chain).index);
+        let needed = used.into_iter().max()?.saturating_mul(2);
+        let marker = KeySlot::markers(generation).find(|marker| marker.reach() >= Some(needed));
+        marker.filter(|_| needed > KeySlot::UNMARKED_REACH)
+    }
+
+    /// How far a generation's markers say to search, if any holds credit.
+    pub fn reach_of(&self, generation: Generation) -> Option<u32> {
+        let is_funded = |marker: &KeySlot| {
+            self.one_time_accounts.get(marker).is_some_and(|(amount, _)| *amount > Amount::ZERO)
+        };
+        KeySlot::markers(generation).filter(is_funded).last()?.reach()
+    }
+
+    /// Whether any slot of a generation has credit, besides its markers.
+    pub fn holds_any_of(&self, generation: Generation) -> bool {
+        let is_open = |channel: &&Channel| !matches!(channel.stage, ChannelStage::Closed);
+        let channels = self.channels.values().filter(is_open).map(|channel| &channel.slot);
+        let accounts = self.one_time_accounts.keys().filter(|slot| slot.reach().is_none());
+        let mut slots =
+            channels.chain(accounts).chain(self.notes.keys()).chain(self.intents.keys());
+        slots.any(|slot| slot.generation == generation)
     }
 
     /// The slot of the channel whose change goes to this account.

@@ -156,6 +156,15 @@ impl Core {
                 record.confirm(slot);
             }
         }
+        let may_be_marked = |generation: &Generation| {
+            !generation.is_redeemable_in(current, params)
+                || self.state.lock().record.needed_marker(*generation).is_some()
+        };
+        let marked = (since.0..=current.0).map(Generation).filter(may_be_marked);
+        let markers: Vec<_> = marked.flat_map(KeySlot::markers).collect();
+        for markers in markers.chunks(Transaction::MAX_ITEMS) {
+            self.trace(markers).await?;
+        }
         for generation in since.0..current.0.saturating_sub(params.redeem_generations) {
             for chain in KeyChain::BOTH {
                 self.trace_void(Generation(generation), chain).await?;
@@ -205,12 +214,15 @@ impl Core {
         Ok(slots.iter().zip(spent).filter(|(_, spent)| *spent).map(|(slot, _)| *slot).collect())
     }
 
-    /// The mint has forgotten a void generation, so only what it left behind shows how far it went.
+    /// The mint has forgotten a void generation, so only its marker and what it left behind show how far it went.
     async fn trace_void(&self, generation: Generation, chain: KeyChain) -> Result<(), WalletError> {
+        let reach = self.state.lock().record.reach_of(generation).unwrap_or(0) as usize;
         let mut slots = KeySlot { generation, chain, index: 0 }.onwards();
+        let mut searched = 0;
         loop {
             let window: Vec<_> = slots.by_ref().take(Transaction::MAX_ITEMS).collect();
-            if !self.trace(&window).await? {
+            searched += window.len();
+            if !self.trace(&window).await? && searched >= reach {
                 return Ok(());
             }
         }

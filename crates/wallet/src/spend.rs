@@ -1,6 +1,8 @@
 //! Spending notes: set them aside, write that down, and repeat the spend until the ledger answers.
 
-use tollgate_protocol::{Amount, Denomination, Purpose, Refusal, Spend, Transaction, TxResult};
+use tollgate_protocol::{
+    AccountId, Amount, Denomination, Purpose, Refusal, Spend, Transaction, TxResult,
+};
 use tollgate_uplink::{Answer, CallError};
 
 use crate::error::WalletError;
@@ -81,15 +83,24 @@ impl Core {
         choose: impl FnOnce(&State) -> Vec<KeySlot>,
         destination: ChangeTo,
     ) -> Result<Option<Reservation<'_>>, WalletError> {
+        let account = |first| match destination {
+            ChangeTo::Notes => self.key_of(first).id(),
+            ChangeTo::Account => self.key.id(),
+        };
+        self.deposit_into(choose, account).await
+    }
+
+    /// The same, into the account that follows from the first note.
+    pub(crate) async fn deposit_into(
+        &self,
+        choose: impl FnOnce(&State) -> Vec<KeySlot>,
+        account: impl FnOnce(KeySlot) -> AccountId,
+    ) -> Result<Option<Reservation<'_>>, WalletError> {
         let (reservation, intent) = {
             let mut state = self.state.lock();
             let slots = choose(&state);
             let Some(&first) = slots.first() else { return Ok(None) };
-            let account = match destination {
-                ChangeTo::Notes => self.key_of(first).id(),
-                ChangeTo::Account => self.key.id(),
-            };
-            let intent = state.record.intend(&slots, Purpose::Deposit(account));
+            let intent = state.record.intend(&slots, Purpose::Deposit(account(first)));
             (self.reserve(&mut state, vec![first]), intent)
         };
         self.conclude(&intent).await?;
@@ -133,8 +144,12 @@ impl Core {
                 .filter(|intent| !state.busy.contains(&intent.first()));
             idle.cloned().collect()
         };
+        self.conclude_all(abandoned).await
+    }
+
+    pub(crate) async fn conclude_all(&self, intents: Vec<Intent>) -> Result<(), WalletError> {
         let mut outcome = Ok(());
-        for intent in abandoned {
+        for intent in intents {
             match self.conclude(&intent).await {
                 Ok(_) | Err(WalletError::Ledger(CallError::Refused(_))) => {}
                 Err(error) if error.is_outage() => return Err(error),
@@ -216,7 +231,11 @@ impl Core {
             (TxResult::Accounts(accounts), _)
                 if intent.purpose != Purpose::Deposit(self.key.id()) =>
             {
-                let payee = intent.payee().and_then(|account| record.slot_of(account));
+                let payee = intent.payee().filter(|account| *account != self.key_of(first).id());
+                let generations = record.cursors.keys().rev().map(|(generation, _)| *generation);
+                let payee = payee.and_then(|account| {
+                    record.slot_of(account).or_else(|| self.marker_of(account, generations))
+                });
                 let payee = payee.unwrap_or(first);
                 record.one_time_accounts.insert(payee, (intent.value(), ChangeTo::Notes));
                 record.set_one_time_balance(

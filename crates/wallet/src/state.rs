@@ -9,12 +9,12 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, Denomination, Epoch, Generation,
-    SecretKey, Spend,
+    SecretKey, Spend, Transaction,
 };
 use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
-use crate::record::{ChangeTo, KeySlot, WalletRecord};
+use crate::record::{ChangeTo, KeyChain, KeySlot, WalletRecord};
 use crate::size::ChannelSize;
 use crate::store::Store;
 
@@ -64,6 +64,8 @@ pub(crate) struct State {
     pub own_nonce: Option<u64>,
     /// Reasons to look for another copy's work since the last look: the start, and each use of the account.
     pub signs: u32,
+    /// Withdrawals that were sent and may yet run, under their first slot.
+    pub unanswered: BTreeMap<KeySlot, Transaction>,
 }
 
 impl State {
@@ -103,6 +105,26 @@ impl State {
 
     pub fn is_stale(&self, slot: &KeySlot) -> bool {
         self.generation.is_some_and(|now| slot.generation < now && !slot.generation.is_live_in(now))
+    }
+
+    /// The markers that a recovery would need, and that hold nothing yet.
+    pub fn missing_markers(&self) -> Vec<KeySlot> {
+        let record = &self.record;
+        let generations: BTreeSet<_> = record.cursors.keys().map(|key| key.0).collect();
+        let needed = generations.into_iter().filter_map(|it| record.needed_marker(it));
+        let is_missing = |marker: &KeySlot| {
+            record.holds_any_of(marker.generation)
+                && record.reach_of(marker.generation) < marker.reach()
+        };
+        needed.filter(is_missing).collect()
+    }
+
+    /// Whether a one-time account is a marker that must not be emptied yet.
+    pub fn is_pinned(&self, slot: &KeySlot) -> bool {
+        let is_live = self.generation.is_none_or(|now| slot.generation.is_live_in(now));
+        slot.reach().is_some()
+            && slot.reach() == self.record.reach_of(slot.generation)
+            && (is_live || self.record.behind || self.record.holds_any_of(slot.generation))
     }
 
     pub fn enter(&mut self, generation: Generation) {
@@ -166,6 +188,14 @@ impl Core {
     /// The way to the ledger for this account's business.
     pub fn uplink_of(&self, account: AccountId) -> &Uplink {
         if account == self.key.id() { &self.account_uplink } else { &self.uplink }
+    }
+
+    /// The way to the ledger for this chain's notes.
+    pub fn uplink_for(&self, chain: KeyChain) -> &Uplink {
+        match chain {
+            KeyChain::Account => &self.account_uplink,
+            KeyChain::Change => &self.uplink,
+        }
     }
 
     pub fn reserve(&self, state: &mut State, slots: Vec<KeySlot>) -> Reservation<'_> {

@@ -12,8 +12,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId,
-    SecretKey, Spend,
+    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId, SecretKey,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::Uplink;
@@ -105,6 +104,7 @@ impl Wallet {
                 reading: None,
                 own_nonce: None,
                 signs: 1,
+                unanswered: BTreeMap::new(),
             }),
             account_lock: tokio::sync::Mutex::new(()),
             gift_lock: tokio::sync::Mutex::new(()),
@@ -346,11 +346,7 @@ impl Wallet {
     /// Ends the background task, and leaves the notes in one-time accounts, where they cannot expire.
     /// For before a long absence: the wallet takes them out again when it is next opened.
     pub async fn sweep_to_accounts(&self) -> Result<(), WalletError> {
-        self.core.stop.cancel();
-        let some =
-            |state: &State| state.record.notes.keys().take(Spend::MAX_NOTES).copied().collect();
-        while self.core.deposit(some, ChangeTo::Notes).await?.is_some() {}
-        Ok(())
+        self.core.park().await
     }
 
     /// Ends the background task and saves the newest totals. Without it nothing is lost but time.

@@ -94,9 +94,8 @@ impl Core {
     /// Takes in whichever of these notes have been paid for, and returns their slots.
     pub(crate) async fn find_notes(&self, slots: &[KeySlot]) -> Result<Vec<KeySlot>, WalletError> {
         let mut found = Vec::new();
-        for (chain, uplink) in
-            [(KeyChain::Account, &self.account_uplink), (KeyChain::Change, &self.uplink)]
-        {
+        for chain in KeyChain::BOTH {
+            let uplink = self.uplink_for(chain);
             let slots: Vec<_> = slots.iter().filter(|slot| slot.chain == chain).copied().collect();
             for slots in slots.chunks(GAP_LIMIT) {
                 let notes = self.ask_mint(uplink, slots).await?;
@@ -143,8 +142,11 @@ impl Core {
         let _guard = self.sweep_lock.lock().await;
         let reservation = {
             let mut state = self.state.lock();
-            let idle =
-                state.record.one_time_accounts.keys().filter(|slot| !state.busy.contains(slot));
+            let idle = state
+                .record
+                .one_time_accounts
+                .keys()
+                .filter(|slot| !state.busy.contains(slot) && !state.is_pinned(slot));
             let idle = idle.copied().collect();
             self.reserve(&mut state, idle)
         };
@@ -191,6 +193,9 @@ impl Core {
         sizes: &[Denomination],
     ) -> Result<Amount, WalletError> {
         let _permit = self.withdrawals.acquire().await;
+        if self.stop.is_cancelled() {
+            return Err(WalletError::Stopped);
+        }
         let network = self.uplink.network().id();
         let params = self.uplink.network().params();
         let generation = params.generation(epoch);
@@ -214,7 +219,17 @@ impl Core {
         let next_generation = Epoch((generation.0 + 1).saturating_mul(params.generation_epochs));
         let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS).min(next_generation);
         let order = AccountTx { nonce, valid_through, action: Action::Withdraw(requests) };
+        let first = reservation.slots[0];
+        {
+            let State { record, unanswered, .. } = &mut *self.state.lock();
+            unanswered.retain(|slot, _| record.blinded_notes.contains_key(slot));
+            unanswered
+                .insert(first, Transaction::Account(Signed::new(network, key, order.clone())));
+        }
         let outcome = self.order(key, order).await;
+        if matches!(outcome, Ok(_) | Err(CallError::Refused(_))) {
+            self.state.lock().unanswered.remove(&first);
+        }
         let account = {
             let record = &mut self.state.lock().record;
             for (slot, size) in reservation.slots.iter().zip(sizes) {

@@ -1,0 +1,13 @@
+# K12: Accounts that validators keep for ever cost nothing
+
+**Fixed.**
+
+- **How it showed.** 255 accounts were kept for three generations, and cost nothing. 850 GB of credit, all refundable, would take 1 GB of every validator's
+  memory.
+- **Cause.** A deposit has no fee, an account of 64 KiB never expires, and emptying it is free.
+- **Fix.** An account records whether a fee was paid to open it, and a free transfer takes that along. One that was not paid for, and lies untouched for a
+  generation with under 64 MiB, is charged a transfer's fee, and is forgotten if that empties it. A fee on the deposit itself would have fallen on every
+  exchange of a small note. What is still free is bounded by a generation's deposits, as dust is, or takes 1,024 times the credit.
+- **Tests.** `accounts_that_validators_keep_for_ever_are_paid_for`.
+- **Cost.** A wallet that parks under 64 MiB and stays off for over a week pays 1 MiB. Snapshots have one more byte for each account, and a new header.
+- **Tries at breaking it.** None yet.
