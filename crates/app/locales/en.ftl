@@ -35,6 +35,7 @@ locked-advice = To make changes, open the link that Tollgate printed when it sta
 ## The main page
 
 credit-left = Credit left
+credit-unknown = not known until the network has answered
 credit-carries = carries about { $bytes } at the present price
 spent = Spent lately
 spent-fees = and { $fees } in fees for new channels

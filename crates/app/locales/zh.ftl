@@ -31,6 +31,7 @@ locked = 此页面为只读。
 locked-advice = 如需更改，请打开 Tollgate 启动时显示的链接。
 
 credit-left = 剩余额度
+credit-unknown = 网络响应后才能确定
 credit-carries = 按当前价格约可传输 { $bytes }
 spent = 近期用量
 spent-fees = 另有新通道手续费 { $fees }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
@@ -16,6 +16,7 @@ use tollgate_wallet::{Invitation, Wallet};
 use crate::folder::{FILE, Home};
 use crate::output::Output;
 use crate::site::{Join, Server};
+use crate::status::UNKNOWN_CREDIT;
 use crate::sweep::sweep_notes;
 use crate::wallet;
 
@@ -156,11 +157,14 @@ async fn join_by_page(server: &mut Server, config: &Config) -> (Arc<Client>, Inv
     loop {
         let Join { invitation, key, outcome } = server.next_join().await;
         let attempt = async {
+            let config = Config { invite: Some(invitation.clone()), ..config.clone() };
             if let Some(key) = &key {
+                if files::read_key(&config.key).is_ok_and(|old| old.public() != key.public()) {
+                    Client::set_unused_key_aside(&config).await?;
+                }
                 wallet::install_key(key, &config.key)?;
                 Wallet::restore_later(&config.data)?;
             }
-            let config = Config { invite: Some(invitation.clone()), ..config.clone() };
             anyhow::Ok(Arc::new(Client::start(config).await?))
         };
         match attempt.await {
@@ -199,8 +203,15 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) {
     let Addresses { socks, http } = client.addresses();
     let api = server.map(|server| server.address);
     let page = server.map(Server::link);
-    let mut lines =
-        vec![format!("Connected, with {} of credit.", client.wallet().balance().total())];
+    // A wallet takes a few seconds to ask about its channels, and longer in an outage.
+    let deadline = Instant::now() + Duration::from_secs(6);
+    while !output.json && client.wallet().known_balance().is_none() && Instant::now() < deadline {
+        sleep(Duration::from_millis(20)).await;
+    }
+    let mut lines = vec![match client.wallet().known_balance() {
+        Some(balance) => format!("Connected, with {} of credit.", balance.total()),
+        None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
+    }];
     lines.extend(socks.map(|address| {
         format!("  SOCKS5 proxy  {address}   curl --socks5-hostname {address} https://example.org")
     }));

@@ -29,6 +29,9 @@ pub struct Arguments {
     api: Option<SocketAddr>,
 }
 
+/// Said in place of a balance that may be wrong.
+pub(crate) const UNKNOWN_CREDIT: &str = "not known until the ledger has answered";
+
 /// What is shown of a client's `/v1/status`.
 #[derive(Deserialize)]
 struct ClientStatus {
@@ -36,7 +39,7 @@ struct ClientStatus {
     ready: bool,
     trouble: Option<String>,
     upgrade: Option<UpgradeNotice>,
-    balance: BTreeMap<String, Amount>,
+    balance: Option<BTreeMap<String, Amount>>,
     paths: Vec<Value>,
     known_relays: usize,
     connections: u64,
@@ -59,6 +62,9 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
     let value: Value = ask(api, "/v1/status").await.with_context(absent)?;
     let status = ClientStatus::deserialize(&value).with_context(absent)?;
     let ClientStatus { known_relays, connections, failed_connections, .. } = status;
+    let sum =
+        |parts: BTreeMap<_, _>| parts.into_values().fold(Amount::ZERO, Amount::saturating_add);
+    let credit = status.balance.map(sum);
     let mut text = format!(
         "state        {}\n\
          credit       {}\n\
@@ -66,7 +72,7 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
          paths        {} (relays known: {known_relays})\n\
          connections  {connections} since starting, of which {failed_connections} failed",
         if status.ready { "connected" } else { "not connected" },
-        status.balance.into_values().fold(Amount::ZERO, Amount::saturating_add),
+        credit.map_or(UNKNOWN_CREDIT.into(), |credit| credit.to_string()),
         status.account.to_bech32m(),
         status.paths.len(),
     );
@@ -86,8 +92,12 @@ pub async fn ask<T: DeserializeOwned>(api: SocketAddr, path: &str) -> anyhow::Re
     let fetch = async {
         let response = client.get(format!("http://{api}{path}").parse()?).await;
         let response = response.map_err(|error| anyhow!("{}", anyhow!(error).root_cause()))?;
-        anyhow::ensure!(response.status().is_success(), "it answered {}", response.status());
-        Ok(serde_json::from_slice(&response.into_body().collect().await?.to_bytes())?)
+        let code = response.status();
+        let value = serde_json::from_slice(&response.into_body().collect().await?.to_bytes());
+        // A client that has not caught up says so, and gives all but its balance.
+        let is_partial = code.as_u16() == 503 && value.is_ok();
+        anyhow::ensure!(code.is_success() || is_partial, "it answered {code}");
+        Ok(value?)
     };
     tokio::time::timeout(TIMEOUT, fetch).await?
 }

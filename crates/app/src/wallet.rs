@@ -312,7 +312,23 @@ impl Owner {
     /// `data` is the client's folder, whose book has the notes and channels.
     async fn balance(&self, data: Option<&Path>) -> anyhow::Result<()> {
         let id: AccountId = self.key.id();
+        let is_current = async || match data {
+            Some(data) => match Wallet::is_saved_current(&self.key, data, self.uplink()).await {
+                Err(WalletError::Ledger(error)) => Err(error),
+                outcome => Ok(outcome),
+            },
+            None => Ok(Ok(true)),
+        };
+        let is_current = retry("Checking the wallet's file", is_current).await??;
         let account = retry("Reading the account", || self.uplink().account(id)).await?;
+        ensure!(
+            is_current,
+            "the balance is not known yet, since this folder's data is behind the ledger; a client that is \
+             running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
+             besides any notes and channels",
+            id.to_bech32m(),
+            account.balance
+        );
         let balance = match data {
             Some(data) => Wallet::saved_balance(data, account.balance)?,
             None => Balance { account: account.balance, ..Balance::default() },

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{AccountId, Endpoint, Network, SecretKey};
+use tollgate_protocol::{AccountId, AccountState, Amount, Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_transport::TunnelOptions;
@@ -67,6 +67,25 @@ impl Client {
         hooks: Hooks,
     ) -> Result<Self, StartError> {
         Self::launch(config, Some(key), network, hooks).await
+    }
+
+    /// Sets aside the key that a failed join left, so that a seed phrase can be given. It does nothing if
+    /// the client has ever joined, or unless the ledger shows that the key owns nothing.
+    pub async fn set_unused_key_aside(config: &Config) -> Result<(), StartError> {
+        let key = files::read_key(&config.key)?;
+        if Access::has_joined(&config.data) {
+            return Ok(());
+        }
+        let access = Access::find(config, None, None).await?;
+        let account = access.bank().account(key.id()).await.map_err(WalletError::from)?;
+        if account == AccountState::default()
+            && Wallet::is_saved_current(&key, &config.data, access.bank()).await?
+            && Wallet::saved_balance(&config.data, Amount::ZERO)?.total() == Amount::ZERO
+        {
+            Wallet::remove_saved(&config.data)?;
+            set_key_aside(&config.key, key.id())?;
+        }
+        Ok(())
     }
 
     async fn launch(

@@ -24,8 +24,8 @@ pub struct Status {
     pub is_out_of_credit: bool,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
-    /// Its credit.
-    pub balance: Balance,
+    /// Its credit, once its wallet has caught up with the ledger.
+    pub balance: Option<Balance>,
     /// Its paths, the one that a new site would get first.
     pub paths: Vec<PathStatus>,
     /// How many relays it knows.

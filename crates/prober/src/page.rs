@@ -84,7 +84,7 @@ fn notices(prober: &ProberState, view: &View) -> Markup {
 fn summary(prober: &ProberState, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     let stake = bond(view).map_or(Amount::ZERO, |bond| bond.stake);
-    let wallet = prober.wallet.balance();
+    let wallet = prober.wallet.known_balance();
     let earned = bond(view).map_or(Amount::ZERO, |bond| bond.earned);
     let stake_remark = match bond(view).and_then(|bond| bond.returns) {
         Some(epoch) => html! { "returns on " (start(prober, epoch)) },
@@ -104,11 +104,14 @@ fn summary(prober: &ProberState, view: &View) -> Markup {
         ),
         ("Stake", figure("stake", stake, stake.0), stake_remark),
         ("Earned", figure("earned", earned, earned.0), html! { "counts as stake until collected" }),
-        (
-            "Credit",
-            figure("credit", wallet.free(), wallet.free().0),
-            html! { "and " (wallet.channels.saturating_add(wallet.returning)) " in channels" },
-        ),
+        match wallet {
+            Some(wallet) => (
+                "Credit",
+                figure("credit", wallet.free(), wallet.free().0),
+                html! { "and " (wallet.channels.saturating_add(wallet.returning)) " in channels" },
+            ),
+            None => ("Credit", text("…"), text("not known until the ledger has answered")),
+        },
     ])
 }
 

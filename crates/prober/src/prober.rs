@@ -140,6 +140,8 @@ impl ProberState {
             self.status.set_problem(Some(error.to_string()));
             backoff.pause().await;
         }
+        // The wallet may have read the account before the stake was sent to it.
+        self.wallet.refresh_later();
         // Only the ledger knows which channels a lost disk had.
         while let Err(error) = self.wallet.catch_up().await {
             self.status.set_problem(Some(error.to_string()));

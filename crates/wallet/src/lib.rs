@@ -21,6 +21,7 @@
 
 mod error;
 mod gift;
+mod inspect;
 mod invitation;
 mod link;
 mod maintenance;

@@ -1,7 +1,7 @@
 //! The wallet's background task. Nothing that it does is urgent, so it does each thing at a random
 //! moment, which keeps one act from being linked to another by its time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -31,6 +31,7 @@ pub(crate) async fn run(core: Arc<Core>) {
         core: &core,
         epoch,
         checks: BTreeMap::new(),
+        unread: BTreeSet::new(),
         restock: None,
         renew: None,
         return_surplus: None,
@@ -43,6 +44,7 @@ pub(crate) async fn run(core: Arc<Core>) {
             let check =
                 Check { due: Instant::now() + within(RETRY), pause: maintenance.first_pause() };
             maintenance.checks.insert(channel.terms.id, check);
+            maintenance.unread.insert(channel.terms.id);
         }
     }
     let jobs = async {
@@ -77,6 +79,8 @@ struct Maintenance<'a> {
     core: &'a Core,
     epoch: Duration,
     checks: BTreeMap<ChannelId, Check>,
+    /// The channels from before the start that have not been asked about since.
+    unread: BTreeSet<ChannelId>,
     restock: Option<Instant>,
     renew: Option<Instant>,
     return_surplus: Option<Instant>,
@@ -108,18 +112,9 @@ impl Maintenance<'_> {
     async fn run_jobs(&mut self) -> Result<(), WalletError> {
         let core = self.core;
         let mut trouble = Ok(());
-        let mut carry_on = |outcome: Result<(), WalletError>| {
-            match outcome {
-                Err(error) if error.is_outage() => return Err(error),
-                Err(error) => trouble = Err(error),
-                Ok(()) => {}
-            }
-            Ok(())
-        };
-        carry_on(core.conclude_abandoned().await)?;
-        carry_on(core.collect_pending().await)?;
-        carry_on(core.catch_up().await)?;
-        carry_on(core.finish_gifts().await)?;
+        carry_on(&mut trouble, core.conclude_abandoned().await)?;
+        carry_on(&mut trouble, core.collect_pending().await)?;
+        carry_on(&mut trouble, core.catch_up().await)?;
         if core.account_may_have_changed.load(SeqCst) {
             self.review = self.review.min(self.reviewed + REVIEW_PAUSE);
         }
@@ -137,16 +132,20 @@ impl Maintenance<'_> {
         core.state.lock().enter(current);
         core.state.lock().record.expire(epoch, params);
         // Before restocking, or the account would be drawn on for notes that the wallet has.
-        carry_on(core.exchange_unusable().await)?;
-        carry_on(self.check_channels().await)?;
-        carry_on(core.empty_one_time_accounts().await)?;
+        carry_on(&mut trouble, core.exchange_unusable().await)?;
+        carry_on(&mut trouble, self.check_channels().await)?;
+        carry_on(&mut trouble, core.empty_one_time_accounts().await)?;
         // An empty one-time account may have shown that the record is behind.
-        carry_on(core.catch_up().await)?;
-        carry_on(core.exchange_unusable().await)?;
-        carry_on(core.place_markers().await)?;
-        carry_on(self.restock().await)?;
-        carry_on(self.return_surplus().await)?;
-        carry_on(self.renew(epoch, current).await)?;
+        carry_on(&mut trouble, core.catch_up().await)?;
+        carry_on(&mut trouble, core.exchange_unusable().await)?;
+        if trouble.is_ok() && self.unread.is_empty() {
+            core.state.lock().is_checked = true;
+        }
+        carry_on(&mut trouble, core.finish_gifts().await)?;
+        carry_on(&mut trouble, core.place_markers().await)?;
+        carry_on(&mut trouble, self.restock().await)?;
+        carry_on(&mut trouble, self.return_surplus().await)?;
+        carry_on(&mut trouble, self.renew(epoch, current).await)?;
         trouble
     }
 
@@ -198,6 +197,7 @@ impl Maintenance<'_> {
         let now = Instant::now();
         let first_pause = self.first_pause();
         let mut due = Vec::new();
+        self.unread.retain(|id| self.core.state.lock().record.channels.contains_key(id));
         for channel in self.core.state.lock().record.channels.values() {
             let id = channel.terms.id;
             if matches!(channel.stage, ChannelStage::Returning(_)) {
@@ -215,6 +215,7 @@ impl Maintenance<'_> {
         let mut reads = stream::iter(due).map(read).buffer_unordered(withdraw::CONCURRENT_JOBS);
         while let Some((id, read)) = reads.next().await {
             read?;
+            self.unread.remove(&id);
             let stage =
                 core.state.lock().record.channels.get(&id).map(|channel| channel.stage.clone());
             if let (Some(Check { pause, .. }), Some(ChannelStage::Returning(_))) =
@@ -265,6 +266,19 @@ impl Maintenance<'_> {
             .chain(self.return_surplus)
             .fold(self.review, Instant::min)
     }
+}
+
+/// Keeps a job's error for the end of the round, unless it is an outage.
+fn carry_on(
+    trouble: &mut Result<(), WalletError>,
+    outcome: Result<(), WalletError>,
+) -> Result<(), WalletError> {
+    match outcome {
+        Err(error) if error.is_outage() => return Err(error),
+        Err(error) => *trouble = Err(error),
+        Ok(()) => {}
+    }
+    Ok(())
 }
 
 fn within(span: Duration) -> Duration {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tollgate_protocol::{
     AccountId, AccountTx, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination,
-    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose,
+    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, SecretKey,
 };
 
 use crate::gift::Gift;
@@ -77,6 +77,11 @@ impl KeySlot {
     pub fn reach(&self) -> Option<u32> {
         let rank = u32::MAX - self.index;
         (rank < Self::MARKERS).then(|| (2 * Self::UNMARKED_REACH) << rank)
+    }
+
+    /// The key that spends this slot's note, in the wallet that has this key.
+    pub fn note_key(self, wallet: &SecretKey, network: NetworkId) -> SecretKey {
+        SecretKey::from_seed(wallet.derive("tollgate/wallet/2", &(network, self)))
     }
 
     /// This slot, and those after it in its sequence.
@@ -297,6 +302,25 @@ impl WalletRecord {
         self.behind = true;
     }
 
+    /// Whether a generation has become void since the record was up to date. The mint has forgotten it, so any
+    /// use of the account has to do as a sign that the record has missed something.
+    pub fn has_missed_void(&self, current: Generation, params: &Params) -> bool {
+        self.synced < current && !self.synced.is_redeemable_in(current, params)
+    }
+
+    /// The slots that another copy would have used first, since the record was up to date.
+    pub fn next_slots(&self, current: Generation, params: &Params) -> Vec<KeySlot> {
+        let mut next = Vec::new();
+        for generation in redeemable(self.synced, current, params) {
+            next.push(self.cursor(generation, KeyChain::Account));
+            // This generation's next change point will be in an order that a channel's key signs.
+            if generation < current {
+                next.push(self.cursor(generation, KeyChain::Change));
+            }
+        }
+        next
+    }
+
     /// Whether only the ledger can say what this record holds.
     pub fn needs_checking(&self) -> bool {
         self.behind || !self.unchecked.is_empty()
@@ -505,4 +529,14 @@ impl WalletRecord {
             self.cursors.insert((slot.generation, slot.chain), passed.index + 1);
         }
     }
+}
+
+/// The generations from `since` on whose notes are still good.
+pub(crate) fn redeemable(
+    since: Generation,
+    now: Generation,
+    params: &Params,
+) -> impl Iterator<Item = Generation> + use<> {
+    let oldest = now.0.saturating_sub(params.redeem_generations);
+    (since.min(now).0.max(oldest)..=now.0).map(Generation)
 }

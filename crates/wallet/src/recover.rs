@@ -18,7 +18,7 @@ use tollgate_protocol::{AccountState, Amount, Epoch, Generation, Query, Transact
 use tollgate_uplink::{Answer, CallError};
 
 use crate::error::WalletError;
-use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot};
+use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot, redeemable};
 use crate::state::{Core, State};
 use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
 
@@ -69,21 +69,11 @@ impl Core {
     async fn look_ahead(&self, account: &AccountState, epoch: Epoch) -> Result<(), WalletError> {
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
-        let mut next = Vec::new();
-        {
+        let next = {
             let record = &mut self.state.lock().record;
-            // The mint has forgotten void generations, so any use of the account has to do as a sign.
-            let missed_void =
-                record.synced < current && !record.synced.is_redeemable_in(current, params);
-            record.behind |= missed_void && account.next_nonce > 0;
-            for generation in self.redeemable(record.synced, current) {
-                next.push(record.cursor(generation, KeyChain::Account));
-                // This generation's next change point will be in an order that a channel's key signs.
-                if generation < current {
-                    next.push(record.cursor(generation, KeyChain::Change));
-                }
-            }
-        }
+            record.behind |= record.has_missed_void(current, params) && account.next_nonce > 0;
+            record.next_slots(current, params)
+        };
         self.collect(State::is_stale).await?;
         let mut found = self.find_notes(&next).await?;
         // A slot that this run has come to use meanwhile is no news.
@@ -123,7 +113,7 @@ impl Core {
         let since = Generation(self.state.lock().record.synced.min(current).0.saturating_sub(1));
 
         self.collect(|_, _| true).await?;
-        let sequences = self.redeemable(since, current);
+        let sequences = redeemable(since, current, params);
         let sequences =
             sequences.flat_map(|generation| KeyChain::BOTH.map(|chain| (generation, chain)));
         self.scan_all(sequences.collect()).await?;
@@ -172,16 +162,11 @@ impl Core {
         }
 
         self.state.lock().record.behind = false;
+        self.state.lock().is_checked = true;
         self.state.lock().enter(current);
         self.mark_synced(signs, epoch);
         self.wake_maintenance.notify_one();
         self.save().await
-    }
-
-    /// The generations from `since` on whose notes are still good.
-    fn redeemable(&self, since: Generation, now: Generation) -> impl Iterator<Item = Generation> {
-        let oldest = now.0.saturating_sub(self.uplink.network().params().redeem_generations);
-        (since.min(now).0.max(oldest)..=now.0).map(Generation)
     }
 
     async fn scan_all(&self, sequences: Vec<(Generation, KeyChain)>) -> Result<(), WalletError> {

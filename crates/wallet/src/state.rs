@@ -64,6 +64,8 @@ pub(crate) struct State {
     pub own_nonce: Option<u64>,
     /// Reasons to look for another copy's work since the last look: the start, and each use of the account.
     pub signs: u32,
+    /// Whether the ledger has borne out the record's notes, channels and accounts since the start.
+    pub is_checked: bool,
     /// Withdrawals that were sent and may yet run, under their first slot.
     pub unanswered: BTreeMap<KeySlot, Transaction>,
 }
@@ -170,8 +172,7 @@ impl Core {
 
     /// The key that spends a slot's note.
     pub fn note_key(&self, slot: KeySlot) -> SecretKey {
-        let path = (self.uplink.network().id(), slot);
-        SecretKey::from_seed(self.key.derive("tollgate/wallet/2", &path))
+        slot.note_key(&self.key, self.uplink.network().id())
     }
 
     /// The channel that a spend opens if this slot's note comes first in it.

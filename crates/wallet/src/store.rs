@@ -86,6 +86,19 @@ impl Store {
         files::write(&folder.join(Self::REQUEST), &[])
     }
 
+    pub fn is_asked_to_restore(folder: &Path) -> bool {
+        folder.join(Self::REQUEST).exists()
+    }
+
+    pub fn remove_from(folder: &Path) -> Result<(), FileError> {
+        let _lock = FolderLock::take(folder)?;
+        let path = folder.join(Self::NAME);
+        match std::fs::remove_file(&path).map_err(FileError::at(&path)) {
+            Err(error) if error.is_missing() => Ok(()),
+            removed => removed,
+        }
+    }
+
     pub fn read(folder: &Path) -> Result<Option<WalletRecord>, Arc<FileError>> {
         Ok(files::load(&folder.join(Self::NAME), Self::FORMAT)?)
     }

@@ -24,7 +24,7 @@ use crate::record::{self, Balance, ChangeTo, ChannelStage};
 use crate::size::ChannelSize;
 use crate::state::{Core, State};
 use crate::store::Store;
-use crate::{maintenance, spend, withdraw};
+use crate::{inspect, maintenance, spend, withdraw};
 
 /// One key's money. Clones share it, and its background task ends with the last of them.
 ///
@@ -104,6 +104,7 @@ impl Wallet {
                 reading: None,
                 own_nonce: None,
                 signs: 1,
+                is_checked: false,
                 unanswered: BTreeMap::new(),
             }),
             account_lock: tokio::sync::Mutex::new(()),
@@ -132,6 +133,21 @@ impl Wallet {
     /// The genesis and the account that a folder's record is for, if it can be read.
     pub fn saved_owner(folder: &Path) -> Option<(NetworkId, AccountId)> {
         Some(Store::read(folder).ok()??.owner)
+    }
+
+    /// Whether the ledger shows no sign that a folder's record is old or lost. It changes nothing, so a
+    /// client may be using the folder.
+    pub async fn is_saved_current(
+        key: &SecretKey,
+        folder: &Path,
+        uplink: &Uplink,
+    ) -> Result<bool, WalletError> {
+        inspect::is_current(key, folder, uplink).await
+    }
+
+    /// Removes the record from a folder that is not in use, so that it can serve another key.
+    pub fn remove_saved(folder: &Path) -> Result<(), WalletError> {
+        Ok(Store::remove_from(folder).map_err(Arc::new)?)
     }
 
     /// The [channels](Self::channels) in a wallet's folder, even while that wallet is open elsewhere.
@@ -297,7 +313,14 @@ impl Wallet {
         }
     }
 
-    /// Where the money is, as far as is known.
+    /// The balance, unless the record may be old: from the start until the ledger has borne it out, and
+    /// during a recovery. This is the one to show.
+    pub fn known_balance(&self) -> Option<Balance> {
+        let state = self.core.state.lock();
+        (state.is_checked && !state.record.needs_checking()).then(|| state.record.balance())
+    }
+
+    /// Where the money is, going by the record.
     pub fn balance(&self) -> Balance {
         self.core.state.lock().record.balance()
     }
@@ -310,7 +333,8 @@ impl Wallet {
     /// Whether there is less than 100 MB left, or less than was spent in the recent epochs.
     pub fn is_running_low(&self) -> bool {
         let lately: ByteCount = self.spending().into_values().sum();
-        self.balance().total() < lately.price().max(Amount(100_000_000))
+        let low = lately.price().max(Amount(100_000_000));
+        self.known_balance().is_some_and(|balance| balance.total() < low)
     }
 
     /// What was signed in each recent epoch.

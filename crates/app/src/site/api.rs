@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -32,9 +33,14 @@ pub fn routes(site: Arc<Site>) -> Router {
         let script = proxy_script(client.addresses(), &visitor);
         ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
     };
+    let status = async |Running(client)| {
+        let status = client.status();
+        let is_whole = status.balance.is_some();
+        (if is_whole { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(status))
+    };
     Router::new()
         .route("/proxy.pac", get(pac))
-        .route("/v1/status", get(async |Running(client)| Json(client.status())))
+        .route("/v1/status", get(status))
         .route("/v1/channels", get(async |Running(client)| Json(client.wallet().channels())))
         .with_state(site)
         .merge(tollgate_web::common_routes(registry, health))
@@ -59,19 +65,19 @@ impl Collector for Metrics {
         let channels = client.wallet().channels();
         let streams: usize = status.paths.iter().map(|path| path.streams).sum();
         let open = channels.iter().filter(|channel| channel.open).count();
-        for (name, help, value) in [
+        let credit = status.balance.into_iter().flat_map(|balance| {
+            [
+                ("credit_bytes", "All of the wallet's credit.", balance.total().0),
+                ("prepaid_bytes", "The part of it that is in open channels.", balance.channels.0),
+            ]
+        });
+        for (name, help, value) in credit.chain([
             ("ready", "Whether a connection could be made at once.", status.ready.into()),
-            ("credit_bytes", "All of the wallet's credit.", status.balance.total().0),
-            (
-                "prepaid_bytes",
-                "The part of it that is in open channels.",
-                status.balance.channels.0,
-            ),
             ("channels", "Open channels.", open as u64),
             ("paths", "Paths that are up.", status.paths.len() as u64),
             ("streams", "Connections being carried.", streams as u64),
             ("known_relays", "Relays whose addresses are known.", status.known_relays as u64),
-        ] {
+        ]) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
         for (name, help, value) in [

@@ -36,18 +36,21 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
             fees = fees.saturating_add(params.open_fee);
         }
     }
-    let credit = status.balance.total();
     let hops = status.paths.first().map_or(1, |path| path.hops.len() as u64);
     let streams: usize = status.paths.iter().map(|path| path.streams).sum();
     let titled = |title, hint, body| section(&visitor.text(title), &visitor.text(hint), body);
     let prices = [("open", &params.open_fee as _), ("pass", &params.pass_fee as _)];
     let failures = [("failed", &status.failed_connections as _), ("all", &status.connections as _)];
     let tiles = [
-        (
-            "credit-left",
-            figure("credit", rounded_down(credit), credit.0),
-            visitor.format("credit-carries", &[("bytes", &rounded_down(Amount(credit.0 / hops)))]),
-        ),
+        match status.balance.map(|balance| balance.total()) {
+            Some(credit) => (
+                "credit-left",
+                figure("credit", rounded_down(credit), credit.0),
+                visitor
+                    .format("credit-carries", &[("bytes", &rounded_down(Amount(credit.0 / hops)))]),
+            ),
+            None => ("credit-left", text("…"), visitor.text("credit-unknown")),
+        },
         (
             "spent",
             figure("spent", lately, lately.0),
@@ -70,7 +73,7 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
             chart(&labels, &[Series::bars(&visitor.text("spending-series"), spent)], |bytes| ByteCount(bytes).to_string())))
         (titled("paths-title", "paths-hint", paths(visitor, &status.paths)))
         (titled("where-title", "where-hint", html! {
-            (whereabouts(visitor, &status.balance))
+            @if let Some(balance) = &status.balance { (whereabouts(visitor, balance)) }
             (visitor.copyable("account", "account", status.account.to_bech32m()))
         }))
         (titled("channels-title", "channels-hint", channels(visitor, wallet)))

@@ -256,7 +256,7 @@ impl Paths {
     }
 
     pub fn status(&self, wallet: &Wallet) -> Status {
-        let balance = wallet.balance();
+        let balance = wallet.known_balance();
         let epoch = wallet.epoch();
         let state = self.state.lock();
         let roster = self.roster.lock();

@@ -202,3 +202,28 @@ async fn a_client_with_credit_starts_without_the_ledger_whatever_gift_its_invita
     let client = timeout(Duration::from_secs(60), start).await.unwrap().unwrap();
     world.fetch(&client, 1000).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_credit() {
+    struct Down;
+    #[async_trait]
+    impl Route for Down {
+        async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+            Err(RpcError::Unreachable)
+        }
+    }
+    let world = World::new(&[true]).await;
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config { key: folder.path().join("wallet.key"), ..world.config() };
+    let unused = SecretKey::generate();
+    files::write_key(&config.key, &unused).unwrap();
+    let hooks = Hooks { route: Some(Arc::new(|_| Arc::new(Down))), ..Hooks::default() };
+    assert!(Client::start_with(config.clone(), unused, None, hooks).await.is_err());
+    until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
+    Client::set_unused_key_aside(&config).await.unwrap();
+    assert!(!config.key.exists());
+
+    files::write_key(&config.key, &world.gift.key()).unwrap();
+    Client::set_unused_key_aside(&config).await.unwrap();
+    world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
+}

@@ -1,0 +1,14 @@
+# P11: An old or empty disk, or a second copy, gives a wrong balance as a fact
+
+**Fixed.**
+
+- **How it showed.** With its data wiped, `wallet balance` was 268 MB short, and in an outage the status showed 0. After a restart a wallet still counted 256
+  MiB of notes that a copy had spent, and a new prober's page showed no credit (K22).
+- **Cause.** Every figure came from the record, whether or not the ledger had borne it out. Nothing asked about notes in hand.
+- **Fix.** Pages, metrics, `status` and the greeting show `Wallet::known_balance`, which is `None` from the start until the wallet has looked ahead, read its
+  channels and one-time accounts, and exchanged its oldest note of each size. A copy spends those first, so that finds one without linking the rest. `wallet
+  balance` asks the ledger for signs that the file is behind, and fails if there are any. A prober reads its account after bonding.
+- **Tests.** `an_old_or_empty_folder_gives_no_balance_until_it_has_caught_up`, `a_balance_does_not_go_on_counting_notes_that_a_second_copy_has_spent`.
+- **Cost.** `/v1/status` answers 503 for up to 4 s after a start, and throughout an outage that a client starts in. A start after a kill exchanges a few notes.
+  `wallet balance` makes three more queries, and cannot see that notes in an old file were spent unless something was withdrawn since.
+- **Tries at breaking it.** None yet.
