@@ -59,7 +59,7 @@ impl Core {
         account: AccountId,
         generations: impl Iterator<Item = Generation>,
     ) -> Option<KeySlot> {
-        generations.flat_map(KeySlot::markers).find(|slot| self.key_of(*slot).id() == account)
+        generations.flat_map(KeySlot::markers).find(|slot| account == self.key_of(*slot).id())
     }
 
     /// Settles whatever could still turn into notes.
