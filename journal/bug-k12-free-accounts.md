@@ -8,6 +8,8 @@
 - **Fix.** An account records whether a fee was paid to open it, and a free transfer takes that along. One that was not paid for, and lies untouched for a
   generation with under 64 MiB, is charged a transfer's fee, and is forgotten if that empties it. A fee on the deposit itself would have fallen on every
   exchange of a small note. What is still free is bounded by a generation's deposits, as dust is, or takes 1,024 times the credit.
-- **Tests.** `accounts_that_validators_keep_for_ever_are_paid_for`.
+- **Tests.** `accounts_that_validators_keep_for_ever_are_paid_for`, `a_small_account_that_a_deposit_opened_is_charged_once_even_after_a_free_transfer`.
+  Two tests changed, and want a second reader. The first one's count no longer underflows when fewer accounts are left than there were before.
+  `a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life` deposits notes of 64 MiB, not 1 MiB, so that its exact balance is not charged.
 - **Cost.** A wallet that parks under 64 MiB and stays off for over a week pays 1 MiB. Snapshots have one more byte for each account, and a new header.
 - **Tries at breaking it.** None yet.

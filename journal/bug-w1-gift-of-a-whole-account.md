@@ -8,6 +8,6 @@
 - **Fix.** When the whole balance is refused, the taker sends it less the fee, and gives up on a gift that does not cover the fee. Withdrawals no longer wait
   for gifts. Only an outage ends a round of upkeep early: any other failure is kept until the other jobs have run.
 - **Tests.** `a_gift_of_a_whole_account_reaches_the_account_that_takes_it`, `a_strangers_small_gift_does_not_lock_a_wallet_out_of_its_own_account`,
-  `a_gift_that_validators_keep_turning_away_does_not_stop_upkeep`.
+  `a_gift_that_validators_keep_turning_away_does_not_stop_upkeep`, and for the command, `a_gift_of_a_whole_account_is_redeemed_less_the_fee`.
 - **Cost.** The taker of such a gift pays the transfer's fee, 1 MiB by default.
 - **Tries at breaking it.** None yet.

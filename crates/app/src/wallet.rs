@@ -442,8 +442,20 @@ impl Owner {
         if amount == Amount::ZERO {
             amount = orders.taken_from(gift.account()).await?.ok_or(WalletError::SpentGift)?;
         } else {
-            let payment = Action::Transfer { to: self.key.id(), amount };
-            orders.submit(&gift.key(), payment, Event::Redeemed { amount }).await?;
+            let mut take = async |amount| {
+                let payment = Action::Transfer { to: self.key.id(), amount };
+                orders.submit(&gift.key(), payment, Event::Redeemed { amount }).await.map(drop)
+            };
+            match take(amount).await {
+                // A gift of all that its giver had cannot be emptied for free.
+                Err(error) if error.downcast_ref().is_some_and(|it: &Unconfirmed| it.is_short) => {
+                    let fee = self.uplink().network().params().transfer_fee();
+                    ensure!(amount > fee, WalletError::SmallGift { left: amount });
+                    amount -= fee;
+                    take(amount).await?;
+                }
+                taken => taken?,
+            }
         }
         self.output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
     }

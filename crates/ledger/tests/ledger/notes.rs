@@ -144,7 +144,7 @@ fn a_note_that_has_expired_buys_nothing_and_can_be_paid_into_an_account_once() {
 #[test]
 fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() {
     let mut world = World::new();
-    let [early, late] = [(); 2].map(|()| [world.note(size(2))]);
+    let [early, late] = [(); 2].map(|()| [world.note(size(5))]);
     let deposit = Purpose::Deposit(user(9).id());
     world.submit(world.spend(&early, deposit));
     let life_epochs = (params().redeem_generations + 1) * params().generation_epochs;
@@ -158,7 +158,28 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
             assert_eq!(again, TxResult::Refused(Refusal::ExpiredNote));
         }
     }
-    assert_eq!(world.balance(&user(9)), size(2).value() + size(2).value());
+    assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
+}
+
+#[test]
+fn a_small_account_that_a_deposit_opened_is_charged_once_even_after_a_free_transfer() {
+    let mut world = World::new();
+    for (owner, power) in [(7, 3), (8, 3), (9, 5)] {
+        let note = [world.note(size(power))];
+        world.submit(world.spend(&note, Purpose::Deposit(user(owner).id())));
+    }
+    let all = Action::Transfer { to: user(6).id(), amount: size(3).value() };
+    let valid_through = world.epoch();
+    let order = AccountTx { nonce: 0, valid_through, action: all };
+    world.submit(Transaction::Account(Signed::new(
+        world.authority.network().id(),
+        &user(7),
+        order,
+    )));
+    world.skip(4 * (params().generation_epochs + AccountTx::LIFE_EPOCHS));
+    let charged = size(3).value() - params().transfer_fee();
+    let balances = [6, 8, 9].map(|owner| world.balance(&user(owner)));
+    assert_eq!(balances, [charged, charged, size(5).value()]);
 }
 
 #[test]

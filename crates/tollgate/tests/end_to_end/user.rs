@@ -8,6 +8,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tollgate_protocol::{AccountId, SecretKey};
 
 use crate::browser::Browser;
 use crate::devnet::{Devnet, Node, tollgate, wait};
@@ -245,6 +246,18 @@ fn a_user_whose_list_of_relays_is_damaged_waits_for_the_invitations_relays_to_co
     }
     user.await_connection();
     origin.download(&user.node, Proxy::Socks, 1_000_000);
+}
+
+#[test]
+fn a_gift_of_a_whole_account_is_redeemed_less_the_fee() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let friend = friend(&net);
+    let key = SecretKey::generate();
+    let path = net.path("giver.key");
+    tollgate_platform::files::write_key(&path, &key).unwrap();
+    wallet(&friend, &["send", &key.id::<AccountId>().to_bech32m(), "5MB"]);
+    let link = text(&wallet(&friend, &["gift", "5MB", "--key", path.to_str().unwrap()])["link"]);
+    assert_eq!(wallet(&friend, &["redeem", &link])["amount"], 5_000_000 - (1 << 20));
 }
 
 /// The flags that name one person's files.

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::*;
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{ChangeTo, Wallet};
+use tollgate_wallet::ChangeTo;
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 use crate::chain::Fate;
