@@ -67,6 +67,13 @@ pub(crate) fn now() -> jiff::Zoned {
     jiff::Zoned::try_from(tollgate_runtime::wall_time()).unwrap_or_default()
 }
 
+/// The year and the month of a moment, in the local time zone.
+pub(crate) fn month_of(time: tollgate_protocol::Timestamp) -> Option<(i16, i8)> {
+    let time = jiff::Timestamp::from_millisecond(time.0.try_into().ok()?).ok()?;
+    let local = time.to_zoned(now().time_zone().clone());
+    Some((local.year(), local.month()))
+}
+
 #[cfg(test)]
 mod tests {
     use jiff::civil::time;

@@ -95,7 +95,7 @@ pub(crate) async fn expire_channels(uplink: Uplink, sessions: SessionTable) {
 
 /// Writes what has changed, each second, until `stop`. It ends early only if the disk fails.
 pub(crate) async fn persist(
-    store: Store,
+    mut store: Store,
     uplink: Uplink,
     sessions: SessionTable,
     earnings: Arc<Earnings>,

@@ -95,8 +95,8 @@ impl Overview {
         let status = *relay.status.borrow();
         let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
-            let statement =
-                accounts.statement(sessions.claims.unsaved().map(|claim| claim.bytes).sum());
+            let (unsaved, doubtful) = sessions.claims.unsaved_bytes();
+            let statement = accounts.statement(unsaved, doubtful);
             let latest = accounts.epochs().back().cloned();
             (statement, latest, accounts.carried_this_month(), sessions.claims.unsaved().len())
         });

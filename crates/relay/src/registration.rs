@@ -1,22 +1,27 @@
 //! Joining the network: learning the relay's address, bonding its stake, and telling the directory.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Contact, Descriptor, IpPrefix, Rate, Role, Signed,
-    TxResult,
+    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, IpPrefix, Rate, Role,
+    RoutedPrefix, Signed, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::Reachability;
-use crate::reachability::{Host, Ingress, observed_prefix};
+use crate::reachability::{Host, Ingress, last_prefix, observed_prefix};
 use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
 use crate::status::Status;
+
+/// A registration that takes longer than this does not hold up the relay's announcement.
+const SLOW_LEDGER: Duration = Duration::from_secs(2);
 
 /// How far a relay has got with joining.
 #[derive(Clone, Debug, Default)]
@@ -40,14 +45,10 @@ pub(crate) async fn run(
     // A validator that has lost the directory gets it back within this time.
     let epoch = Duration::from_millis(host.uplink.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut registrar = Registrar {
-        host,
-        registration,
-        listening,
-        registered: None,
-        recorded: None,
-        ingress: None,
-    };
+    let ingress = Ingress::restore(&host, listening);
+    let listing =
+        Listing { ip_prefix: last_prefix(&host.config), is_recorded: false, listening, ingress };
+    let mut registrar = Registrar { host, registration, registered: None, listing };
     let mut backoff = Backoff::default();
     // Each try holds a request open at every validator, so a crowd that kept trying would never get in.
     let patience = Backoff::between(pause / 64, pause / 2);
@@ -65,7 +66,7 @@ pub(crate) async fn run(
             registration.error = error;
             registration.is_listed |= is_done;
         });
-        match &mut registrar.ingress {
+        match &registrar.listing.ingress {
             Some(ingress) if is_done => {
                 backoff = Backoff::default();
                 unanswered = patience.clone();
@@ -84,51 +85,53 @@ pub(crate) async fn run(
 struct Registrar {
     host: Host,
     registration: watch::Sender<Registration>,
-    listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
-    /// The public address that is on disk.
-    recorded: Option<IpPrefix>,
+    listing: Listing,
+}
+
+/// Where the relay is, and how users reach it.
+struct Listing {
+    ip_prefix: IpPrefix,
+    /// Whether that is on disk.
+    is_recorded: bool,
+    listening: SocketAddr,
     ingress: Option<Ingress>,
 }
 
 impl Registrar {
     async fn renew(&mut self, claim: Rate) -> Result<(), RegistrationError> {
-        let Host { uplink, config, key, .. } = &self.host;
-        let (ip_prefix, certificate) = observed_prefix(uplink, config).await?;
-        self.host.server.certificate.set(&certificate);
-        if self.recorded != Some(ip_prefix) {
-            self.host.server.identity.move_to(ip_prefix);
-            match crate::carry::record_public_address(&config.data, ip_prefix) {
-                Ok(()) => self.recorded = Some(ip_prefix),
-                Err(error) => tracing::warn!(%error, "the relay's public address was not saved"),
-            }
-        }
+        let Self { host, registration, registered, listing } = self;
+        let certificate = listing.observe(host).await?;
         let entry = (claim, certificate.tag());
-        if self.registered != Some(entry) {
-            self.register(entry.0, entry.1).await?;
-            self.registered = Some(entry);
+        if *registered != Some(entry) {
+            let outcome = {
+                // The directory needs no quorum, and a relay that is bonded already must stay within reach.
+                let mut meanwhile = pin!(maybe_done(async {
+                    sleep(SLOW_LEDGER).await;
+                    listing.announce(host, registration, certificate.clone()).await.ok();
+                }));
+                let mut registering = pin!(register(host, registration, entry.0, entry.1));
+                let outcome = tokio::select! {
+                    outcome = &mut registering => outcome,
+                    () = &mut meanwhile => registering.await,
+                };
+                if matches!(outcome, Err(RegistrationError::NoLedger(_))) {
+                    meanwhile.await;
+                }
+                outcome
+            };
+            outcome?;
+            if registered.replace(entry).is_none()
+                && let Some(ingress) = &mut listing.ingress
+            {
+                ingress.retest();
+            }
         }
-        let ingress = match &mut self.ingress {
-            Some(ingress) if ingress.still_serves(ip_prefix) => ingress,
-            old => old.insert(Ingress::open(&self.host, self.listening, ip_prefix).await?),
-        };
-        let contact = ingress.contact.clone();
-        let reachability = ingress.reachability;
-        self.registration.send_modify(|registration| {
-            if registration.reachability.replace(reachability) != Some(reachability) {
-                tracing::info!("users reach the relay {reachability}");
+        match listing.announce(host, registration, certificate).await {
+            Err(error) if error == CallError::Unanswered(RpcError::Forbidden).into() => {
+                Err(self.departure().await?.unwrap_or(error))
             }
-            registration.contact = Some(contact.clone());
-        });
-        let exit = config.exit.published();
-        let serial = ledger_time(uplink).now.0;
-        let descriptor = Descriptor { contact, exit, prefix: certificate, serial };
-        match uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await {
-            Ok(_) => Ok(()),
-            Err(error @ CallError::Unanswered(RpcError::Forbidden)) => {
-                Err(self.departure().await?.unwrap_or(error.into()))
-            }
-            Err(error) => Err(error.into()),
+            outcome => outcome,
         }
     }
 
@@ -141,24 +144,77 @@ impl Registrar {
         let Some(bond) = bond else { return Ok(Some(RegistrationError::Left)) };
         Ok(bond.returns.and_then(|epoch| uplink.start_of(epoch)).map(RegistrationError::Leaving))
     }
+}
 
-    /// Repeating this does no harm: the transaction names the whole bond, not an addition to it.
-    async fn register(&self, claim: Rate, tag: AddressTag) -> Result<(), RegistrationError> {
-        let Host { uplink, key, .. } = &self.host;
-        let account = uplink.account(key.id()).await?;
-        let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
-        let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
-        let stake = bonded.max(uplink.network().params().relay_stake);
-        let available = bonded + account.balance;
-        self.registration.send_modify(|registration| registration.account = Some(account));
-        if available < stake {
-            return Err(RegistrationError::NoStake { account: key.id(), needed: stake, available });
+impl Listing {
+    /// Follows the relay's public address, and returns its certificate.
+    async fn observe(&mut self, host: &Host) -> Result<Certified<RoutedPrefix>, CallError> {
+        let Host { uplink, config, server, .. } = host;
+        let (ip_prefix, certificate) = observed_prefix(uplink, config, self.ip_prefix).await?;
+        server.certificate.set(&certificate);
+        if std::mem::replace(&mut self.ip_prefix, ip_prefix) != ip_prefix || !self.is_recorded {
+            server.identity.move_to(ip_prefix);
+            let recorded = crate::carry::record_public_address(&config.data, ip_prefix);
+            self.is_recorded = recorded.is_ok();
+            if let Err(error) = recorded {
+                tracing::warn!(%error, "the relay's public address was not saved");
+            }
         }
-        let transaction = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
-        if let TxResult::Accounts(mut accounts) = uplink.submit(transaction).await?.result {
-            self.registration.send_modify(|registration| registration.account = accounts.pop());
-        }
-        tracing::info!(%claim, %stake, "registered");
+        Ok(certificate)
+    }
+
+    /// Opens a way in if there is none, and tells the directory.
+    async fn announce(
+        &mut self,
+        host: &Host,
+        registration: &watch::Sender<Registration>,
+        prefix: Certified<RoutedPrefix>,
+    ) -> Result<(), RegistrationError> {
+        let Host { uplink, config, key, .. } = host;
+        let ingress = match &self.ingress {
+            Some(ingress) if ingress.still_serves(self.ip_prefix).await => ingress,
+            old => {
+                let new = Ingress::open(host, self.listening, self.ip_prefix, old.as_ref()).await?;
+                new.save(config);
+                self.ingress.insert(new)
+            }
+        };
+        let contact = ingress.contact.clone();
+        let reachability = ingress.reachability();
+        registration.send_modify(|registration| {
+            if registration.reachability.replace(reachability) != Some(reachability) {
+                tracing::info!("users reach the relay {reachability}");
+            }
+            registration.contact = Some(contact.clone());
+        });
+        let exit = config.exit.published();
+        let descriptor = Descriptor { contact, exit, prefix, serial: ledger_time(uplink).now.0 };
+        uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())
     }
+}
+
+/// Repeating this does no harm: the transaction names the whole bond, not an addition to it.
+async fn register(
+    host: &Host,
+    registration: &watch::Sender<Registration>,
+    claim: Rate,
+    tag: AddressTag,
+) -> Result<(), RegistrationError> {
+    let Host { uplink, key, .. } = host;
+    let account = uplink.account(key.id()).await?;
+    let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
+    let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
+    let stake = bonded.max(uplink.network().params().relay_stake);
+    let available = bonded + account.balance;
+    registration.send_modify(|registration| registration.account = Some(account));
+    if available < stake {
+        return Err(RegistrationError::NoStake { account: key.id(), needed: stake, available });
+    }
+    let transaction = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
+    if let TxResult::Accounts(mut accounts) = uplink.submit(transaction).await?.result {
+        registration.send_modify(|registration| registration.account = accounts.pop());
+    }
+    tracing::info!(%claim, %stake, "registered");
+    Ok(())
 }

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_limit::cpu::CpuLimit;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{Contact, IpPrefix, Rate, Receipt, RelayId, SecretKey};
+use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
 use tollgate_session::relay::{CreditRule, Sessions};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
@@ -23,7 +23,7 @@ use crate::carry::{
 };
 use crate::identity::{PrefixCertificate, RotatingIdentity};
 use crate::overview::Sources;
-use crate::reachability::Host;
+use crate::reachability::{Host, last_prefix};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
@@ -101,7 +101,7 @@ pub fn start_with(
     let credit = CreditRule::new(params, config.limit());
     let pending = PendingClaims::new(id, params, unsaved);
     let sessions = SessionTable::new(Sessions::new(pending, credit, archive.channels));
-    let earnings = Arc::new(Earnings::new(archive.accounts));
+    let earnings = Arc::new(Earnings::new(archive.accounts, uplink.clone()));
     let status = watch::Sender::<Status>::default();
     let registration = watch::Sender::default();
     let claim = watch::Sender::new(config.claim_within_quota(params));
@@ -330,15 +330,13 @@ fn assemble_server(
         ),
         ledger,
     };
-    let ip_prefix = carry::recorded_public_address(&config.data)
-        .unwrap_or_else(|| IpPrefix::of(port::own_ip(config)));
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Arc::new(Server {
         tickets: Default::default(),
         windows: Default::default(),
         guard,
         certificate: PrefixCertificate::load(&config.data),
-        identity: Arc::new(RotatingIdentity::new(key, config, ip_prefix)),
+        identity: Arc::new(RotatingIdentity::new(key, config, last_prefix(config))),
         cover: Arc::new(Cover::new(config)),
         padding: config.padding,
         admission: Arc::new(Admission::new(&budget)),

@@ -24,7 +24,8 @@ impl Backoff {
         Self { next: first, longest }
     }
 
-    pub(crate) fn next_pause(&mut self) -> Duration {
+    /// The length of the next pause, for a caller that counts it from some other moment.
+    pub fn next_pause(&mut self) -> Duration {
         let pause = self.next.mul_f32(tollgate_runtime::random_range(0.5..1.0));
         self.next = (self.next * 2).min(self.longest);
         pause

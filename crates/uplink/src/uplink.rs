@@ -96,6 +96,11 @@ impl Uplink {
         &self.inner.network
     }
 
+    /// How many of its routes may lie, if each leads to another validator.
+    pub fn max_liars(&self) -> usize {
+        self.routes().len().saturating_sub(1) / 3
+    }
+
     /// The newest checkpoint that any call has seen.
     pub fn latest(&self) -> Option<Checkpoint> {
         self.inner.clock.lock().map(|clock| clock.latest)

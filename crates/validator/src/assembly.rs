@@ -121,7 +121,7 @@ impl Validator {
             gateway: GatewayKeys::start(context.clone()),
             list_signer: ListSigner::start(context.clone()),
             mint: Mint::start(context.clone(), nullifiers.clone()),
-            barrier: ReadBarrier::new(context.clone(), admission.clone()),
+            barrier: ReadBarrier::start(context.clone(), admission.clone()),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),
             endpoints,

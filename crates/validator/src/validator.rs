@@ -44,7 +44,7 @@ pub struct Validator {
     pub(crate) gateway: Arc<GatewayKeys>,
     pub(crate) list_signer: Arc<ListSigner>,
     pub(crate) mint: Arc<Mint>,
-    pub(crate) barrier: ReadBarrier,
+    pub(crate) barrier: Arc<ReadBarrier>,
     pub(crate) limits: ReadLimits,
 }
 

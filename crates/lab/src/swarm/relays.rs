@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tollgate_checker::system_time;
 use tollgate_protocol::{
     ByteCount, ChannelTerms, Claims, Epoch, Receipt, Signed, Transaction, TxResult,
 };
-use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, Config, RelayHooks, SettledEpoch};
-use tollgate_uplink::{Backoff, Uplink};
+use tollgate_relay::{Config, RelayHooks, SettledEpoch, submit_claims};
+use tollgate_uplink::Uplink;
 
 use super::batch::{Context, Event};
 use crate::rig::Keys;
@@ -47,7 +47,6 @@ pub(super) async fn run_relay(context: Arc<Context>, index: usize) -> anyhow::Re
     Event::Listed { after_s: began.elapsed().as_secs_f64() }.print();
 
     let payer = keys.of("channel", index);
-    let claimer = uplink.with_hedge_delay(CLAIM_HEDGE_DELAY);
     loop {
         let Some(tip) = uplink.latest().filter(|tip| tip.epoch_ends > system_time()) else {
             sleep(Duration::from_secs(1)).await;
@@ -57,7 +56,7 @@ pub(super) async fn run_relay(context: Arc<Context>, index: usize) -> anyhow::Re
         let claims = Claims { receipts: vec![receipt], close: Vec::new() };
         let claims = Transaction::Claims(Signed::new(network.id(), &key, claims));
         sleep(Duration::from_millis(tip.epoch_ends.ms_since(system_time()))).await;
-        let saved_in = submit(&claimer, claims).await;
+        let saved_in = submit(&uplink, claims).await;
         let covering = paid.wait_for(|paid| paid.is_some_and(|(epoch, _)| epoch >= saved_in));
         if let Some((_, at)) = *covering.await? {
             let wait_s = at.ms_since(tip.epoch_ends) as f64 / 1e3;
@@ -68,13 +67,11 @@ pub(super) async fn run_relay(context: Arc<Context>, index: usize) -> anyhow::Re
 
 /// Submits claims until they are saved, and returns the epoch in which they count.
 async fn submit(uplink: &Uplink, claims: Transaction) -> Epoch {
-    let mut backoff = Backoff::default();
     loop {
-        if let Ok(Ok(answer)) = timeout(CLAIM_TIMEOUT, uplink.submit(claims.clone())).await
+        if let Ok(answer) = submit_claims(uplink, claims.clone()).await
             && let TxResult::Saved { epoch, .. } = answer.result
         {
             return epoch;
         }
-        backoff.pause().await;
     }
 }

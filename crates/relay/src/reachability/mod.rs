@@ -4,21 +4,24 @@
 //! router agrees to map, and UDP hole punching (ICE, RFC 8445) through a rendezvous relay. Other relays
 //! test each of the first three by dialling back, like libp2p's AutoNAT, since only a host outside can tell.
 
+mod holder;
 mod mapping;
 mod standby;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use holder::Holder;
 use mapping::Mapping;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_platform::files;
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     Certified, Contact, FindRendezvous, IpPrefix, Rendezvous, RoutedPrefix, SecretKey, Signed,
     codec,
@@ -32,7 +35,9 @@ use crate::registration_error::RegistrationError;
 use crate::{Config, port};
 
 /// How users get to a relay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Reachability {
     /// At an address of its own, or a port that is forwarded for good.
@@ -82,7 +87,7 @@ pub async fn check_reachability(
     key: &SecretKey,
     uplink: &Uplink,
 ) -> Result<Reachability, CallError> {
-    let (ip_prefix, _) = observed_prefix(uplink, config).await?;
+    let (ip_prefix, _) = observed_prefix(uplink, config, last_prefix(config)).await?;
     if config.public_address.is_some() || own_address(config, config.listen, ip_prefix).is_some() {
         return Ok(Reachability::Direct);
     }
@@ -92,12 +97,16 @@ pub async fn check_reachability(
     Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
 }
 
-/// The IP prefix that most validators see this machine on. One alone could name any.
+/// The IP prefix that validators see this machine on.
+///
+/// A move changes the relay's secret, and so locks out whoever has the old one. It takes the word of `f + 1`
+/// validators or of the operator, and is not made while `f + 1` still see the `current` prefix.
 pub(crate) async fn observed_prefix(
     uplink: &Uplink,
     config: &Config,
+    current: IpPrefix,
 ) -> Result<(IpPrefix, Certified<RoutedPrefix>), CallError> {
-    let mut counts = HashMap::new();
+    let mut counts = BTreeMap::new();
     for response in uplink.ask_all(&Request::IpPrefix).await? {
         let Response::IpPrefix(ip_prefix, certificate) = response else { continue };
         if certificate.verify(uplink.network()) == Ok(&ip_prefix.routed()) {
@@ -106,9 +115,21 @@ pub(crate) async fn observed_prefix(
     }
     let stated = config.public_addresses().await;
     let is_stated = |prefix| stated.iter().any(|address| IpPrefix::of(address.ip()) == prefix);
-    let best =
-        counts.into_iter().max_by_key(|(ip_prefix, (count, _))| (is_stated(*ip_prefix), *count));
-    best.map(|(ip_prefix, (_, certificate))| (ip_prefix, certificate)).ok_or(CallError::Forged)
+    let liars = uplink.max_liars();
+    counts.retain(|&prefix, &mut (count, _)| {
+        count > liars || prefix == current || (is_stated(prefix) && !is_stated(current))
+    });
+    let best = counts.into_iter().max_by_key(|&(prefix, (count, _))| {
+        (is_stated(prefix), prefix == current && count > liars, count)
+    });
+    let (ip_prefix, (_, certificate)) = best.ok_or(RpcError::Unreachable)?;
+    Ok((ip_prefix, certificate))
+}
+
+/// Where validators last saw this machine, or else the best guess.
+pub(crate) fn last_prefix(config: &Config) -> IpPrefix {
+    crate::carry::recorded_public_address(&config.data)
+        .unwrap_or_else(|| IpPrefix::of(port::own_ip(config)))
 }
 
 /// The relay that is to be made reachable.
@@ -121,35 +142,57 @@ pub(crate) struct Host {
     pub server: Arc<Server>,
 }
 
-/// A way for users to reach the relay, which stays open until this is dropped or it fails.
+/// How users reach the relay. It is kept on disk, since their contacts name it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Way {
+    address: SocketAddr,
+    via: Option<Rendezvous>,
+    reachability: Reachability,
+    /// The port that the relay listens on.
+    port: u16,
+}
+
+/// A [`Way`] that is held open, and opened again whenever it fails, until this is dropped.
 pub(crate) struct Ingress {
     pub contact: Contact,
-    pub reachability: Reachability,
-    ip_prefix: IpPrefix,
-    opened: Instant,
-    closed: CancellationToken,
-    _open: DropGuard,
+    way: Way,
+    /// When the better ways were last tried.
+    tested: Option<Instant>,
+    /// A direct way needs none.
+    holder: Option<Holder>,
 }
 
 impl Ingress {
+    const FILE: &str = "ingress";
+    const FORMAT: u32 = 1;
+
+    /// Opens the mapped port or the rendezvous of the last run again, without asking the ledger.
+    pub fn restore(relay: &Host, listening: SocketAddr) -> Option<Self> {
+        let config = &relay.config;
+        let way: Way = files::load(&config.data.join(Self::FILE), Self::FORMAT).ok()??;
+        let fits = IpPrefix::of(way.address.ip()) == last_prefix(config)
+            && (way.via.is_some()
+                || (way.reachability == Reachability::Mapped && way.port == listening.port()));
+        let holder = fits.then(|| Holder::start(relay, way, None))?;
+        Some(Self { tested: None, ..Self::new(relay, way, Some(holder)) })
+    }
+
+    /// Finds the best way. A rendezvous that still serves the `previous` one is kept, unless there is a better.
     pub async fn open(
         relay: &Host,
         listening: SocketAddr,
         ip_prefix: IpPrefix,
+        previous: Option<&Self>,
     ) -> Result<Self, RegistrationError> {
         let config = &relay.config;
-        let closed = CancellationToken::new();
-        let ingress = |address, via, reachability| {
-            let contact =
-                Contact { via, ..relay.server.identity.info().contact(relay.key.id(), address) };
-            Self {
-                contact,
-                reachability,
-                ip_prefix,
-                opened: Instant::now(),
-                closed: closed.clone(),
-                _open: closed.clone().drop_guard(),
-            }
+        let port = listening.port();
+        let direct = |address| {
+            let way = Way { address, via: None, reachability: Reachability::Direct, port };
+            Self::new(relay, way, None)
+        };
+        let held = |address, via, reachability, lasting| {
+            let way = Way { address, via, reachability, port };
+            Self::new(relay, way, Some(Holder::start(relay, way, Some(lasting))))
         };
         let mut stated = config.public_addresses().await.into_iter();
         let stated = stated.find(|address| IpPrefix::of(address.ip()) == ip_prefix);
@@ -158,30 +201,35 @@ impl Ingress {
         }
         let known = stated.or(own_address(config, listening, ip_prefix));
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
-            return Ok(ingress(address, None, Reachability::Direct));
+            return Ok(direct(address));
         }
         let helpers = helpers(relay).await;
         let address = SocketAddr::new(ip_prefix.first_address(), listening.port());
         let address = known.unwrap_or(address);
+        let punched =
+            previous.filter(|old| old.way.address.ip() == address.ip() && old.way.via.is_some());
         // With nobody to ask, an ingress that ought to be open is taken to be. A guess is not.
-        if is_open(relay, &helpers, address.port()).await.unwrap_or(known.is_some()) {
-            return Ok(ingress(address, None, Reachability::Direct));
+        let ought_to_be = known.is_some() && punched.is_none();
+        if is_open(relay, &helpers, address.port()).await.unwrap_or(ought_to_be) {
+            return Ok(direct(address));
         }
         if known.is_none()
             && let Some(mapping) = Mapping::request(config, listening.port(), ip_prefix).await
             && is_open(relay, &helpers, mapping.address.port()).await.unwrap_or(true)
         {
-            let ingress = ingress(mapping.address, None, Reachability::Mapped);
-            hold_open(relay, &closed, mapping.last());
-            return Ok(ingress);
+            return Ok(held(mapping.address, None, Reachability::Mapped, mapping.last().boxed()));
+        }
+        if let Some(previous) = punched
+            && previous.is_open().await
+        {
+            return Ok(Self::new(relay, previous.way, previous.holder.clone()));
         }
         let (candidates, reachability) =
             classify_nat(config, helpers).await.unwrap_or((Vec::new(), Reachability::Punched));
         for rendezvous in candidates {
             match standby::start(relay.clone(), rendezvous).await {
                 Ok(standby) => {
-                    hold_open(relay, &closed, standby);
-                    return Ok(ingress(address, Some(rendezvous), reachability));
+                    return Ok(held(address, Some(rendezvous), reachability, standby.boxed()));
                 }
                 Err(error) => {
                     tracing::debug!(%error, "a rendezvous relay would not have the relay")
@@ -191,29 +239,51 @@ impl Ingress {
         Err(RegistrationError::Unreachable(address.port()))
     }
 
+    pub fn reachability(&self) -> Reachability {
+        self.way.reachability
+    }
+
     /// Whether to keep it. Punching is a last resort, so the other ways are tried again every hour.
-    pub fn still_serves(&self, ip_prefix: IpPrefix) -> bool {
-        let is_stale =
-            self.contact.via.is_some() && self.opened.elapsed() > Duration::from_secs(3600);
-        self.ip_prefix == ip_prefix && !self.closed.is_cancelled() && !is_stale
+    pub async fn still_serves(&self, ip_prefix: IpPrefix) -> bool {
+        let is_stale = match self.tested {
+            Some(at) => self.way.via.is_some() && at.elapsed() > Duration::from_secs(3600),
+            // A port that is open only while it is mapped would pass for a forwarded one.
+            None => self.way.reachability != Reachability::Mapped,
+        };
+        IpPrefix::of(self.way.address.ip()) == ip_prefix && !is_stale && self.is_open().await
+    }
+
+    /// Has the better ways tried again, since other relays help only a relay that is bonded.
+    pub fn retest(&mut self) {
+        self.tested = None;
     }
 
     pub async fn closed(&self) {
-        self.closed.cancelled().await;
+        match &self.holder {
+            Some(holder) => holder.lost().await,
+            None => std::future::pending().await,
+        }
     }
-}
 
-/// Runs what holds an ingress open. When either ends, so does the other.
-fn hold_open(
-    relay: &Host,
-    closed: &CancellationToken,
-    holder: impl Future<Output = ()> + Send + 'static,
-) {
-    let closed = closed.clone();
-    relay.server.tasks.spawn(async move {
-        closed.run_until_cancelled(holder).await;
-        closed.cancel();
-    });
+    /// Keeps it for the next start.
+    pub fn save(&self, config: &Config) {
+        if let Err(error) = files::save(&config.data.join(Self::FILE), Self::FORMAT, &self.way) {
+            tracing::warn!(%error, "the way to the relay was not saved");
+        }
+    }
+
+    fn new(relay: &Host, way: Way, holder: Option<Holder>) -> Self {
+        let contact = relay.server.identity.info().contact(relay.key.id(), way.address);
+        let contact = Contact { via: way.via, ..contact };
+        Self { contact, way, tested: Some(Instant::now()), holder }
+    }
+
+    async fn is_open(&self) -> bool {
+        match &self.holder {
+            Some(holder) => holder.is_open().await,
+            None => true,
+        }
+    }
 }
 
 /// Where the relay listens, if that is in the IP prefix where validators see it.

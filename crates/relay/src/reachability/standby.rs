@@ -39,7 +39,7 @@ pub(super) async fn start(
     let standby = timeout(TIMEOUT, handshake).await.map_err(|_| TunnelError::Silent)??;
     Ok(async move {
         let Err(error) = standby.run(&relay, rendezvous).await;
-        tracing::info!(%error, "lost the rendezvous relay; looking for another");
+        tracing::info!(%error, "lost the rendezvous relay");
     })
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tollgate_protocol::ByteCount;
+use tollgate_uplink::Uplink;
 
 use super::Accounts;
 
@@ -13,22 +14,25 @@ pub(crate) struct Earnings {
     /// Bytes that streams have carried, and that the accounts do not have yet.
     pub carried: Arc<AtomicU64>,
     is_archive_due: AtomicBool,
+    uplink: Uplink,
 }
 
 impl Earnings {
-    pub fn new(accounts: Accounts) -> Self {
+    pub fn new(accounts: Accounts, uplink: Uplink) -> Self {
         Self {
             accounts: Mutex::new(accounts),
             carried: Arc::default(),
             is_archive_due: false.into(),
+            uplink,
         }
     }
 
     /// Moves the bytes that streams have counted into the accounts, and returns their total.
     pub fn count_carried(&self) -> ByteCount {
         let bytes = ByteCount(self.carried.swap(0, Relaxed));
-        let today = crate::hours::now();
-        self.accounts.lock().handle_carried(bytes, (today.year(), today.month()))
+        // By the ledger's clock, since a machine's own may be years out in either direction.
+        let month = self.uplink.now().and_then(crate::hours::month_of).unwrap_or_default();
+        self.accounts.lock().handle_carried(bytes, month)
     }
 
     /// Has the accounts and the channels written at the disk's next tick.

@@ -54,6 +54,7 @@ impl PayoutPolling {
 
 /// How far back a relay that was away looks.
 const MAX_MISSED_EPOCHS: u64 = 144;
+const TRIES_FOR_OLD_ROWS: usize = 8;
 const NO_ROW: CallError = CallError::Unanswered(RpcError::NotFound);
 
 /// Follows a relay's payouts.
@@ -139,8 +140,7 @@ impl Payouts {
             if self.status.borrow().has_heard_ledger {
                 let time = ledger_time(&self.uplink);
                 let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
-                let wanted = self.earnings.accounts.lock().next_epoch(first);
-                let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
+                let wanted = self.earnings.accounts.lock().next_epoch(first, self.recent());
                 if wanted < time.current_epoch() {
                     if has_waited {
                         sleep(pause).await;
@@ -154,9 +154,15 @@ impl Payouts {
         }
     }
 
+    /// The oldest epoch that is read whether or not the relay had a part in it.
+    fn recent(&self) -> Epoch {
+        Epoch(ledger_time(&self.uplink).epoch.0.saturating_sub(MAX_MISSED_EPOCHS))
+    }
+
     async fn fetch(&self, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
         let mut backoff = Backoff::default();
         let mut denials = 0;
+        let mut failures = 0;
         let mut halted = false;
         loop {
             // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
@@ -177,6 +183,14 @@ impl Payouts {
                     halted = true
                 }
                 Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
+            }
+            // Its rows may have been pruned everywhere, and newer epochs must not wait for ever.
+            failures += 1;
+            if failures >= TRIES_FOR_OLD_ROWS
+                && epoch < self.recent()
+                && let Ok(summary) = uplink.epoch(epoch).await
+            {
+                return (None, summary);
             }
             // An outage's length must not decide how late the payout is noticed.
             if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {

@@ -2,7 +2,10 @@
 //!
 //! `receipts` is the only one that holds money. It has just the unacknowledged receipts, so it is
 //! small enough to write every second. `channels` and `accounts` are written when receipts have been
-//! acknowledged, and before the `receipts` that no longer has them. A damaged file is set aside, and
+//! acknowledged, and before the `receipts` that no longer has them. Each write has a serial number, and
+//! `channels` has a copy of `receipts`, so a crash between the two loses nothing.
+//!
+//! A damaged file is set aside, and
 //! the relay carries on: `channels` has older copies of the receipts, clients resend their newest, and
 //! the ledger has the rest.
 
@@ -16,7 +19,10 @@ use tollgate_session::relay::StoredChannel;
 
 use super::{Accounts, Unsaved};
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
+
+/// The number of a write, and what was unacknowledged then.
+type Receipts = (u64, Vec<Unsaved>);
 
 /// What changes slowly.
 #[derive(Default)]
@@ -45,32 +51,43 @@ impl Archive {
 #[derive(Clone)]
 pub(crate) struct Store {
     folder: PathBuf,
+    /// Of the last write.
+    serial: u64,
     _lock: Arc<FolderLock>,
 }
 
 impl Store {
     pub fn open(folder: &Path) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
-        let store = Self { folder: folder.to_owned(), _lock: FolderLock::take(folder)?.into() };
-        let (checkpoint, channels) = store.load("channels")?.unwrap_or_default();
+        let lock = FolderLock::take(folder)?.into();
+        let mut store = Self { folder: folder.to_owned(), serial: 0, _lock: lock };
+        let (checkpoint, channels, copy): (_, _, Receipts) =
+            store.load("channels")?.unwrap_or_default();
         let accounts = store.load("accounts")?.unwrap_or_default();
         let archive = Archive { checkpoint, channels, accounts };
-        let unsaved = store.load("receipts")?.unwrap_or_else(|| archive.receipts());
+        let (serial, unsaved) = match store.load::<Receipts>("receipts")? {
+            Some(receipts) if receipts.0 >= copy.0 => receipts,
+            Some(_) => copy,
+            None => (copy.0, archive.receipts()),
+        };
+        store.serial = serial;
         Ok((store, unsaved, archive))
     }
 
     pub async fn save(
-        &self,
+        &mut self,
         unsaved: Vec<Unsaved>,
         archive: Option<Archive>,
     ) -> Result<(), FileError> {
+        self.serial += 1;
+        let receipts = (self.serial, unsaved);
         let store = self.clone();
         let write = move || {
             let path = |name| store.folder.join(name);
             if let Some(Archive { checkpoint, channels, accounts }) = archive {
-                files::save(&path("channels"), FORMAT, &(checkpoint, channels))?;
+                files::save(&path("channels"), FORMAT, &(checkpoint, channels, &receipts))?;
                 files::save(&path("accounts"), FORMAT, &accounts)?;
             }
-            files::save(&path("receipts"), FORMAT, &unsaved)
+            files::save(&path("receipts"), FORMAT, &receipts)
         };
         let written = tollgate_runtime::spawn_blocking(write).await;
         written.map_err(|error| FileError::at(&self.folder)(std::io::Error::from(error)))?

@@ -7,6 +7,7 @@ mod floods;
 mod offences;
 mod priority;
 mod punching;
+mod returning;
 mod settling;
 mod sharing;
 mod unauthenticated;

@@ -267,6 +267,9 @@ impl Sessions {
             let more = channel.account.raise(receipt.total);
             channel.receipt = Some(*receipt);
             self.claims.handle_receipt(*receipt, more, time);
+            if is_in_doubt {
+                self.claims.doubt(channel_id, more);
+            }
             self.revision += 1;
         }
         let channel = self.channel(state.terms);

@@ -65,6 +65,8 @@ pub struct Acknowledged {
     pub saved: ByteCount,
     /// Signed for, and turned down for good.
     pub refused: ByteCount,
+    /// Turned down too, but an earlier claim may have saved it.
+    pub unknown: ByteCount,
     /// The channels that were turned down.
     pub dead: Vec<ChannelId>,
     /// The earliest epoch in which any of it was signed for.
@@ -90,6 +92,8 @@ pub struct PendingClaims {
 #[derive(Debug)]
 struct Entry {
     unsaved: Unsaved,
+    /// The part of `unsaved.bytes` that an earlier run may have had saved.
+    doubtful: ByteCount,
     touched: Timestamp,
     is_due: bool,
     /// The highest total that is on its way.
@@ -115,7 +119,8 @@ impl PendingClaims {
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
         let [high, low, ..] = Digest::of("tollgate/sweep/1", &relay).0;
         let entry = |unsaved: Unsaved| {
-            (unsaved.channel, Entry { is_due: true, ..Entry::new(unsaved, Timestamp(0)) })
+            let entry = Entry::new(unsaved, Timestamp(0));
+            (unsaved.channel, Entry { is_due: true, doubtful: unsaved.bytes, ..entry })
         };
         Self {
             epoch_ms: params.epoch_ms,
@@ -146,6 +151,13 @@ impl PendingClaims {
         }
         entry.unsaved.bytes += more;
         entry.touched = time.now;
+    }
+
+    /// So much of what was just taken may be no news to the ledger, since the relay's disk may be old.
+    pub fn doubt(&mut self, channel: ChannelId, bytes: ByteCount) {
+        if let Some(entry) = self.entries.get_mut(&channel) {
+            entry.doubtful = (entry.doubtful + bytes).min(entry.unsaved.bytes);
+        }
     }
 
     /// The relay is done with a channel, and its owner should get the change.
@@ -194,15 +206,21 @@ impl PendingClaims {
         for (place, receipt) in claims.receipts.iter().enumerate() {
             let Some(entry) = self.entries.get_mut(&receipt.channel) else { continue };
             let Some(newest) = entry.unsaved.receipt else { continue };
-            if refused.iter().any(|(at, _)| usize::from(*at) == place) {
-                outcome.refused += entry.unsaved.bytes;
+            if let Some((_, refusal)) = refused.iter().find(|(at, _)| usize::from(*at) == place) {
+                // The ledger no longer knows what a channel that it has forgotten had saved.
+                let is_forgotten = *refusal == Refusal::UnknownChannel;
+                let unknown = if is_forgotten { entry.unsaved.bytes } else { entry.doubtful };
+                outcome.unknown += unknown;
+                outcome.refused += entry.unsaved.bytes - unknown;
                 outcome.dead.push(receipt.channel);
                 self.entries.remove(&receipt.channel);
                 continue;
             }
             let unsaved = &mut entry.unsaved;
             let beyond = newest.total.saturating_sub(receipt.total);
-            outcome.saved += unsaved.bytes.saturating_sub(beyond);
+            let saved = unsaved.bytes.saturating_sub(beyond);
+            outcome.saved += saved;
+            entry.doubtful = entry.doubtful.saturating_sub(saved);
             outcome.since =
                 Some(outcome.since.map_or(unsaved.since, |since| since.min(unsaved.since)));
             unsaved.bytes = unsaved.bytes.min(beyond);
@@ -251,6 +269,13 @@ impl PendingClaims {
     /// Everything that is waiting.
     pub fn unsaved(&self) -> impl ExactSizeIterator<Item = &Unsaved> {
         self.entries.values().map(|entry| &entry.unsaved)
+    }
+
+    /// The bytes that are waiting: those that are surely new to the ledger, and those that may not be.
+    pub fn unsaved_bytes(&self) -> (ByteCount, ByteCount) {
+        let all: ByteCount = self.unsaved().map(|unsaved| unsaved.bytes).sum();
+        let doubtful = self.entries.values().map(|entry| entry.doubtful).sum();
+        (all - doubtful, doubtful)
     }
 
     /// What is waiting for one channel.
@@ -305,7 +330,14 @@ impl PendingClaims {
 
 impl Entry {
     fn new(unsaved: Unsaved, touched: Timestamp) -> Self {
-        Self { unsaved, touched, is_due: false, sent: None, later: Vec::new() }
+        Self {
+            unsaved,
+            doubtful: ByteCount::ZERO,
+            touched,
+            is_due: false,
+            sent: None,
+            later: Vec::new(),
+        }
     }
 }
 

@@ -183,6 +183,13 @@ impl Charges {
         }
     }
 
+    /// Gives back all of the allowance that a transaction took, which was never checked.
+    pub fn cancel(&self, payment: Option<Payment>) {
+        if let Some(payment) = payment {
+            self.refund(payment, Amount(u64::MAX));
+        }
+    }
+
     /// Whether a bonded sender is let in on credit.
     pub fn has_credit(&self, sender: PublicKey, ledger_time: Timestamp) -> bool {
         self.bonded.is_open(sender, Duration::from_millis(ledger_time.0))

@@ -13,16 +13,26 @@ use crate::validator::Validator;
 
 /// Several blocks across the widest network, and less than a script's usual timeout.
 const TIMEOUT: Duration = Duration::from_millis(2500);
+/// How many of those a read may wait while blocks keep coming, as they do slowly on slow disks.
+const MAX_WAITS: usize = 4;
 
 impl Validator {
     /// Waits until the ledger here has all that was saved anywhere before now.
-    pub(crate) async fn freshen(&self) -> Result<(), RpcError> {
+    pub async fn freshen(&self) -> Result<(), RpcError> {
         let status = self.status();
         if !status.caught_up || status.stalled {
             return Err(RpcError::CatchingUp);
         }
-        let passed = self.context.host.within(TIMEOUT, self.barrier.pass()).await;
-        passed.and_then(Result::ok).ok_or(RpcError::CatchingUp)
+        let passage = self.barrier.join();
+        for _ in 0..MAX_WAITS {
+            let height = self.context.tip().height;
+            match self.context.host.within(TIMEOUT, passage.clone()).await {
+                Some(Ok(())) => return Ok(()),
+                None if self.context.tip().height > height => {}
+                Some(Err(_)) | None => break,
+            }
+        }
+        Err(RpcError::CatchingUp)
     }
 
     /// Reads something of an epoch, unless that is surely not settled yet.

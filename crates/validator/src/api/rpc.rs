@@ -114,7 +114,7 @@ impl Validator {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.
                 if !self.directory.is_bonded(descriptor.signer()).await {
-                    Box::pin(self.barrier.pass()).await?;
+                    self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
                 }
                 Box::pin(self.directory.announce(descriptor)).await?;
                 Response::Announced
@@ -169,7 +169,7 @@ impl Validator {
         let mut paid = self.mint.paid(notes).await;
         // A wallet that is wrongly told "never paid for" could give its money up for lost.
         if paid.contains(&None) {
-            Box::pin(self.barrier.pass()).await?;
+            self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
             paid = self.mint.paid(notes).await;
         }
         // A withdrawal's price covers signing its notes once, and soon.

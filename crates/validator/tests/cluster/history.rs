@@ -149,3 +149,17 @@ async fn old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them() {
     assert_eq!(rows(&rig, 3).await, 410);
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_explorers_front_page_shows_no_figures_from_the_moment_that_the_quorum_is_lost() {
+    let mut rig = Rig::started(600_000).await;
+    let front_page = async |rig: &Rig| {
+        let (status, page) = rig.http(0, "GET /", &[]).await;
+        (status, String::from_utf8(page).unwrap().contains("In accounts"))
+    };
+    eventually("the figures", async || (front_page(&rig).await == (200, true)).then_some(())).await;
+    rig.stop(2).await;
+    rig.stop(3).await;
+    assert_eq!(front_page(&rig).await, (503, false));
+    rig.finish().await;
+}

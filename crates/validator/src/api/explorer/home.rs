@@ -1,6 +1,7 @@
 //! The front page.
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Html;
 use tollgate_ledger::{Ledger, Membership};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
@@ -12,32 +13,36 @@ use crate::api::history::Totals;
 use crate::api::state::ApiState;
 use crate::validator::Status;
 
-pub async fn show(api: State<ApiState>) -> Html<String> {
+pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
     let validator = &api.validator;
-    let epochs = api.history.epochs();
     let status = validator.status();
     if !status.caught_up {
         let advice = format!("It has reached block {}, and shows nothing yet.", status.height);
         let notice = page::notice(Tone::Warning, "This validator is catching up.", advice);
-        return frame(validator, html! { (notice) (validators(&status, None)) });
+        return (StatusCode::OK, frame(validator, html! { (notice) (validators(&status, None)) }));
     }
+    let is_fresh = validator.freshen().await.is_ok();
+    let status = validator.status();
+    if !is_fresh {
+        let notice = page::notice(
+            Tone::Bad,
+            "This validator cannot reach a quorum, so it shows no figures.",
+            "Relays go on carrying traffic, and are paid for it once a quorum is back.",
+        );
+        let body = html! { (notice) (validators(&status, None)) };
+        return (StatusCode::SERVICE_UNAVAILABLE, frame(validator, body));
+    }
+    let epochs = api.history.epochs();
     let ledger = validator.context.ledger.read().await;
     let body = html! {
         @if let Some(notice) = status.upgrade { (page::upgrade_notice(notice)) }
-        @if status.stalled {
-            (page::notice(
-                Tone::Bad,
-                "No block has come for a while, so these figures may be old.",
-                "Relays go on carrying traffic, and are paid for it once a quorum is back.",
-            ))
-        }
         (summary(&status, ledger.record_counts().channels, epochs.last()))
         (charts(&epochs))
         (recent(&epochs))
         (supply(ledger.issued(), ledger.supply()))
         (validators(&status, Some(&ledger)))
     };
-    frame(validator, body)
+    (StatusCode::OK, frame(validator, body))
 }
 
 fn summary(status: &Status, channels: usize, last: Option<&(Epoch, Totals)>) -> Markup {

@@ -1,0 +1,127 @@
+//! A relay that comes back with an old or empty disk, or at another address, while the ledger is away.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tollgate_protocol::rpc::{self, Request, RpcError};
+use tollgate_protocol::{ByteCount, Params};
+use tollgate_relay::{Config, RelayHooks};
+use tollgate_transport::Funding;
+use tollgate_uplink::{Route, Uplink};
+
+use crate::world::*;
+
+/// A validator that has lost its quorum. It logs nothing, and certifies no prefix that it had not before.
+struct NoQuorum {
+    chain: Arc<Chain>,
+    knows_prefix: bool,
+    announced: watch::Sender<Option<SocketAddr>>,
+}
+
+#[async_trait]
+impl Route for NoQuorum {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Submit(_) => std::future::pending().await,
+            Request::IpPrefix if !self.knows_prefix => std::future::pending().await,
+            Request::Announce(descriptor) => {
+                self.announced.send_replace(Some(descriptor.unverified().contact.address));
+            }
+            _ => {}
+        }
+        self.chain.exchange(request).await
+    }
+}
+
+async fn move_with_no_quorum(to: [u8; 4], knows_prefix: bool) {
+    let world = World::new().await;
+    world.relay().await.stop().await.unwrap();
+    let (announced, mut heard) = watch::channel(None);
+    let validator = Arc::new(NoQuorum { chain: world.chain.clone(), knows_prefix, announced });
+    let uplink = Uplink::new(world.network().clone(), vec![validator]);
+    let config = Config { listen: (to, 0).into(), ..world.config(0) };
+    let start = || {
+        tollgate_relay::start_with(config.clone(), key(0), uplink.clone(), RelayHooks::default())
+    };
+    let _relay = until("the relay to start", || start().ok()).await;
+    let is_new = |heard: &Option<SocketAddr>| heard.is_some_and(|at| at.ip() == IpAddr::from(to));
+    let news = timeout(Duration::from_secs(20), heard.wait_for(is_new));
+    assert!(news.await.is_ok(), "its new address was not announced");
+}
+
+#[tokio::test]
+async fn with_no_quorum_a_relay_announces_its_new_port() {
+    move_with_no_quorum([127, 0, 0, 1], true).await;
+}
+
+// An open bug: journal/bug-s2-unreachable-without-the-ledger.md.
+#[tokio::test]
+#[should_panic(expected = "its new address was not announced")]
+async fn with_no_quorum_a_relay_announces_an_address_in_a_prefix_that_was_never_certified() {
+    move_with_no_quorum([127, 9, 0, 1], false).await;
+}
+
+#[tokio::test]
+async fn receipts_on_an_old_disk_that_were_paid_long_ago_are_not_shown_as_lost() {
+    let params = Params {
+        channel_epochs: 3,
+        claim_epochs: 3,
+        closed_epochs: 3,
+        ..Params::for_epoch_ms(20_000)
+    };
+    let world = World::with(params).await;
+    let relay = world.relay().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    world.chain.cut(true);
+    let moved = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    relay.stop().await.unwrap();
+    let files = ["receipts", "channels", "accounts"].map(|name| world.config(0).data.join(name));
+    let backup = files.clone().map(|path| std::fs::read(path).unwrap());
+
+    world.chain.cut(false);
+    let relay = world.relay().await;
+    until("the claim", || (world.on_ledger(&funding).saved.0 == moved).then_some(())).await;
+    relay.stop().await.unwrap();
+    world.chain.run_until(|checkpoint| checkpoint.epoch.0 >= 12);
+    for (path, content) in files.iter().zip(backup) {
+        std::fs::write(path, content).unwrap();
+    }
+
+    let relay = world.relay().await;
+    let answered = || {
+        let overview = relay.overview();
+        let statement = overview.statement;
+        assert_eq!(statement.refused_bytes.0, 0, "{statement:?}");
+        assert!(statement.signed_bytes.0 <= moved, "{statement:?}");
+        (overview.unsaved_channels == 0).then_some(statement)
+    };
+    assert_eq!(until("the ledger's answer", answered).await.unknown_bytes.0, moved);
+}
+
+#[tokio::test]
+async fn a_total_that_a_wiped_relay_had_forgotten_is_not_shown_as_newly_signed() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let before = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    relay.stop().await.unwrap();
+    std::fs::remove_dir_all(world.config(0).data).unwrap();
+
+    world.chain.cut(true);
+    let relay = world.start(0, world.config(0), RelayHooks::default()).await;
+    let mindful = Funding { signed: ByteCount(before), ..funding };
+    let (tunnel, _) = world.attach(&relay, &mindful).await.unwrap();
+    let since = world.download(&tunnel, MB).await;
+    tunnel.close().await;
+    let signed = || relay.overview().statement.signed_bytes.0;
+    until("the receipts", || (signed() >= since).then_some(())).await;
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(signed(), since);
+}

@@ -1,0 +1,86 @@
+//! What a stall leaves behind must not outlast it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tollgate_engine::simulation::{NetworkFaults, Simulation};
+use tollgate_protocol::rpc::Request;
+use tollgate_protocol::{AccountTx, Action, Amount, Epoch, Query, Signed, Transaction, TxResult};
+
+use crate::IN_CALM;
+use crate::clients::Clients;
+use crate::cluster::{Cluster, RELAY, USER, key};
+
+async fn four_validators(simulation: &Simulation) -> Cluster {
+    let mut cluster = Cluster::new(simulation, 4);
+    for number in 0..4 {
+        cluster.add(number, false);
+    }
+    let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
+    simulation.expect("a start", IN_CALM, well).await;
+    cluster
+}
+
+/// How many of 200 reads, one every 25 ms from `start_s` on, the first validator answers.
+async fn read_for_five_seconds(cluster: &Cluster, start_s: u64) -> usize {
+    let read = async |number: u64| {
+        cluster.simulation.wait(Duration::from_millis(1000 * start_s + 25 * number)).await;
+        cluster.hosts[0].freshen().await
+    };
+    join_all((0..200).map(read)).await.into_iter().filter(|&is_answered| is_answered).count()
+}
+
+#[test]
+fn a_validator_that_is_read_steadily_answers_again_after_a_short_stall() {
+    Simulation::run(1, async |simulation| {
+        let cluster = four_validators(&simulation).await;
+        let delay = Duration::from_millis(20);
+        simulation.set_network_faults(NetworkFaults { delay, ..Default::default() });
+        let stall = async {
+            simulation.wait(Duration::from_secs(6)).await;
+            let machines = simulation.machines();
+            simulation.partition(&machines[..2], &machines[2..]);
+            simulation.wait(Duration::from_millis(2_800)).await;
+            simulation.heal();
+        };
+        let reads = join_all((0..5).map(|turn| read_for_five_seconds(&cluster, 5 * turn)));
+        let (answered, ()) = futures::join!(reads, stall);
+        assert_eq!((answered[0], answered[3], answered[4]), (200, 200, 200), "{answered:?}");
+    });
+}
+
+#[test]
+fn reads_are_answered_while_blocks_come_slowly_and_not_without_a_quorum() {
+    Simulation::run(1, async |simulation| {
+        let cluster = four_validators(&simulation).await;
+        let machines = simulation.machines();
+        for machine in &machines {
+            machine.disk().set_sync_time(Duration::from_millis(250));
+        }
+        assert_eq!(read_for_five_seconds(&cluster, 20).await, 200);
+        simulation.partition(&machines[..1], &machines[1..]);
+        assert_eq!(read_for_five_seconds(&cluster, 0).await, 0);
+    });
+}
+
+#[test]
+fn a_transaction_whose_sender_hung_up_while_it_queued_is_not_logged_until_it_is_sent_again() {
+    Simulation::run(1, async |simulation| {
+        let cluster = four_validators(&simulation).await;
+        let clients = Clients::new(&cluster);
+        let action = Action::Transfer { to: key(RELAY).id(), amount: Amount(1) };
+        let order = AccountTx { nonce: 0, valid_through: Epoch(AccountTx::LIFE_EPOCHS), action };
+        let transfer = Transaction::Account(Signed::new(cluster.network.id(), &key(USER), order));
+        let nonce = async || match clients.query(Query::Accounts(vec![key(USER).id()])).await.0 {
+            TxResult::Accounts(accounts) => accounts[0].next_nonce,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(nonce().await, 0);
+
+        cluster.hosts[0].ask_and_hang_up(Request::Submit(transfer.clone()));
+        simulation.wait(Duration::from_secs(2)).await;
+        assert_eq!(nonce().await, 0);
+        assert!(cluster.hosts[0].ask(Request::Submit(transfer)).await.is_some());
+        assert_eq!(nonce().await, 1);
+    });
+}
