@@ -601,7 +601,7 @@ mod tests {
     }
 
     #[test]
-    fn with_forty_thousand_relays_probers_of_300_and_1000_mbps_leave_out_under_one_in_twenty() {
+    fn with_forty_thousand_relays_probers_of_300_and_1000_mbps_leave_out_under_one_in_fifty() {
         // Ten quantiles of a lognormal with median 70 and sigma 0.9. One relay in 120 is new.
         const MBPS: [u64; 10] = [20, 28, 38, 49, 63, 78, 99, 128, 178, 370];
         let params = Params::for_epoch_ms(600_000);
@@ -620,7 +620,7 @@ mod tests {
         let draw = Draw::new(&params, roster, Digest([3; 32]));
         for index in 0..8 {
             let plan = Plan::new(&params, &draw, &key(index), 2_000, |_| true);
-            assert!(20 * plan.left_out < plan.probes.len(), "{}", plan.left_out);
+            assert!(50 * plan.left_out < plan.probes.len(), "{}", plan.left_out);
         }
     }
 
