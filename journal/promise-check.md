@@ -217,3 +217,21 @@ The code was aa5d91b. This is not the round's last check: those who changed the 
 | `surge`, in the full form on 32 cores | Every target met, and no violation under [the new rule for lost receipts](late-pay.md#the-checkers-lost-receipts). Payouts took at most 4.2 s, and honest pay was 1.000. |
 | The flood | **Failed:** 360,000 receipts a second, but at 3.2 times bare verification, which takes 4.7 µs with IFMA |
 | Against shadowsocks-rust | **[Failed](relay-speed.md#slower-at-aa5d91b-or-another-machine)** |
+
+## Weakened tests, read again
+
+A reviewer listed the tests that asked less at 45186bb than they once had. A second, who wrote none of them, judged these:
+
+| Test | Verdict |
+| --- | --- |
+| At 40,000 relays a prober may leave out 1 in 20, where it was 1 in 50 (d45da69) | **Restored.** The test's eight probers now leave out none. |
+| An erratic relay's pulls, from 9 to 15, and a neighbour's, from 9 to 12 (027c014, cc23ca3) | The old bounds are wrong for the present rule. Each commit deepened the budget on purpose, so that a score can rise again after a bad spell, and [the page](../docs/measurement.md#who-pulls) gives 9 and 6 more. No bound is above that, and the rate of 2 in 24 epochs has not moved. |
+| `in_congestion_claims_that_came_late_count_too` (a8ae552) | The old test was right. It is back, as [an open bug's](bug-n3-late-claim-on-a-large-roster.md). |
+| The checker's `LostReceipt` rule | [Mended](bug-t3-lost-receipt-rule.md), with its [two false alarms](bug-t5-false-alarm-at-a-windows-end.md). |
+
+Not judged again: the simulation's excuses and its model, the full form's gentler attackers, `try-upgrade`'s drain, and what is skipped when a host is lost.
+
+## Two more seeds at 45186bb
+
+Seeds 27101 and 27102, with 113 and 108 faults and over 10,000 transfers each, both failed, and only for known bugs: W4, W5, W15, K4, S5 and P8 to P11 between them.
+Both also raised one false alarm. Keys and phrases found about 119,000 units more than the ledger had. That is, to the unit, the change under 64 KiB of two channels that closed between the two readings, which goes to the fees.

@@ -292,6 +292,23 @@ mod tests {
             _ => 0..0,
         };
         assert_eq!(drain(closing_among(20), one_early_one_late, |arrived| 2 * arrived), 2_800);
+        let a_twentieth_each = |tick| match tick {
+            9 | 14 => 500 * tick..500 * (tick + 1),
+            _ => 0..0,
+        };
+        assert_eq!(drained_ms(a_twentieth_each, |arrived| 2 * arrived), 2_800);
+    }
+
+    /// Open: `journal/bug-n3-late-claim-on-a-large-roster.md`.
+    #[test]
+    #[should_panic(expected = "the late claim was not waited for")]
+    fn in_congestion_a_late_claim_counts_on_a_large_roster_too() {
+        let one_early_one_late = |tick| match tick {
+            9 | 14 => tick..tick + 1,
+            _ => 0..0,
+        };
+        let drained = drained_ms(one_early_one_late, |arrived| 2 * arrived);
+        assert_eq!(drained, 2_800, "the late claim was not waited for");
     }
 
     #[test]
