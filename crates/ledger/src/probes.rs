@@ -99,7 +99,7 @@ impl Probes {
         let places = draw.roster().relays.len() * params.committee_size as usize;
         let allowances = |group: &PrefixGroup| {
             let probed = draw.members(group).filter(|relay| !relay.barred).count();
-            (probed * draw.committee(group).count()) as u64
+            (probed * group.first_places().count()) as u64
         };
         let unused = draw.groups().iter().map(allowances).sum();
         let used = Arc::new(vec![Usage::default(); places]);
@@ -248,7 +248,7 @@ impl Round {
             // Nobody can prove a probe of a relay that is down.
             let Some(score) = row.capacity_bps else { continue };
             let first = index as usize * params.committee_size as usize;
-            for (place, prober) in self.draw.committee(group).enumerate() {
+            for (place, prober) in self.draw.probers(group) {
                 let report = row.reports.iter().find(|report| report.prober == prober);
                 let with_pull = group.orders_pull(place)
                     || report.is_some_and(|report| report.pull_bps.is_some());

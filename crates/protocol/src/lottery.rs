@@ -53,6 +53,10 @@ impl Lottery {
     /// [`Params::pull_epochs`], or `2^scrutiny` times as many.
     pub fn picks(&self, params: &Params, group: &PrefixGroup) -> bool {
         let odds = params.pull_epochs.saturating_mul(params.committee_size.into());
+        // A prober has one chance, however many places it holds.
+        let probers = group.first_places().count() as u64;
+        let odds =
+            odds.saturating_mul(probers).checked_div(group.committee.len() as u64).unwrap_or(odds);
         let odds = odds.checked_shr(group.scrutiny.into()).unwrap_or(0).max(1);
         let digest = Digest::of("tollgate/lottery-pick/1", &(self.output, group.tag));
         u64::from_le_bytes(digest.prefix()).is_multiple_of(odds)

@@ -75,9 +75,9 @@ document! {
     pub struct Measurement {
         /// Whose it is.
         pub relay: RelayId,
-        /// The probers drawn.
+        /// Who holds each place. One prober may hold several.
         pub committee: Vec<ProberId>,
-        /// What those that reported said, in the committee's order.
+        /// What those that reported said, once each, in the committee's order.
         pub reports: Vec<ProberReport>,
         /// The lottery tickets of those that made routine pulls.
         pub tickets: Vec<(ProberId, LotteryTicket)>,
@@ -176,7 +176,7 @@ document! {
         NoPulls,
         /// Withheld: the network has too few probers.
         NoCommittee,
-        /// Withheld: too few probers reported.
+        /// Withheld: too few probers reported, or most of them found far less than most places did.
         NoQuorum,
         /// Withheld: too many short probes failed. The reports say how.
         Failed,
@@ -221,6 +221,19 @@ impl ProbeStatus {
 }
 
 impl Measurement {
+    /// Each report, once for every place that its prober holds.
+    pub fn reports_by_place(&self) -> impl Iterator<Item = &ProberReport> {
+        let report =
+            |prober: &ProberId| self.reports.iter().find(|report| report.prober == *prober);
+        self.committee.iter().filter_map(report)
+    }
+
+    /// How many different probers the committee has.
+    pub fn probers(&self) -> usize {
+        let is_first = |&(place, prober): &(usize, _)| !self.committee[..place].contains(prober);
+        self.committee.iter().enumerate().filter(is_first).count()
+    }
+
     /// Why the score is what it is, for the relay's operator.
     pub fn explanation(&self) -> &'static str {
         match self.reason {
@@ -301,7 +314,8 @@ impl Measurement {
 
     /// Whether most of the committee could take in no more than they read, and that set the score.
     fn is_held_down_by_probers(&self) -> bool {
-        let full = self.reports.iter().filter(|report| report.status == ProbeStatus::ProberLimited);
+        let full =
+            self.reports_by_place().filter(|report| report.status == ProbeStatus::ProberLimited);
         let is_measured =
             matches!(self.reason, Reason::Sustained | Reason::Majority | Reason::SharedLink);
         is_measured && 2 * full.count() > self.committee.len()

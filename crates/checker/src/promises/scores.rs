@@ -51,8 +51,11 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
 fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mut Violations) {
     let relay = row.relay;
     let group = draw.group_of(relay);
-    let drawn: BTreeSet<_> = group.into_iter().flat_map(|group| draw.committee(group)).collect();
-    if row.capacity_bps.is_some() && drawn != row.committee.iter().copied().collect() {
+    let mut drawn = Vec::from_iter(group.into_iter().flat_map(|group| draw.committee(group)));
+    let mut shown = row.committee.clone();
+    drawn.sort_unstable();
+    shown.sort_unstable();
+    if row.capacity_bps.is_some() && drawn != shown {
         let detail = format_args!("epoch {epoch}: {relay:.12}'s committee is not the one drawn");
         violations.add(Breach::ScoreWithoutMajority, detail);
     }
@@ -77,11 +80,13 @@ fn check_majority(
         .map(|report| report.prober)
         .collect();
     // A small network has small committees, but never one that is a minority of a whole one.
-    let is_whole = 2 * committee.len() > params.committee_size as usize;
-    if 2 * agree.len() <= row.committee.len() || !is_whole {
+    let is_whole = 2 * row.committee.len() > params.committee_size as usize;
+    // A prober may hold several places. Most places and most probers must both agree.
+    let places = row.committee.iter().filter(|prober| agree.contains(prober)).count();
+    if 2 * places <= row.committee.len() || 2 * agree.len() <= committee.len() || !is_whole {
         let relay = row.relay;
         let agree = agree.len();
-        let probers = row.committee.len();
+        let probers = committee.len();
         let detail = format_args!(
             "epoch {epoch}: {agree} of {probers} probers signed for {relay:.12}'s score of {score}"
         );

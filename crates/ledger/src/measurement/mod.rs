@@ -202,7 +202,7 @@ impl Scorer {
                     let before = history(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
                     evidence.reports.reserve_exact(group.committee.len());
-                    for (place, prober) in draw.committee(group).enumerate() {
+                    for (place, prober) in draw.probers(group) {
                         let Some(stored) = reports[place] else { continue };
                         evidence.reports.push(stored.by(prober));
                         if stored.pull_bps.is_some() && !group.orders_pull(place) {
@@ -264,7 +264,8 @@ fn ordered_pulls(row: &Measurement, relay: &RosterRelay) -> impl Iterator<Item =
         row.reports.iter().any(|report| report.prober == *prober && report.pull_bps.is_some())
     };
     let ordered = row.committee.iter().take(relay.pulls.into()).enumerate();
-    ordered.filter(move |(_, prober)| has_pulled(prober)).map(|(place, _)| place)
+    let firsts = ordered.filter(|&(place, prober)| !row.committee[..place].contains(prober));
+    firsts.filter(move |(_, prober)| has_pulled(prober)).map(|(place, _)| place)
 }
 
 impl StoredReport {

@@ -104,7 +104,8 @@ pub(super) fn majority(figures: impl Iterator<Item = Rate>, members: usize) -> R
 /// The lowest rate that a third of the committee found the relay to be no faster than. A prober whose own
 /// link was full found only a floor. A third is more than may lie, and too few for colluders to silence.
 pub(super) fn upper_bound(row: &Measurement) -> Option<Rate> {
-    let measured = row.reports.iter().filter(|report| report.status != ProbeStatus::ProberLimited);
+    let measured =
+        row.reports_by_place().filter(|report| report.status != ProbeStatus::ProberLimited);
     let mut figures: Vec<_> = measured.map(|report| report.bps).collect();
     figures.sort_unstable();
     figures.get(row.committee.len().saturating_sub(1) / 3).copied()

@@ -3,6 +3,8 @@
 //! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be at least two.
 //! 2. Its score is the least of that, its claim, and the highest figure that a majority of this
 //!    epoch's committee reached in short probes, a missing report being zero. Zero is withheld.
+//!    That takes a majority of its places, and one of its probers. The first follows stake. The second
+//!    can be had by splitting stake, so it may halve a score, and beyond that only withholds it.
 //! 3. A short probe that read under half of that has *failed*. Of the last three epochs' failures two
 //!    are forgiven, and each further one takes its share of the probes, a 27th, off the score.
 //! 4. The scores in one IP prefix add up to no more than long pulls got from all its relays at once.
@@ -56,7 +58,7 @@ pub fn replay_scores(
         let Measurement { reports, tickets, before, .. } = &rows[place];
         let report =
             |prober: ProberId| reports.iter().find(|report| report.prober == prober).copied();
-        let reports = draw.committee(group).filter_map(report).collect();
+        let reports = draw.probers(group).filter_map(|(_, prober)| report(prober)).collect();
         Evidence { reports, tickets: tickets.clone(), before: before.clone() }
     });
     let mut histories = Vec::with_capacity(rows.len());
@@ -99,7 +101,7 @@ pub(super) fn epoch(
         for (&place, relay) in group.members.iter().zip(draw.members(group)) {
             rows.push(unscored(relay, committee.clone(), evidence(place as usize, group)));
         }
-        let prefix_pulls = prefix_pulls(&committee, &rows);
+        let prefix_pulls = prefix_pulls(draw.probers(group).map(|(_, prober)| prober), &rows);
         let mut results = Vec::with_capacity(rows.len());
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
             results.push(score(row, relay.ceiling(), &prefix_pulls));
@@ -144,13 +146,16 @@ fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -
 }
 
 /// What each prober pulled from all the relays of a group together.
-fn prefix_pulls(committee: &[ProberId], rows: &[Measurement]) -> Vec<(ProberId, Rate)> {
+fn prefix_pulls(
+    probers: impl Iterator<Item = ProberId>,
+    rows: &[Measurement],
+) -> Vec<(ProberId, Rate)> {
     let total = |prober: ProberId| {
         let reports =
             rows.iter().flat_map(|row| &row.reports).filter(|report| report.prober == prober);
         reports.filter_map(|report| report.pull_bps).reduce(Rate::saturating_add)
     };
-    committee.iter().filter_map(|&prober| Some((prober, total(prober)?))).collect()
+    probers.filter_map(|prober| Some((prober, total(prober)?))).collect()
 }
 
 /// Steps 1 to 3. No honest prober reports a figure over the `ceiling`.
@@ -160,8 +165,8 @@ fn score(
     prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, ScoreHistory) {
     let mut history = row.before.clone();
-    let probers = row.committee.len();
-    if probers == 0 || row.reason == Reason::OpenProbeChannels {
+    let places = row.committee.len();
+    if places == 0 || row.reason == Reason::OpenProbeChannels {
         return (row, history);
     }
     let new_pulls = prefix_pulls.iter().filter_map(|&(prober, prefix_bps)| {
@@ -178,13 +183,19 @@ fn score(
     pulls::record(&mut history, new_pulls);
     row.sustained_bps = pulls::sustained(&history);
     history.majority_bps =
-        majority(row.reports.iter().map(|report| report.bps), probers).min(ceiling);
+        majority(row.reports_by_place().map(|report| report.bps), places).min(ceiling);
 
     let figure = row.sustained_bps.min(row.claim_bps).min(history.majority_bps);
     if figure == Rate::ZERO {
         row.reason = why_withheld(&row, &history);
         return (row, history);
     }
+    let of_probers = majority(row.reports.iter().map(|report| report.bps), row.probers());
+    if of_probers.0 < figure.0.div_ceil(2) {
+        row.reason = Reason::NoQuorum;
+        return (row, history);
+    }
+    let figure = figure.min(of_probers);
     let is_bursty = history.majority_bps.0 / 2 > row.sustained_bps.0;
     row.reason = if is_bursty { Reason::Burst } else { Reason::Sustained };
     if row.sustained_bps.0 >= row.claim_bps.0 / 20 * 19 {
@@ -197,18 +208,18 @@ fn score(
     let failed = |report: &&ProberReport| {
         report.bps.0 < figure.0 / 2 && report.status != ProbeStatus::ProberLimited
     };
-    let failures = u8::try_from(row.reports.iter().filter(failed).count()).unwrap_or(u8::MAX);
+    let failures = u8::try_from(row.reports_by_place().filter(failed).count()).unwrap_or(u8::MAX);
     let [last, earlier] = history.failures;
     history.failures = [failures, last];
     let charged = [failures, last, earlier].map(u64::from).iter().sum::<u64>();
-    let probes = 3 * probers as u64;
+    let probes = 3 * places as u64;
     let good = probes.saturating_sub(charged.saturating_sub(FORGIVEN_FAILURES));
     lower(&mut row, figure.part(Rate(good), Rate(probes)), Reason::Unreliable);
     (row, history)
 }
 
 fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
-    if row.reports.len() <= row.committee.len() / 2 {
+    if row.reports_by_place().count() <= row.committee.len() / 2 {
         Reason::NoQuorum
     } else if history.majority_bps == Rate::ZERO {
         Reason::Failed

@@ -64,7 +64,7 @@ impl Scrutiny {
 /// figure, since its own link was full, counts at its score.
 fn routine_pull(draw: &Draw, group: &PrefixGroup, rows: &[&Measurement]) -> Option<Rate> {
     let mut totals = Vec::new();
-    for prober in draw.committee(group).skip(group.pulls.into()) {
+    for (_, prober) in draw.probers(group).filter(|&(place, _)| !group.orders_pull(place)) {
         let pulled =
             |row: &Measurement| row.reports.iter().find(|report| report.prober == prober)?.pull_bps;
         if rows.iter().any(|row| pulled(row).is_some()) {
