@@ -1,6 +1,6 @@
 //! The rules that a network fixes when it is founded.
 
-use crate::{Amount, Epoch, Generation};
+use crate::{Amount, Denomination, Epoch, Generation};
 
 document! {
     /// A network's rules. Deadlines count settled epochs, so a halted ledger passes none of them.
@@ -137,12 +137,18 @@ impl Params {
             self.redeem_generations,
             self.pull_epochs,
         ];
+        // A wallet spends at most 16 of the largest notes at once, and a channel needs a deposit too.
+        let highest_fee = Amount(8 * Denomination::LARGEST.value().0);
         let rules = [
             (self.epoch_ms >= 1_000, "epoch_ms must be at least 1000"),
+            // Each block moves a grace on by half of this at most, so a shorter one barely runs.
+            (self.grace_ms >= 100, "grace_ms must be at least 100"),
             (self.grace_ms <= self.max_grace_ms, "grace_ms must not exceed max_grace_ms"),
             (self.max_grace_ms < self.epoch_ms, "max_grace_ms must be less than epoch_ms"),
             (!lives.contains(&0), "every span of epochs must be at least 1"),
             (self.fee_ppm <= 1_000_000, "fee_ppm must be at most 1000000"),
+            (self.open_fee <= highest_fee, "open_fee must be at most 2 GiB"),
+            (self.pass_fee <= highest_fee, "pass_fee must be at most 2 GiB"),
             ((1..=255).contains(&self.committee_size), "committee_size must be from 1 to 255"),
             ((1..=self.pull_ms).contains(&self.probe_ms), "probe_ms must be from 1 to pull_ms"),
             (self.pull_ms <= self.epoch_ms / 8, "pull_ms must be at most an eighth of epoch_ms"),
