@@ -94,6 +94,13 @@ pub(super) fn median(history: &ScoreHistory, figure: impl Fn(&Pull) -> Rate) -> 
     majority(history.pulls.iter().map(figure), history.pulls.len().max(2))
 }
 
+/// What the relay sustained in its worst pull but `n`.
+pub(super) fn nth_worst(history: &ScoreHistory, n: usize) -> Option<Rate> {
+    let mut figures: Vec<_> = history.pulls.iter().map(|pull| pull.bps).collect();
+    figures.sort_unstable();
+    figures.get(n).copied()
+}
+
 /// The highest figure that more than half of so many members reached.
 pub(super) fn majority(figures: impl Iterator<Item = Rate>, members: usize) -> Rate {
     let mut figures: Vec<_> = figures.collect();

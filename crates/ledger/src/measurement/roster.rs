@@ -84,6 +84,11 @@ impl RelayRecord {
     pub fn is_known_in(&self, tag: AddressTag) -> bool {
         self.answered_in == Some(tag)
     }
+
+    /// Whether probers last found it in another prefix than this.
+    fn is_known_outside(&self, tag: AddressTag) -> bool {
+        self.answered_in.is_some_and(|found| found != tag)
+    }
 }
 
 pub(super) fn fill_in(
@@ -94,14 +99,20 @@ pub(super) fn fill_in(
 ) -> Vec<RosterRelay> {
     let unknown = RelayRecord::default();
     let record = |relay: &RosterRelay| records.get(&relay.id).unwrap_or(&unknown);
-    let working = relays.iter().filter(|relay| record(relay).answered == Some(true));
+    let working = relays.iter().filter(|relay| {
+        record(relay).answered == Some(true) && !record(relay).is_known_outside(relay.tag)
+    });
     let occupied: BTreeSet<_> = working.map(|relay| relay.tag).collect();
     parallel::map(relays, |&(mut relay)| {
         let record = record(&relay);
         relay.claim = relay.claim.min(FASTEST);
         // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
-        // a relay that has answered orders one, or a newcomer that has its prefix to itself.
-        let may_order = !relay.barred && record.answered.unwrap_or(!occupied.contains(&relay.tag));
+        // a relay that has answered there orders one, or one that has the prefix to itself.
+        let is_occupied = occupied.contains(&relay.tag);
+        let is_stranger = record.is_known_outside(relay.tag);
+        let may_order = !relay.barred
+            && record.answered.unwrap_or(!is_occupied)
+            && !(is_stranger && is_occupied);
         let history = &record.history;
         // Otherwise one fast link could qualify identities for any number of slow ones.
         let has_moved = record.pulled_in.is_some_and(|tag| tag != relay.tag);
@@ -112,9 +123,9 @@ pub(super) fn fill_in(
         };
         let mut found = pulls::sustained(history);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.
-        relay.newcomer = found == Rate::ZERO;
+        relay.newcomer = found == Rate::ZERO || has_moved;
         // Otherwise it could answer in one prefix, and then order empty pulls in another for nothing.
-        let has_strayed = relay.newcomer && record.answered_in.is_some_and(|tag| tag != relay.tag);
+        let has_strayed = found == Rate::ZERO && is_stranger;
         relay.pulls =
             if may_order && !has_strayed { budgets.allow(params, relay.tag, wanted) } else { 0 };
         if relay.newcomer || relay.pulls > 0 {

@@ -1,6 +1,7 @@
 //! From reports to a score.
 //!
-//! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be at least two.
+//! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be at least two,
+//!    and one since it last moved.
 //! 2. Its score is the least of that, its claim, and the highest figure that a majority of this
 //!    epoch's committee reached in short probes, a missing report being zero. Zero is withheld.
 //!    That takes a majority of its places, and one of its probers. The first follows stake. The second
@@ -104,7 +105,7 @@ pub(super) fn epoch(
         let prefix_pulls = prefix_pulls(draw.probers(group).map(|(_, prober)| prober), &rows);
         let mut results = Vec::with_capacity(rows.len());
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
-            results.push(score(row, relay.ceiling(), &prefix_pulls));
+            results.push(score(row, relay, &prefix_pulls));
         }
         share_link(&mut results);
         results
@@ -158,10 +159,10 @@ fn prefix_pulls(
     probers.filter_map(|prober| Some((prober, total(prober)?))).collect()
 }
 
-/// Steps 1 to 3. No honest prober reports a figure over the `ceiling`.
+/// Steps 1 to 3.
 fn score(
     mut row: Measurement,
-    ceiling: Rate,
+    relay: &RosterRelay,
     prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, ScoreHistory) {
     let mut history = row.before.clone();
@@ -169,6 +170,8 @@ fn score(
     if places == 0 || row.reason == Reason::OpenProbeChannels {
         return (row, history);
     }
+    // No honest prober reports a higher figure.
+    let ceiling = relay.ceiling();
     let new_pulls = prefix_pulls.iter().filter_map(|&(prober, prefix_bps)| {
         let report = row.reports.iter().find(|report| report.prober == prober)?;
         let bps = report.pull_bps?.min(ceiling);
@@ -186,7 +189,9 @@ fn score(
         majority(row.reports_by_place().map(|report| report.bps), places).min(ceiling);
 
     let figure = row.sustained_bps.min(row.claim_bps).min(history.majority_bps);
-    if figure == Rate::ZERO {
+    // What a relay sustained in another prefix says nothing of its link here.
+    let is_untried = relay.newcomer && history.epochs_unpulled > 0;
+    if figure == Rate::ZERO || is_untried {
         row.reason = why_withheld(&row, &history);
         return (row, history);
     }
@@ -230,17 +235,30 @@ fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
 
 /// Step 4. Without it, identities on one link could each be fast in different pulls, or take turns to
 /// be offline for them.
+///
+/// The link goes first to what each relay reached in its worst pull, then in its second worst, and so on.
+/// So the excess is taken from those that were fast in turns, and not from a steady neighbour.
 fn share_link(group: &mut [(Measurement, ScoreHistory)]) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
     let link = scored.map(|(_, history)| pulls::median(history, |pull| pull.prefix_bps)).max();
-    let link = u128::from(link.unwrap_or_default().0);
-    let scores = group.iter().filter_map(|(row, _)| row.capacity_bps);
-    let sum: u128 = scores.map(|score| u128::from(score.0)).sum();
-    for (row, _) in group {
-        let share = row.capacity_bps.map(|score| u128::from(score.0) * link / sum);
-        if let Some(Ok(share)) = share.map(u64::try_from) {
-            lower(row, Rate(share), Reason::SharedLink);
+    let mut left = u128::from(link.unwrap_or_default().0);
+    let mut shares = vec![0; group.len()];
+    for rank in 0..ScoreHistory::PULLS {
+        let mut wanted = Vec::with_capacity(group.len());
+        for ((row, history), share) in group.iter().zip(&shares) {
+            let score = row.capacity_bps.unwrap_or_default();
+            let reached = pulls::nth_worst(history, rank).map_or(score, |pull| pull.min(score));
+            wanted.push(u128::from(reached.0) - share);
         }
+        let sum: u128 = wanted.iter().sum();
+        let given = sum.min(left);
+        for (share, wanted) in shares.iter_mut().zip(wanted) {
+            *share += (wanted * given).checked_div(sum).unwrap_or(0);
+        }
+        left -= given;
+    }
+    for ((row, _), share) in group.iter_mut().zip(shares) {
+        lower(row, Rate(u64::try_from(share).unwrap_or(u64::MAX)), Reason::SharedLink);
     }
 }
 
