@@ -1,6 +1,6 @@
 //! Deals relays to passes. It checks no signatures and holds no addresses, so a model can run it alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{Digest, Discover, Payout, PublicKey, Rate, RelayId, RoutedPrefix};
 
@@ -16,6 +16,9 @@ pub struct Dealer {
     relays: BTreeMap<RelayId, Weighted>,
     /// Each scored relay's score and traffic in the newest settled epoch.
     scored: BTreeMap<RelayId, (Rate, Rate)>,
+    /// Relays that say that they are in another prefix than the one that they were scored in. They are
+    /// weighed as if they had no score, since anyone can copy a prefix's certificate.
+    away: BTreeSet<RelayId>,
     knee: Knee,
     /// Every path ends in an exit, so where exits are scarce they are fuller than the rest.
     exit_knee: Knee,
@@ -27,6 +30,8 @@ pub struct Dealer {
 struct Weighted {
     prefix: RoutedPrefix,
     is_exit: bool,
+    /// Whether its weights rest on a score.
+    is_scored: bool,
     weight: f64,
     exit_weight: f64,
 }
@@ -43,6 +48,7 @@ impl Dealer {
             https_ring: HashRing::new(secret),
             relays: BTreeMap::new(),
             scored: BTreeMap::new(),
+            away: BTreeSet::new(),
             knee: Knee::default(),
             exit_knee: Knee::default(),
             unweighed: 0,
@@ -61,13 +67,25 @@ impl Dealer {
         if old.is_some_and(|old| old.prefix == prefix && old.is_exit == is_exit) {
             return;
         }
-        // One that has moved keeps its weight meanwhile, so that its users' passes still show it.
-        let (weight, exit_weight) = old.map_or((0.0, 0.0), |old| (old.weight, old.exit_weight));
-        self.relays.insert(relay, Weighted { prefix, is_exit, weight, exit_weight });
+        // One that has moved keeps its weight meanwhile, so that its users' passes still show it. But
+        // without a score, nothing shows that it ever was in the prefix that gave it that weight.
+        let kept = old.filter(|old| old.is_scored || old.prefix == prefix);
+        let (is_scored, weight, exit_weight) =
+            kept.map_or((false, 0.0, 0.0), |old| (old.is_scored, old.weight, old.exit_weight));
+        self.relays.insert(relay, Weighted { prefix, is_exit, is_scored, weight, exit_weight });
         self.ring.insert(relay);
         self.unweighed += 1;
         if self.unweighed * Self::REWEIGH_ONE_IN >= self.relays.len() {
             self.reweigh();
+        }
+    }
+
+    /// Says whether a relay has announced another prefix than the one that it was scored in.
+    pub(crate) fn set_away(&mut self, relay: RelayId, is_away: bool) {
+        if is_away {
+            self.away.insert(relay);
+        } else {
+            self.away.remove(&relay);
         }
     }
 
@@ -85,6 +103,7 @@ impl Dealer {
         self.relays.retain(|relay, _| keep(*relay));
         self.ring.retain(|relay| self.relays.contains_key(&relay));
         self.https_ring.retain(|relay| self.relays.contains_key(&relay));
+        self.away.retain(|relay| self.relays.contains_key(relay));
         self.scored.clear();
         for row in payouts {
             let Some(score) = row.capacity_bps else { continue };
@@ -139,7 +158,7 @@ impl Dealer {
     fn members(&self, is_wanted: impl Fn(&Weighted) -> bool) -> Vec<RelayLoad> {
         let mut members = Vec::new();
         for (relay, weighted) in self.relays.iter().filter(|(_, weighted)| is_wanted(weighted)) {
-            let scored = self.scored.get(relay);
+            let scored = self.scored.get(relay).filter(|_| !self.away.contains(relay));
             members.push(RelayLoad {
                 prefix: weighted.prefix,
                 score: scored.map(|(score, _)| *score),
@@ -150,8 +169,10 @@ impl Dealer {
     }
 
     fn reweigh(&mut self) {
-        let weights = self.knee.weigh(&self.members(|_| true));
-        for (weighted, weight) in self.relays.values_mut().zip(weights) {
+        let members = self.members(|_| true);
+        let weights = self.knee.weigh(&members);
+        for ((weighted, member), weight) in self.relays.values_mut().zip(members).zip(weights) {
+            weighted.is_scored = member.score.is_some();
             weighted.weight = weight;
         }
         let weights = self.exit_knee.weigh(&self.members(|weighted| weighted.is_exit));

@@ -13,8 +13,9 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate, Network,
-    Payout, ProberId, RelayId, RoutedPrefix, Signed, Statement, Timestamp, Transaction, TxResult,
+    AddressTag, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate,
+    Network, Payout, ProberId, RelayId, Roster, RoutedPrefix, Signed, Statement, Timestamp,
+    Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
@@ -33,6 +34,8 @@ impl Statement for DirectorySecret {
 pub struct Directory {
     network: Network,
     entries: BTreeMap<RelayId, Announcement>,
+    /// The prefix in which each relay was measured in the newest settled epoch.
+    measured_in: BTreeMap<RelayId, AddressTag>,
     dealer: Dealer,
     /// Whether the dealer has the validators' secret yet.
     is_unlocked: bool,
@@ -85,6 +88,7 @@ impl Directory {
         Self {
             network,
             entries: BTreeMap::new(),
+            measured_in: BTreeMap::new(),
             dealer: Dealer::new(Digest::ZERO),
             is_unlocked: false,
         }
@@ -144,11 +148,12 @@ impl Directory {
         }
     }
 
-    /// Takes the rows and the length of the newest settled epoch, and forgets relays that have left or
-    /// gone quiet.
+    /// Takes the rows, the roster and the length of the newest settled epoch, and forgets relays that have
+    /// left or gone quiet. An epoch with no draw gave no scores, and needs no roster.
     pub fn settle(
         &mut self,
         payouts: &[Payout],
+        roster: Option<&Roster>,
         length_ms: u64,
         is_bonded: impl Fn(RelayId) -> bool,
         now: Timestamp,
@@ -156,6 +161,11 @@ impl Directory {
         let kept_ms = Self::KEPT_EPOCHS * self.network.params().epoch_ms;
         self.entries
             .retain(|&relay, entry| is_bonded(relay) && now.ms_since(entry.heard) < kept_ms);
+        let listed = roster.into_iter().flat_map(|roster| &roster.relays);
+        self.measured_in = listed.map(|relay| (relay.id, relay.tag)).collect();
+        for (&relay, entry) in &self.entries {
+            self.dealer.set_away(relay, self.is_away(entry));
+        }
         self.dealer.settle(payouts, length_ms, |relay| self.entries.contains_key(&relay));
     }
 
@@ -236,9 +246,15 @@ impl Directory {
     fn insert(&mut self, entry: Announcement) {
         let Descriptor { contact, exit, prefix, .. } = entry.descriptor.unverified();
         let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
+        self.dealer.set_away(contact.relay, self.is_away(&entry));
         self.dealer.insert(contact.relay, *prefix.unverified(), is_exit);
         self.dealer.set_on_https_port(contact.relay, contact.is_on_https_port());
         self.entries.insert(contact.relay, entry);
+    }
+
+    fn is_away(&self, entry: &Announcement) -> bool {
+        let Descriptor { contact, prefix, .. } = entry.descriptor.unverified();
+        self.measured_in.get(&contact.relay) != Some(&prefix.tag())
     }
 
     fn is_fresh(&self, entry: &Announcement, now: Timestamp) -> bool {

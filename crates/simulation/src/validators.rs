@@ -167,7 +167,8 @@ impl Validators {
                     self.record.lock().handle_settlement(&tables);
                     let is_bonded = |relay| is_bonded(&state.ledger, relay);
                     let length_ms = tables.summary.end_ms.ms_since(tables.summary.start_ms);
-                    state.directory.settle(&tables.payouts, length_ms, is_bonded, time());
+                    let roster = state.draws.get(&tables.summary.epoch).map(|draw| &draw.roster);
+                    state.directory.settle(&tables.payouts, roster, length_ms, is_bonded, time());
                     let summary = self.authority.certify(tables.summary.clone());
                     let settled = Arc::new(Settled { summary, tables: *tables });
                     state.settled.insert(settled.tables.summary.epoch, settled);

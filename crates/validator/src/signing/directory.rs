@@ -196,7 +196,8 @@ impl DirectoryService {
                 let is_bonded = |relay: RelayId| ledger.stake(relay.key(), Role::Relay).is_some();
                 let summary = settled.summary.unverified();
                 let length_ms = summary.end_ms.ms_since(summary.start_ms);
-                directory.settle(settled.payouts.rows(), length_ms, is_bonded, now);
+                let roster = settled.draw.as_ref().map(|draw| &draw.roster);
+                directory.settle(settled.payouts.rows(), roster, length_ms, is_bonded, now);
                 directory.known()
             };
             let known = self.context.host.compute(settle).await;
