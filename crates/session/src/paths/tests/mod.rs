@@ -445,6 +445,21 @@ fn a_download_leaves_a_first_hop_that_crawls_for_another() {
 }
 
 #[test]
+fn an_exit_is_redialled_through_an_overloaded_first_hop_only_after_a_long_silence() {
+    let mut world = busy(Hops::Two, &[exit(20.0), volunteer(20.0)], 0);
+    world.download("video.example", 100 * MB);
+    world.run(SECOND);
+    world.relays[1].is_overloaded = true;
+    world.dials.clear();
+    world.cut_forwarded_connections();
+    world.run(8 * SECOND);
+    assert_eq!(world.dials, []);
+    world.run(5 * SECOND);
+    assert_eq!(world.dials, [(0, false)]);
+    assert_eq!(world.route(), [1, 0]);
+}
+
+#[test]
 fn an_exit_is_moved_off_a_first_hop_that_is_stopping() {
     let mut world = busy(Hops::Two, &[exit(20.0), volunteer(20.0), volunteer(20.0)], 0);
     world.download("video.example", 100 * MB);
