@@ -1,14 +1,15 @@
-//! How much of an upload goes into one frame.
+//! How many bytes go into one frame.
 //!
-//! A relay can acknowledge only whole TLS records and HTTP/2 frames. Through a first hop that passes
-//! 2 kB/s, a full one would look like seconds of silence, and each resumption would begin it again.
+//! Either end can use only whole TLS records and HTTP/2 frames. Through a first hop that passes
+//! 2 kB/s, a full one would be seconds of silence, and each resumption would begin its record again.
 //! So a frame holds about 1/8 s of what the relay has lately passed on (dynamic record sizing).
 
 use tollgate_protocol::ByteCount;
 use tollgate_runtime::Instant;
 
+/// The size of one sender's next frame.
 #[derive(Debug)]
-pub(crate) struct FrameSize {
+pub struct FrameSize {
     /// Bytes a second, as a moving average over about a second.
     rate: f64,
     updated: Instant,
@@ -20,15 +21,18 @@ impl FrameSize {
     const LARGEST: u64 = 64 << 10;
     const FRAMES_A_SECOND: f64 = 8.0;
 
+    /// It starts at the smallest size.
     pub fn new(now: Instant) -> Self {
         Self { rate: 0.0, updated: now }
     }
 
+    /// These bytes have been passed on.
     pub fn handle_forwarded(&mut self, bytes: ByteCount, now: Instant) {
         self.rate = self.rate(now) + bytes.0 as f64;
         self.updated = now;
     }
 
+    /// The most that a frame should hold.
     pub fn get(&self, now: Instant) -> ByteCount {
         let bytes = (self.rate(now) / Self::FRAMES_A_SECOND) as u64;
         ByteCount(bytes.clamp(Self::SMALLEST, Self::LARGEST))

@@ -26,6 +26,7 @@ mod sequence;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
+pub use frame_size::FrameSize;
 pub use jitter::Jitter;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};

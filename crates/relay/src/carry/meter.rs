@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker, ready};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
+use tollgate_session::FrameSize;
 use tollgate_session::relay::{Direction, SessionId, Sessions};
 
 use crate::schedule::Flow;
@@ -43,6 +44,8 @@ struct Scheduled {
     flow: Flow,
     /// What is left of the flow's last quantum.
     quantum: usize,
+    /// The link may be fast and the way beyond it slow, so a quantum is no measure of a frame.
+    frame_size: FrameSize,
 }
 
 impl Meter {
@@ -73,7 +76,12 @@ impl Meter {
 
     /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
-        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });
+        self.scheduled.lock().get_or_insert_with(|| Scheduled {
+            client,
+            flow: join(),
+            quantum: 0,
+            frame_size: FrameSize::new(Instant::now()),
+        });
     }
 
     /// Who is paying, once a channel has been attached.
@@ -113,7 +121,11 @@ impl Meter {
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
             scheduled.quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
         }
-        Poll::Ready(scheduled.quantum.min(usize::try_from(credit.0).unwrap_or(usize::MAX)))
+        let most = match direction {
+            Direction::Down(_) => credit.min(scheduled.frame_size.get(Instant::now())),
+            Direction::Up => credit,
+        };
+        Poll::Ready(scheduled.quantum.min(usize::try_from(most.0).unwrap_or(usize::MAX)))
     }
 
     /// Counts a chunk, and sends its stream to the back of the queue. Left where it was listed on
@@ -125,6 +137,8 @@ impl Meter {
             scheduled.quantum = scheduled.quantum.saturating_sub(bytes);
             if direction == Direction::Up {
                 scheduled.flow.handle_uploaded(bytes);
+            } else {
+                scheduled.frame_size.handle_forwarded(ByteCount(bytes as u64), Instant::now());
             }
         }
         self.with(|sessions, id| sessions.handle_carried(id, direction, ByteCount(bytes as u64)));

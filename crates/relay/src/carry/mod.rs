@@ -13,6 +13,7 @@ mod own_network;
 mod pipe;
 mod priority;
 mod rendezvous;
+mod replay;
 mod resolver;
 mod resume;
 mod server;

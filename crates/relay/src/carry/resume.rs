@@ -15,7 +15,9 @@ use tollgate_transport::padding::{Padded, RecordWrite, StreamOpenings};
 use tollgate_transport::resume::{Legs, REFUSED, Resumable};
 use tollgate_transport::wire::Binding;
 
+use super::replay::Replaying;
 use super::write_through::WriteThrough;
+use crate::schedule::Scheduler;
 
 /// The sessions that can be resumed, by ticket. Clones share them.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,7 @@ impl Tickets {
         &self,
         mut stream: Padded<T>,
         binding: Binding,
+        scheduler: &Scheduler,
     ) -> Option<(Resumable, ResumeEntry)> {
         let resume = Resumable::read_preamble(&mut stream).await?;
         if resume.leg == 0 {
@@ -51,7 +54,7 @@ impl Tickets {
         match session {
             Some((legs, openings)) => {
                 stream.follow(&openings);
-                legs.offer(WriteThrough(stream), Some(resume));
+                legs.offer(Replaying::new(WriteThrough(stream), scheduler), Some(resume));
             }
             None => {
                 stream.write_u8(REFUSED).await.ok()?;

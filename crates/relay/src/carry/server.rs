@@ -193,7 +193,7 @@ impl Server {
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
-        let preamble = Box::pin(self.tickets.receive(stream, binding));
+        let preamble = Box::pin(self.tickets.receive(stream, binding, &self.scheduler));
         let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, preamble).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)

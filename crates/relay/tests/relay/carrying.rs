@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{BridgeSecret, Contact, Query, Transaction};
 use tollgate_transport::{Denial, Ending, Rejection, Target, Tunnel, TunnelError, TunnelOptions};
@@ -32,6 +32,23 @@ async fn both_ends_count_the_same_bytes_in_both_directions() {
     tunnel.close().await;
     let statement = relay.overview().statement;
     assert_eq!([signed(&tunnel), statement.carried_bytes.0, statement.signed_bytes.0], [moved; 3]);
+}
+
+/// The way beyond the relay may be too slow to bring a large frame in many seconds.
+#[tokio::test]
+async fn a_download_begins_with_small_frames() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 64 * MB).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(MB).await.unwrap();
+    let mut received = 0;
+    while received < 100_000 {
+        let frame = stream.fill_buf().await.unwrap().len();
+        assert!((1..=(received / 8).max(2048)).contains(&frame), "{frame} after {received}");
+        stream.consume(frame);
+        received += frame;
+    }
 }
 
 #[tokio::test]
