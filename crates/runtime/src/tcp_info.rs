@@ -7,8 +7,8 @@ use std::time::Duration;
 pub struct TcpInfo {
     /// Segments that carried data, retransmissions included. It wraps.
     pub segments_sent: u32,
-    /// Retransmissions. It wraps.
-    pub segments_resent: u32,
+    /// Retransmissions, and segments that this machine's own queue refused. It wraps, and can fall a little.
+    pub segments_lost: u32,
     /// Bytes that the peer has acknowledged. Segments beyond a hole count as full, so it can fall a little.
     pub bytes_acked: u64,
     /// Bytes written and not yet sent.

@@ -1,8 +1,10 @@
 //! The scheduler in front of a modelled link.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::Rate;
@@ -10,7 +12,7 @@ use tollgate_transport::Transport;
 use tollgate_transport::monitor::{Socket, SocketTotals};
 
 use super::model::{Outcome, USER, User, World};
-use super::{Limits, Scheduler};
+use super::{Flow, Limits, Scheduler};
 
 /// A relay with greedy users, after it has had time to learn its link.
 fn busy(limit_mbps: u64, link_mbps: f64, buffer_ms: u64, users: u64) -> World {
@@ -207,6 +209,16 @@ fn a_long_probe_gets_a_full_link_whatever_was_claimed_and_nobody_stalls() {
         assert!(pull.shares[probe] > least, "{limit} {link}: {pull:?}");
         assert!(start.longest_stall.max(pull.longest_stall) < Duration::from_secs(1), "{pull:?}");
     }
+}
+
+#[test]
+fn users_who_stage_loss_do_not_get_a_probe_held() {
+    let mut world = World::new(100, 50.0, 40);
+    world.add_regulars(8, User { mbps: 0.5, ..USER });
+    let probe = probe(&mut world, USER, 10.0);
+    world.connections[..8].iter_mut().for_each(|connection| connection.user.loss = 0.5);
+    world.run(1.5);
+    assert!(world.run(1.0).shares[probe] > 0.85);
 }
 
 #[test]
@@ -429,6 +441,38 @@ fn a_claim_that_only_trickles_leaves_the_link_to_a_later_one() {
     world.claim(pull, 51.0);
     let share = share_under_staged_bursts(&mut world, pull);
     assert!(share > 0.75, "{share}");
+}
+
+/// How much of 2 s a burst gets beside a regular flow, if it uploads in so many of its first quanta.
+async fn share_of_burst(uploads: usize) -> f64 {
+    async fn quantum(flow: &mut Flow) -> f64 {
+        poll_fn(|cx| flow.poll_quantum(cx.waker())).await as f64
+    }
+    let scheduler = Scheduler::new(Rate::mbps(5));
+    tokio::spawn(scheduler.clone().run());
+    let mut flows = [scheduler.join(true), scheduler.join(false)];
+    quantum(&mut flows[0]).await;
+    sleep(Duration::from_secs(3)).await;
+    for _ in 0..uploads {
+        flows[0].handle_uploaded(150);
+        quantum(&mut flows[0]).await;
+    }
+    let end = Instant::now() + Duration::from_secs(2);
+    let carried = join_all(flows.iter_mut().map(async |flow| {
+        let mut bytes = 0.0;
+        while Instant::now() < end {
+            bytes += quantum(flow).await;
+        }
+        bytes
+    }))
+    .await;
+    carried[0] / (carried[0] + carried[1])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_hops_session_that_once_paused_is_not_taken_for_a_probe_for_long() {
+    assert!(share_of_burst(8).await > 0.8);
+    assert!(share_of_burst(24).await < 0.6);
 }
 
 /// A connection that loses half of what it sends.

@@ -367,10 +367,10 @@ impl Network {
             self.send(machine, Datagram { from, to, packet });
         }
         if std::mem::replace(&mut socket.phase, connection.phase()) != connection.phase() {
-            let TcpInfo { segments_sent, segments_resent, rtt, .. } = connection.info();
+            let TcpInfo { segments_sent, segments_lost, rtt, .. } = connection.info();
             let phase = connection.phase();
             tracing::debug!(
-                "{from} > {to} {phase:?}, rtt {rtt:.0?}, resent {segments_resent} of {segments_sent}"
+                "{from} > {to} {phase:?}, rtt {rtt:.0?}, resent {segments_lost} of {segments_sent}"
             );
         }
         if connection.is_readable() {

@@ -200,7 +200,7 @@ fn share_link(mbps: f64, queue_ms: u64, flows: u32) -> (f64, f64) {
         for socket in network.lock().sockets.iter().flatten() {
             let info = socket.connection.info();
             totals[0] += info.bytes_acked as f64;
-            totals[1] += f64::from(info.segments_resent);
+            totals[1] += f64::from(info.segments_lost);
             totals[2] += f64::from(info.segments_sent);
         }
         totals
