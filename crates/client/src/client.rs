@@ -11,6 +11,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{AccountId, AccountState, Amount, Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
+use tollgate_session::paths::Hops;
 use tollgate_transport::TunnelOptions;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
@@ -22,6 +23,7 @@ use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
 use crate::proxy;
 use crate::relays::access::{Access, introduce};
+use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
 use crate::relays::membership;
 use crate::status::Status;
@@ -104,7 +106,10 @@ impl Client {
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
         let account = key.as_ref().map(SecretKey::id);
-        let access = Access::find_for(account, &config, network, hooks.route.clone()).await?;
+        let dial_log = DialLog::load(&config.data)?;
+        dial_log.set_spares_exits(config.hops == Hops::Two);
+        let access =
+            Access::find_for(account, dial_log, &config, network, hooks.route.clone()).await?;
         let access = Arc::new(access);
         let is_new = key.is_none();
         let key = key.unwrap_or_else(SecretKey::generate);

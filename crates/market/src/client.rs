@@ -163,6 +163,7 @@ impl Client {
                 address: ([192, 0, 2, 1], 443).into(),
                 exit: Some(ExitPolicy::default()),
                 is_behind_nat: false,
+                rendezvous: None,
                 weight: 1.0,
                 score: Some(score),
             };

@@ -62,7 +62,7 @@ pub struct Opener(ClientResponse);
 impl GatewayKey {
     /// How often the key changes: an hour, at ten-minute epochs. Each is also accepted during the
     /// next one's time, so a validator that has left can read nothing two hours later from a client
-    /// that knows the epoch. One that has just started does not, and takes any key that was certified.
+    /// that knows the epoch. One that has just started knows only the last epoch that it saw.
     pub const EPOCHS: u64 = 6;
 
     /// The first epoch of the key that is handed out in this epoch.

@@ -266,14 +266,20 @@ impl Uplink {
         Ok(self.ask_all(&Request::Announce(descriptor)).await?.len())
     }
 
-    /// The relays that a pass reveals, each checked. `Request::Discover` names the pass.
+    /// The relays that a pass reveals, each checked. `Request::Discover` names the pass. This is one
+    /// validator's word, which may leave some out. It is empty only if no route has more to say.
     pub async fn listings(&self, request: &Request) -> Result<Vec<Listing>, CallError> {
-        self.ask(request, |response| {
+        let is_empty = AtomicBool::new(false);
+        let listings = self.ask(request, |response| {
             let Response::Listings(listings) = response else { return None };
+            is_empty.fetch_or(listings.is_empty(), Relaxed);
             let genuine = listings.iter().all(|listing| listing.verify(self.network()).is_ok());
             (genuine && !listings.is_empty()).then_some(listings)
-        })
-        .await
+        });
+        match listings.await {
+            Err(CallError::Forged) if is_empty.load(Relaxed) => Ok(Vec::new()),
+            listings => listings,
+        }
     }
 
     /// The newest descriptors of the relays that a prober asks for, each checked. Every route is

@@ -135,6 +135,18 @@ impl Follower {
     /// giving an old list, as one that has been evicted might.
     async fn poll(&mut self, elsewhere: impl Future<Output = Vec<Endpoint>>) {
         let mut answers = self.ask(self.endpoints()).await;
+        // A network file has no epoch, so a list that replaces it may be older. One that would cost the
+        // node its quorum takes more answers than there can be liars, unless the rest stay silent.
+        let faults = self.known.len().saturating_sub(1) / 3;
+        let is_doubted = self.epoch == Epoch(0)
+            && answers.len() <= faults
+            && self.polls_without_news < POLLS_PER_LIST;
+        if is_doubted {
+            answers.retain(|answer| {
+                let is_dropped = |known: &&Endpoint| !answer.list.members.contains(&known.id);
+                self.known.keys().filter(is_dropped).count() <= faults
+            });
+        }
         if answers.is_empty() || self.polls_without_news >= POLLS_PER_LIST {
             let mut others = elsewhere.await;
             others.retain(|endpoint| !self.known.contains_key(endpoint));

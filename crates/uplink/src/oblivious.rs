@@ -53,6 +53,17 @@ impl GatewayKeys {
         }
     }
 
+    /// Takes no key from before this epoch, which the ledger is known to have reached.
+    pub fn observe(&self, epoch: Epoch) {
+        let mut known = self.known.lock();
+        known.epoch = known.epoch.max(epoch);
+    }
+
+    /// The latest that it knows of, for the next start.
+    pub fn epoch(&self) -> Epoch {
+        self.known.lock().epoch
+    }
+
     fn current(&self) -> Option<GatewayKey> {
         let known = self.known.lock();
         known.key.clone().filter(|key| key.is_current(known.epoch))
@@ -70,8 +81,7 @@ impl GatewayKeys {
             (_, transaction) => return transaction.is_none(),
         };
         let Some(checkpoint) = checkpoint else { return false };
-        let mut known = self.known.lock();
-        known.epoch = known.epoch.max(checkpoint.epoch);
+        self.observe(checkpoint.epoch);
         true
     }
 }

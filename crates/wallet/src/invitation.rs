@@ -35,6 +35,8 @@ pub struct Introduction {
 
 impl Invitation {
     const PREFIX: &str = "tollgate:";
+    /// More would let one link fill a client's table with its author's friends.
+    const MAX_RELAYS: usize = 8;
 }
 
 /// Either kind of link.
@@ -77,7 +79,8 @@ impl FromStr for Invitation {
 
     fn from_str(text: &str) -> Result<Self, BadLink> {
         let invitation: Self = link::decode(Self::PREFIX, text)?;
-        if invitation.relays.is_empty() { Err(BadLink::Damaged) } else { Ok(invitation) }
+        let is_sound = (1..=Self::MAX_RELAYS).contains(&invitation.relays.len());
+        if is_sound { Ok(invitation) } else { Err(BadLink::Damaged) }
     }
 }
 

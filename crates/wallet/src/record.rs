@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tollgate_protocol::{
     AccountId, AccountTx, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination,
-    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, SecretKey,
+    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, SecretKey,
 };
 
 use crate::gift::Gift;
@@ -146,6 +146,8 @@ pub(crate) enum GiftStage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WalletRecord {
     pub owner: (NetworkId, AccountId),
+    /// The relays of channels that another copy of the wallet opened, until the client has been told.
+    pub recovered_relays: BTreeSet<RelayId>,
     pub account: Amount,
     /// The first slot of each sequence that has never been in a withdrawal.
     pub cursors: BTreeMap<(Generation, KeyChain), u32>,
@@ -228,6 +230,7 @@ impl WalletRecord {
     pub fn new(network: NetworkId, account: AccountId) -> Self {
         Self {
             owner: (network, account),
+            recovered_relays: BTreeSet::new(),
             account: Amount::ZERO,
             cursors: BTreeMap::new(),
             blinded_notes: BTreeMap::new(),

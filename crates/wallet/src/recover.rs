@@ -246,6 +246,9 @@ impl Core {
             }
             let channel =
                 answers.iter().find_map(|answer| Some((answer.result.channel(id)?, answer)));
+            if let Some((channel, _)) = channel.filter(|_| !record.channels.contains_key(&id)) {
+                record.recovered_relays.insert(channel.terms.relay);
+            }
             match channel {
                 Some((channel, answer)) => record.update(*slot, channel, &answer.proof),
                 None => record.close(id),

@@ -28,7 +28,7 @@ impl Store {
     const NAME: &str = "wallet";
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
 
     pub fn open(
         folder: &Path,

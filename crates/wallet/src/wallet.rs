@@ -155,6 +155,11 @@ impl Wallet {
         Ok(Store::read(folder)?.as_ref().map(channels_of).unwrap_or_default())
     }
 
+    /// The relays at which a recovery has found channels that the record lacked. Each is told once.
+    pub fn take_recovered_relays(&self) -> BTreeSet<RelayId> {
+        std::mem::take(&mut self.core.state.lock().record.recovered_relays)
+    }
+
     /// Keeps notes in stock for this many channels of one size, so that opening one does not follow
     /// a withdrawal. A pass costs [`Self::pass_size`].
     pub fn expect(&self, size: ChannelSize, count: usize) {

@@ -309,9 +309,10 @@ impl Paths {
             let candidate = Candidate {
                 score: entry.score,
                 id,
-                address: entry.contact.address,
+                address: entry.newest_address(),
                 exit: entry.exit.clone(),
                 is_behind_nat: entry.contact.via.is_some(),
+                rendezvous: roster.rendezvous_of(entry).map(|relay| relay.contact.relay),
                 weight: choice_weight(entry.score) * pull(id),
             };
             (candidate, roster.history(entry))
@@ -390,12 +391,7 @@ impl Paths {
             state.departures += 1;
             state.pool.is_prepaid(relay)
         };
-        self.roster
-            .lock()
-            .known
-            .relays
-            .entry(relay)
-            .and_modify(|entry| entry.avoided = Some(why.clone()));
+        self.roster.lock().known.relays.entry(relay).and_modify(|entry| entry.handle_failure(why));
         if is_prepaid && why.may_have_moved() {
             self.relay_missed.notify_one();
         }

@@ -60,6 +60,7 @@ impl Supervisor {
     fn plan(self: &Arc<Self>, saved: &mut Instant) -> Option<Instant> {
         let now = Instant::now();
         let mut departures = Vec::new();
+        self.distrust_recovered_channels();
         let mut state = self.paths.with_roster();
         // Actions that events have already caused come first, or the statuses would be out of date.
         while let Some(action) = state.pool.poll_action() {
@@ -85,6 +86,19 @@ impl Supervisor {
             self.paths.record_session_failure(relay, &why);
         }
         deadline
+    }
+
+    /// A channel that this folder did not know of shows that the log of dials has a gap. Its relay may have
+    /// seen the address or the destinations, so with two hops it is no exit, and is not shown that channel again.
+    fn distrust_recovered_channels(self: &Arc<Self>) {
+        for relay in self.treasury.wallet.take_recovered_relays() {
+            let log = self.paths.roster.lock().dial_log.clone();
+            log.assume_dialled(relay);
+            if log.spares_exits() {
+                self.perform(Action::AbandonChannels(relay), &mut BTreeMap::new());
+            }
+            self.tasks.spawn(async move { drop(log.save().await) });
+        }
     }
 
     fn funds(&self) -> Funds {
@@ -135,7 +149,7 @@ impl Supervisor {
                 tracing::warn!(
                     "every exit has seen this device's address, so {relay:.8} is used anyway"
                 );
-                let log = self.paths.roster.lock().dial_log.clone()?;
+                let log = self.paths.roster.lock().dial_log.clone();
                 log.forget(relay);
                 self.tasks.spawn(async move { drop(log.save().await) });
             }
@@ -169,8 +183,10 @@ impl Supervisor {
         for (&relay, entry) in &mut self.paths.roster.lock().known.relays {
             let history = pool.history(relay).unwrap_or(entry.history);
             should_save |= history.is_dialled != entry.history.is_dialled
+                || pool.is_prepaid(relay) != entry.is_prepaid
                 || history != entry.history && saved.elapsed() >= Liveness::KEEPALIVE;
             entry.history = history;
+            entry.is_prepaid = pool.is_prepaid(relay);
             entry.is_in_use = pool.is_in_use(relay);
         }
         if should_save {

@@ -53,10 +53,11 @@ pub struct Access {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 5;
+    const FORMAT: u32 = 6;
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
-    /// invitation, in that order. It writes only the log of dials, so it can run beside a client.
+    /// invitation, in that order. It writes only the log of dials, so it can run beside a client,
+    /// and it spares that client's exits if it has two hops.
     pub async fn find(
         config: &Config,
         given: Option<(Network, Vec<Endpoint>)>,
@@ -66,18 +67,20 @@ impl Access {
             Err(error) if error.is_missing() => None,
             key => Some(key?.id()),
         };
-        Self::find_for(account, config, given, hook).await
+        let dial_log = DialLog::load(&config.data)?;
+        dial_log.set_spares_exits(dial_log.spares_exits() || config.hops == Hops::Two);
+        Self::find_for(account, dial_log, config, given, hook).await
     }
 
     /// `account` is that of a key which may already hold credit.
     pub(crate) async fn find_for(
         account: Option<AccountId>,
+        dial_log: DialLog,
         config: &Config,
         given: Option<(Network, Vec<Endpoint>)>,
         hook: Option<RouteHook>,
     ) -> Result<Self, StartError> {
-        let spares_exits = config.hops == Hops::Two;
-        let dial_log = spares_exits.then(|| DialLog::load(&config.data)).transpose()?;
+        let spares_exits = dial_log.spares_exits();
         let saved = Self::load(&config.data)?;
         let given = match (given, &config.network) {
             // A client that knows relays reaches the ledger through them, and need not wait for seeds.
@@ -105,8 +108,17 @@ impl Access {
             }
             (None, None, None) => return Err(StartError::NoNetwork),
         };
-        let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
-        let mut roster = RelayTable { known: known.unwrap_or_default(), dial_log };
+        let known = match saved {
+            Some((saved, known)) if saved.genesis_hash() == network.genesis_hash() => known,
+            // Only the relays outlive a restart. The new ledger neither takes nor renews old passes.
+            Some((saved, known)) if saved.id() == network.id() => {
+                Known { relays: known.relays, ..Known::default() }
+            }
+            _ => Known::default(),
+        };
+        let gateway_keys = GatewayKeys::new(network.clone());
+        gateway_keys.observe(known.epoch);
+        let mut roster = RelayTable { known, dial_log };
         if let Some(invitation) = &config.invite {
             introduce(&mut roster, &network, invitation)?;
         }
@@ -115,7 +127,7 @@ impl Access {
         let uplink = Uplink::new(network, Vec::new());
         greeting.iter().flat_map(|greeting| greeting.tip).for_each(|tip| uplink.observe(tip));
 
-        let gateway_keys = GatewayKeys::new(uplink.network().clone());
+        gateway_keys.observe(uplink.latest().map(|tip| tip.epoch).unwrap_or_default());
         if let Some(key) = greeting.and_then(|greeting| greeting.gateway_key) {
             gateway_keys.learn(&key);
         }
@@ -214,7 +226,13 @@ impl Access {
 
     /// Saves the genesis and the relays, without which a user behind a firewall cannot come back.
     pub(crate) async fn save(&self) {
-        let saved = (self.uplink.network().genesis().clone(), self.roster.lock().known.clone());
+        let dial_log = self.roster.lock().dial_log.clone();
+        if let Err(error) = dial_log.save().await {
+            tracing::warn!("the log of dials was not saved: {error}");
+        }
+        self.gateway_keys.observe(self.uplink.latest().map(|tip| tip.epoch).unwrap_or_default());
+        let known = Known { epoch: self.gateway_keys.epoch(), ..self.roster.lock().known.clone() };
+        let saved = (self.uplink.network().genesis().clone(), known);
         let path = self.folder.join(Self::FILE);
         let write =
             tollgate_runtime::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
@@ -296,10 +314,9 @@ impl FallbackRoute {
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
-        let is_dialled = |relay: &Entry| self.roster.lock().history(relay).is_dialled;
         let spares_exits = self.spares_exits && relays.len() > 1;
         relays.retain(|relay| {
-            let may_be_exit = relay.exit.is_some() && !is_dialled(relay);
+            let may_be_exit = self.roster.lock().shows_address_to_an_exit(relay);
             let is_banned =
                 relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
             !(relay.is_in_use || is_banned || spares_exits && may_be_exit)
@@ -315,7 +332,9 @@ impl FallbackRoute {
         let contacts = relays.into_iter().take(3).map(|relay| relay.contact);
         let connect = |(rank, contact): (u32, Contact)| async move {
             tokio::time::sleep(rank * HEAD_START).await;
-            Some((contact.relay, self.links.share(&contact).await.ok()?))
+            let link = self.links.share(&contact).await;
+            let link = link.inspect_err(|_| self.roster.lock().handle_unreachable(&contact));
+            Some((contact.relay, link.ok()?))
         };
         let attempts: FuturesUnordered<_> = (0..).zip(contacts).map(connect).collect();
         attempts.filter_map(std::future::ready).next().await

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::{Response, RpcError};
-use tollgate_protocol::{Discover, Listing, Params, RelayId, Timestamp};
+use tollgate_protocol::{Discover, Listing, Params, PublicKey, RelayId, Timestamp};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Discovery, PassPolicy};
 use tollgate_wallet::{Pass, Wallet};
@@ -25,6 +25,8 @@ pub(crate) struct Directory {
     policy: tokio::sync::Mutex<PassPolicy>,
     /// When the passes were last asked again for new descriptors.
     refreshed: tokio::sync::Mutex<Option<Instant>>,
+    /// The last pass about which several validators were asked, and how many relays they showed.
+    cross_checked: parking_lot::Mutex<Option<(PublicKey, usize)>>,
 }
 
 impl Directory {
@@ -37,7 +39,14 @@ impl Directory {
         let wallet = treasury.wallet.clone();
         let fruitless = paths.roster.lock().known.fruitless_passes;
         let policy = PassPolicy::new(wallet.network().params().clone(), fruitless).into();
-        Self { treasury, wallet, paths, policy, refreshed: Default::default() }
+        Self {
+            treasury,
+            wallet,
+            paths,
+            policy,
+            refreshed: Default::default(),
+            cross_checked: Default::default(),
+        }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -59,15 +68,24 @@ impl Directory {
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
             // It may have run out while the client was off, and renewing it is free.
-            if shown.is_err() && !pass.is_in_force(self.params(), self.now()) {
+            let shown = shown.ok().filter(|shown| !shown.is_empty());
+            if shown.is_none() && !pass.is_in_force(self.params(), self.now()) {
                 self.renew(pass).await;
                 if pass.is_renewable() {
                     return Ok(());
                 }
             }
-            let has_news = shown.as_deref().is_ok_and(|shown| self.learn(shown));
-            // A pass that is not full has shown the whole network, unless a relay hid some.
-            let is_exhausted = shown.is_ok_and(|shown| shown.len() < Discover::RELAYS);
+            let mut has_news = shown.as_deref().is_some_and(|shown| self.learn(shown));
+            // A pass that is not full has shown the whole network, unless a liar hid some.
+            let mut is_exhausted = false;
+            if let Some(count) = shown.map(|shown| shown.len()).filter(|&it| it < Discover::RELAYS)
+            {
+                let most = || self.cross_checked.lock().filter(|(key, _)| *key == pass.key());
+                if most().is_none_or(|(_, most)| count < most) {
+                    has_news |= self.cross_check(pass).await;
+                }
+                is_exhausted = most().is_some_and(|(_, most)| most < Discover::RELAYS);
+            }
             if is_exhausted || policy.knows_every_relay() {
                 self.paths.set_directory_exhausted(true);
             }
@@ -206,20 +224,40 @@ impl Directory {
         self.treasury.ready().await?;
         let pass = self.wallet.buy_pass().await?;
         let request = pass.request();
-        self.paths.roster.lock().keep_pass(pass);
+        self.paths.roster.lock().keep_pass(pass.clone());
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();
         let shown = self.wallet.uplink().listings(&request).await;
-        let revealed = shown.as_ref().ok().map(|shown| {
+        if let Ok(shown) = &shown {
             self.learn(shown);
-            self.known_relays().difference(&known).copied().collect()
-        });
+            self.cross_check(&pass).await;
+        }
+        let revealed = shown.as_ref().ok().filter(|shown| !shown.is_empty());
+        let revealed = revealed.map(|_| self.known_relays().difference(&known).copied().collect());
         policy.handle_purchase(revealed, Instant::now());
         shown?;
         self.paths.roster.lock().known.fruitless_passes = policy.fruitless();
         self.paths.roster_changed.notify_one();
         self.paths.set_directory_exhausted(policy.knows_every_relay());
         Ok(())
+    }
+
+    /// Learns what several validators show for a pass, since one could show only its friends. It says
+    /// whether any of that is new.
+    async fn cross_check(&self, pass: &Pass) -> bool {
+        let request = pass.request();
+        let ask = self.wallet.uplink().ask_several(&request);
+        let Ok(Ok(responses)) = timeout(Self::REFRESH_PAUSE, ask).await else { return false };
+        let mut has_news = false;
+        let mut most = 0;
+        for response in responses {
+            if let Response::Listings(listings) = response {
+                has_news |= self.learn(&listings);
+                most = most.max(listings.len());
+            }
+        }
+        *self.cross_checked.lock() = Some((pass.key(), most));
+        has_news
     }
 
     fn known_relays(&self) -> BTreeSet<RelayId> {

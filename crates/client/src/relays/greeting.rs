@@ -51,7 +51,7 @@ pub(super) async fn greet(
     let mut asked = FuturesUnordered::new();
     let mut relays: Vec<_> = invitation.relays.iter().collect();
     if spares_exits {
-        let is_hidden = |relay: &Introduction| !links.has_dialled(relay.contact.relay);
+        let is_hidden = |relay: &Introduction| !links.has_dialled(&relay.contact);
         spare_an_exit(&mut relays, |relay| relay.exit, |relay| is_hidden(relay));
     }
     for (rank, relay) in (0..).zip(relays) {

@@ -22,8 +22,7 @@ use super::dial_log::DialLog;
 #[derive(Clone)]
 pub(crate) struct LinkCache {
     source: Option<IpAddr>,
-    /// Kept only with two hops.
-    dial_log: Option<DialLog>,
+    dial_log: DialLog,
     cached: Arc<Mutex<BTreeMap<RelayId, CachedLink>>>,
 }
 
@@ -38,7 +37,7 @@ impl LinkCache {
     /// Long enough for a run of requests, and short enough that a liar is soon replaced.
     const KEPT_FOR: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
-    pub fn new(source: Option<IpAddr>, dial_log: Option<DialLog>) -> Self {
+    pub fn new(source: Option<IpAddr>, dial_log: DialLog) -> Self {
         Self { source, dial_log, cached: Arc::default() }
     }
 
@@ -73,8 +72,8 @@ impl LinkCache {
     }
 
     /// Whether the log has a dial of this relay, from this run or an earlier one.
-    pub fn has_dialled(&self, relay: RelayId) -> bool {
-        self.dial_log.as_ref().is_some_and(|log| log.contains(relay))
+    pub fn has_dialled(&self, contact: &Contact) -> bool {
+        self.dial_log.contains(contact)
     }
 
     pub fn is_any_up(&self) -> bool {
@@ -93,10 +92,8 @@ impl LinkCache {
         let source = self.source;
         let dial_log = self.dial_log.clone();
         async move {
-            if let Some(log) = dial_log {
-                let recorded = log.record(contact.relay).await;
-                recorded.map_err(|error| TunnelError::Unreachable(error.to_string()))?;
-            }
+            let recorded = dial_log.record(&contact).await;
+            recorded.map_err(|error| TunnelError::Unreachable(error.to_string()))?;
             RelayConnection::connect(&contact, source).await
         }
     }

@@ -1,7 +1,7 @@
 //! The relays that a client knows: learning of them, and using them to reach the ledger.
 
 pub(crate) mod access;
-mod dial_log;
+pub(crate) mod dial_log;
 pub(crate) mod directory;
 mod greeting;
 pub(crate) mod links;

@@ -1,9 +1,12 @@
 //! The relays that a client knows, as it keeps them on disk.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId, Timestamp};
+use tollgate_protocol::{
+    Contact, Descriptor, Discover, Epoch, ExitPolicy, Rate, RelayId, Timestamp,
+};
 use tollgate_session::paths::History;
 use tollgate_wallet::{Introduction, Pass};
 
@@ -29,11 +32,18 @@ pub(crate) struct Known {
     pub passes: Vec<Pass>,
     /// How many of the newest showed no relay that was not known, so that a restart does not try again.
     pub fruitless_passes: u32,
+    /// The latest that the client had seen, so that after a start it seals nothing to an older gateway key.
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
+    /// The one to try next.
     pub contact: Contact,
+    /// When an invitation disagrees with what is known, either may be old or false, so they are tried in turn.
+    other: Option<Contact>,
+    /// Whether `contact` is the invitation's, and `other` what was known.
+    is_swapped: bool,
     /// `None` if it is no exit. One known only from an invitation is taken to allow everything.
     pub exit: Option<ExitPolicy>,
     pub score: Option<Rate>,
@@ -42,6 +52,8 @@ pub(crate) struct Entry {
     /// One known only from an invitation has none.
     pub sightings: Option<Sightings>,
     pub history: History,
+    /// Whether it holds a channel that can be used.
+    pub is_prepaid: bool,
     #[borsh(skip)]
     pub is_in_use: bool,
     /// Why its last session ended, unless another has been funded since.
@@ -56,6 +68,30 @@ impl Entry {
         if self.contact.via.is_some() { own * own } else { own }
     }
 
+    /// The address that was heard of last. Unlike the contact's, it does not change with each failure.
+    pub fn newest_address(&self) -> SocketAddr {
+        self.other.as_ref().filter(|_| !self.is_swapped).unwrap_or(&self.contact).address
+    }
+
+    pub fn handle_failure(&mut self, why: &FailureReason) {
+        if why.may_have_moved() || self.is_swapped {
+            self.swap();
+        }
+        self.avoided = Some(why.clone());
+    }
+
+    fn swap(&mut self) {
+        if let Some(other) = &mut self.other {
+            std::mem::swap(&mut self.contact, other);
+            self.is_swapped = !self.is_swapped;
+        }
+    }
+
+    /// Whether there is only a stranger's word for it, and nothing to lose with it.
+    fn is_hearsay(&self) -> bool {
+        self.sightings.is_none() && !self.is_prepaid
+    }
+
     pub fn is_general_exit(&self) -> bool {
         self.exit.as_ref().is_some_and(ExitPolicy::is_general)
     }
@@ -63,12 +99,14 @@ impl Entry {
 
 pub(crate) struct RelayTable {
     pub known: Known,
-    pub dial_log: Option<DialLog>,
+    pub dial_log: DialLog,
 }
 
 impl RelayTable {
     /// A seized device gives away no more than this.
     const MAX_RELAYS: usize = 32;
+    /// In a full table, invitations' relays displace others only until they are this many.
+    const MAX_INTRODUCED: usize = Self::MAX_RELAYS / 4;
     /// A pass is what brings a relay's new address, so there are enough for a full table.
     const MAX_PASSES: usize = Self::MAX_RELAYS / Discover::RELAYS;
     /// At 5% churn an hour, one of 16 contacts outlasts two days with probability 1 - (1 - e^-2.4)^16 = 0.78.
@@ -82,14 +120,53 @@ impl RelayTable {
 
     /// What is known of a relay at first hand.
     pub fn history(&self, entry: &Entry) -> History {
-        let is_logged = self.dial_log.as_ref().is_some_and(|log| log.contains(entry.contact.relay));
+        let is_logged = self.dial_log.contains(&entry.contact);
         History { is_dialled: entry.history.is_dialled || is_logged, ..entry.history }
     }
 
-    /// Takes someone's word for a relay, unless the relay's own is known.
+    /// The known relay that sees a dial of this one as its rendezvous, unless that is excused.
+    pub fn rendezvous_of(&self, entry: &Entry) -> Option<&Entry> {
+        let pin = entry.contact.via?.pin;
+        let mut relays = self.known.relays.values();
+        let rendezvous = relays.find(|other| other.contact.pin == pin)?;
+        (!self.dial_log.is_excused(rendezvous.contact.relay)).then_some(rendezvous)
+    }
+
+    /// Whether a dial of this relay would be seen by an exit that has not seen the address yet.
+    pub fn shows_address_to_an_exit(&self, entry: &Entry) -> bool {
+        let mut witnesses = [entry].into_iter().chain(self.rendezvous_of(entry));
+        witnesses.any(|relay| relay.exit.is_some() && !self.history(relay).is_dialled)
+    }
+
+    /// Takes someone's word for a relay, beside what is known of it.
     pub fn introduce(&mut self, Introduction { contact, exit }: Introduction) {
-        if self.known.relays.get(&contact.relay).is_none_or(|entry| entry.serial.is_none()) {
-            self.insert(contact, exit.then(ExitPolicy::default));
+        let exit = exit.then(ExitPolicy::default);
+        let Some(entry) = self.known.relays.get_mut(&contact.relay) else {
+            self.insert(contact, exit);
+            return;
+        };
+        if entry.serial.is_none() {
+            entry.exit = entry.exit.take().or(exit);
+        }
+        if entry.contact == contact || entry.other.as_ref() == Some(&contact) {
+            return;
+        }
+        // An earlier invitation's word gives way to this one, unless it has turned out to be right.
+        if entry.is_swapped && entry.avoided.is_some() {
+            entry.swap();
+        }
+        entry.other = Some(contact);
+        entry.is_swapped = false;
+        if entry.avoided.is_some() || entry.is_hearsay() {
+            entry.swap();
+        }
+    }
+
+    /// A dial that was not for a session has failed.
+    pub fn handle_unreachable(&mut self, contact: &Contact) {
+        let entry = self.known.relays.get_mut(&contact.relay);
+        if let Some(entry) = entry.filter(|entry| entry.contact == *contact && !entry.is_in_use) {
+            entry.swap();
         }
     }
 
@@ -99,8 +176,15 @@ impl RelayTable {
         if old.is_some_and(|old| old.serial > Some(descriptor.serial)) {
             return false;
         }
-        let is_new =
-            old.is_none_or(|old| old.contact != descriptor.contact || old.exit != descriptor.exit);
+        // A descriptor that was known already is no reason to drop an invitation's address.
+        let same = old.filter(|old| old.serial == Some(descriptor.serial) && old.other.is_some());
+        let contacts = same.map(|old| (old.contact.clone(), old.other.clone(), old.is_swapped));
+        let contacts = contacts.filter(|(contact, other, _)| {
+            *contact == descriptor.contact || other.as_ref() == Some(&descriptor.contact)
+        });
+        let is_new = contacts.is_none()
+            && old
+                .is_none_or(|old| old.contact != descriptor.contact || old.exit != descriptor.exit);
         // A serial is the time of an announcement, in the relay's own word.
         let last = Timestamp(descriptor.serial).min(now);
         let earlier =
@@ -113,6 +197,9 @@ impl RelayTable {
         entry.sightings = Some(Sightings { first, last });
         entry.serial = Some(descriptor.serial);
         entry.score = score;
+        if let Some(contacts) = contacts {
+            (entry.contact, entry.other, entry.is_swapped) = contacts;
+        }
         is_new
     }
 
@@ -142,9 +229,12 @@ impl RelayTable {
             let unused = relays.values().filter(|entry| !entry.is_in_use);
             let latest = relays.values().filter_map(|entry| Some(entry.sightings?.last.0)).max();
             let then = Timestamp(latest.unwrap_or(0).saturating_add(ABSENCE_MS));
-            // An invitation's relays stay until they fail. Positive floats sort as their bits do.
+            let introduced = relays.values().filter(|entry| entry.is_hearsay()).count();
+            // A few of invitations' relays stay until they fail. Positive floats sort as their bits do.
             let worst = unused.min_by_key(|entry| {
-                (entry.avoided.is_none(), entry.sightings.is_none(), entry.survival(then).to_bits())
+                let is_surplus = entry.is_hearsay() && introduced >= Self::MAX_INTRODUCED;
+                let worth = (entry.sightings.is_none(), entry.survival(then).to_bits());
+                (entry.is_prepaid, !is_surplus, entry.avoided.is_none(), worth)
             });
             if let Some(worst) = worst.map(|entry| entry.contact.relay) {
                 relays.remove(&worst);
@@ -152,6 +242,9 @@ impl RelayTable {
         }
         let entry = relays.entry(contact.relay).or_insert_with(|| Entry {
             contact: contact.clone(),
+            other: None,
+            is_swapped: false,
+            is_prepaid: false,
             exit: None,
             score: None,
             serial: None,
@@ -161,6 +254,8 @@ impl RelayTable {
             avoided: None,
         });
         entry.contact = contact;
+        entry.other = None;
+        entry.is_swapped = false;
         entry.exit = exit;
         entry
     }
@@ -183,9 +278,39 @@ mod tests {
         Introduction { contact, exit }
     }
 
+    fn empty_table() -> RelayTable {
+        let folder = tempfile::tempdir().unwrap();
+        RelayTable { known: Known::default(), dial_log: DialLog::load(folder.path()).unwrap() }
+    }
+
+    #[test]
+    fn any_number_of_invitations_displace_few_relays_and_none_that_is_prepaid() {
+        let mut table = empty_table();
+        table.insert(introduction(0, true).contact, None).is_prepaid = true;
+        table.known.relays.values_mut().for_each(|it| it.avoided = Some(FailureReason::Slow));
+        (1..32).for_each(|number| see(&mut table, number, 0, 100));
+        (100..200).for_each(|number| table.introduce(introduction(number, true)));
+        assert!(table.known.relays.contains_key(&RelayId([0; 32])));
+        assert_eq!(table.known.relays.keys().filter(|id| id.0[0] < 100).count(), 24);
+    }
+
+    #[test]
+    fn an_invitation_with_a_false_address_does_not_lose_the_true_one() {
+        let mut table = empty_table();
+        see(&mut table, 1, 0, 100);
+        let known = introduction(1, true).contact;
+        let other = Contact { address: ([192, 0, 2, 99], 443).into(), ..known.clone() };
+        table.introduce(Introduction { contact: other.clone(), exit: true });
+        for expected in [&known, &other, &known] {
+            let entry = &table.known.relays[&known.relay];
+            assert_eq!((&entry.contact, entry.newest_address()), (expected, other.address));
+            table.handle_unreachable(expected);
+        }
+    }
+
     #[test]
     fn the_roster_stays_bounded_and_keeps_what_is_in_use() {
-        let mut roster = RelayTable { known: Known::default(), dial_log: None };
+        let mut roster = empty_table();
         roster.insert(introduction(0, true).contact, None).is_in_use = true;
         (1..200).for_each(|number| roster.introduce(introduction(number, false)));
         assert_eq!(roster.known.relays.len(), RelayTable::MAX_RELAYS);
@@ -202,7 +327,7 @@ mod tests {
 
     #[test]
     fn a_contact_that_has_lasted_outstays_newer_ones_until_it_has_long_been_unseen() {
-        let mut table = RelayTable { known: Known::default(), dial_log: None };
+        let mut table = empty_table();
         see(&mut table, 0, 0, 100);
         for number in 1..100 {
             see(&mut table, number, 124, 124);
@@ -216,7 +341,7 @@ mod tests {
 
     #[test]
     fn a_full_table_takes_all_of_a_new_invitation() {
-        let mut table = RelayTable { known: Known::default(), dial_log: None };
+        let mut table = empty_table();
         for number in 0..32 {
             see(&mut table, number, 0, 100);
         }
@@ -228,7 +353,7 @@ mod tests {
 
     #[test]
     fn a_table_that_needs_no_spares_makes_a_return_after_two_days_likely() {
-        let mut table = RelayTable { known: Known::default(), dial_log: None };
+        let mut table = empty_table();
         let mut numbers = 0..=u8::MAX;
         for hour in 0..7 * 24 {
             while table.needs_spares(Timestamp(hour * HOUR_MS)) {

@@ -97,6 +97,8 @@ pub struct Pool {
     /// The last opening, or request for more relays, found no validator by any relay that has been dialled.
     is_ledger_unreachable: bool,
     is_directory_exhausted: bool,
+    /// Relays that have turned out to know the address since the last plan, by no dial of the pool's.
+    exposed: Vec<RelayId>,
     /// Grows while openings fail.
     ledger: Backoff,
     /// Grows with each opening that the fee allowance does not cover.
@@ -138,6 +140,8 @@ pub struct Candidate {
     pub exit: Option<ExitPolicy>,
     /// Whether a hole has to be punched to reach it.
     pub is_behind_nat: bool,
+    /// The known relay that also sees the client's address when this one is dialled.
+    pub rendezvous: Option<RelayId>,
     /// Its weight when a new relay is drawn. Zero rules it out.
     pub weight: f64,
     /// Its published score. It earns nothing here, and only raises the speed that is expected of it.
@@ -359,6 +363,7 @@ impl Pool {
             cut_off_since: Some(now),
             is_ledger_unreachable: false,
             is_directory_exhausted: false,
+            exposed: Vec::new(),
             ledger: Backoff::default(),
             overdraft: Backoff::default(),
         }
@@ -379,7 +384,10 @@ impl Pool {
                 relay.backoff = Default::default();
             }
             relay.candidate = candidate;
-            relay.history.is_dialled |= history.is_dialled;
+            if history.is_dialled && !relay.history.is_dialled {
+                relay.history.is_dialled = true;
+                self.exposed.push(relay.candidate.id);
+            }
             self.relays.insert(relay.candidate.id, relay);
         }
         old.retain(|id, _| self.sessions.values().any(|session| session.relay == *id));
@@ -558,9 +566,8 @@ impl Pool {
         direct.map(|(&id, _)| id).filter(|&id| self.is_responsive(id))
     }
 
-    fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
-        let id = SessionId(self.take_id());
-        let is_first_dial = via.is_none() && !self.relays[&relay].history.is_dialled;
+    fn show_address(&mut self, relay: RelayId, now: Instant) {
+        let is_first_dial = self.relays.get(&relay).is_some_and(|it| !it.history.is_dialled);
         if is_first_dial {
             self.relay_mut(relay).history.is_dialled = true;
             self.is_ledger_unreachable = false;
@@ -569,6 +576,15 @@ impl Pool {
             self.close_all(relay, Closing::Stale, now);
             if self.funds.prepaid.remove(&relay) {
                 self.actions.push_back(Action::AbandonChannels(relay));
+            }
+        }
+    }
+
+    fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
+        let id = SessionId(self.take_id());
+        if via.is_none() {
+            for witness in [relay].into_iter().chain(self.relays[&relay].candidate.rendezvous) {
+                self.show_address(witness, now);
             }
         }
         let resumes = self.session_with(relay);

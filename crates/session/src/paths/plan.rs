@@ -71,6 +71,12 @@ struct Search<'a> {
 
 impl Pool {
     pub(super) fn plan(&mut self, clock: &Clock) {
+        for relay in std::mem::take(&mut self.exposed) {
+            let is_its = |session: &Session| session.relay == relay && session.via.is_some();
+            if self.settings.hops == Hops::Two && self.sessions.values().any(is_its) {
+                self.close_all(relay, Closing::Stale, clock.now);
+            }
+        }
         let goals = self.goals(clock);
         self.discovery = Discovery::None;
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
@@ -448,10 +454,34 @@ impl Pool {
         }
         let costs_no_exit =
             |relay: &&Relay| !relay.serves(None) || hops == Hops::Two && relay.history.is_dialled;
+        let costs_no_exit =
+            |relay: &&Relay| costs_no_exit(relay) && self.hidden_rendezvous(relay).is_none();
         if first_hops.iter().any(costs_no_exit) {
             first_hops.retain(costs_no_exit);
         }
         exits.into_iter().chain(first_hops).map(|relay| relay.step(None)).collect()
+    }
+
+    /// With two hops, the exit that would be lost by dialling a relay, because it is its rendezvous.
+    fn hidden_rendezvous(&self, relay: &Relay) -> Option<&Relay> {
+        let rendezvous = self.relays.get(&relay.candidate.rendezvous?)?;
+        let is_hidden = rendezvous.serves(None) && !rendezvous.history.is_dialled;
+        (self.settings.hops == Hops::Two && is_hidden).then_some(rendezvous)
+    }
+
+    /// Whether a relay can be dialled without losing an exit that is in use, prepaid or the last. If
+    /// every other relay is behind that exit, there is no way but to show it the address.
+    fn can_spare_rendezvous(&self, relay: &Relay) -> bool {
+        let Some(rendezvous) = self.hidden_rendezvous(relay) else { return true };
+        let id = rendezvous.candidate.id;
+        let others = || self.relays.values().filter(|other| other.candidate.id != id);
+        let is_spare = |other: &Relay| {
+            other.candidate.id != relay.candidate.id
+                && other.serves(None)
+                && !other.history.is_dialled
+        };
+        others().all(|other| other.candidate.rendezvous == Some(id))
+            || !self.is_prepaid(id) && self.session_with(id).is_none() && others().any(is_spare)
     }
 
     /// Whether a relay has been kept from seeing the client's address, and has one of its channels.
@@ -535,6 +565,7 @@ impl Pool {
         relay.candidate.weight > 0.0
             && relay.banned_until.is_none_or(|until| clock.has_reached(until))
             && self.is_acceptable(relay, search)
+            && (is_behind_first_hop || self.can_spare_rendezvous(relay))
             && relay.backoff[usize::from(is_behind_first_hop)].is_over(clock, cap)
     }
 

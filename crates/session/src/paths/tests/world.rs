@@ -274,6 +274,7 @@ impl World {
                 address: ([10, 0, (number >> 8) as u8, number as u8], relay.port).into(),
                 exit: relay.is_exit.then(ExitPolicy::default),
                 is_behind_nat: false,
+                rendezvous: None,
                 weight: 1.0,
                 score: Some(Rate((relay.score_mbps * 1e6) as u64)),
             };

@@ -1,0 +1,88 @@
+//! With two hops, whoever has seen the user's address must not become her exit, however they saw it.
+
+use std::sync::Arc;
+
+use tollgate_client::{Access, Client, Config, Hooks, Hops};
+use tollgate_platform::files::FolderLock;
+use tollgate_protocol::RelayId;
+
+use crate::world::{World, until};
+
+/// A configuration whose invitation names only these of the world's relays.
+fn invited_to(world: &World, relays: &[usize], data: &str, hops: Hops) -> Config {
+    let mut config = Config { data: world.folder.path().join(data), hops, ..world.config() };
+    let introduction = |&number: &usize| world.relays[number].introduction.clone();
+    config.invite.as_mut().unwrap().relays = relays.iter().map(introduction).collect();
+    config
+}
+
+/// The exit of a client that would draw relay 1, if it may, and not relay 2. Relay 0 is no exit.
+/// However slow that one is, the greeting leaves the last one `invited` undialled.
+async fn exit_with_two_hops(world: &World, invited: [usize; 3], data: &str) -> RelayId {
+    let config = invited_to(world, &invited, data, Hops::Two);
+    let shunned = world.relays[2].id();
+    let weight = move |relay| if relay == shunned { 1e-12 } else { 1.0 };
+    let hooks = Hooks { weight: Some(Arc::new(weight)), ..Hooks::default() };
+    let client = Client::start_with(config, world.key.clone(), None, hooks).await.unwrap();
+    world.fetch(&client, 1000).await.unwrap();
+    let has_fetched = |number: usize| !world.relays[number].conduct.targets.lock().is_empty();
+    world.relays[if has_fetched(1) { 1 } else { 2 }].id()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_command_never_dials_the_exit_of_a_client_that_was_started_with_two_hops() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    client.stop().await.unwrap();
+    let ask = async || {
+        let access = Access::find(&Config { invite: None, ..world.config() }, None, None).await;
+        access.unwrap().uplink().tip().await
+    };
+    ask().await.unwrap();
+    *world.relays[0].wire.barred.lock() = Some([127, 0, 0, 1].into());
+    assert!(ask().await.is_err(), "only the exit could have answered");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_a_command_dialled_before_two_hops_were_chosen_is_not_the_exit() {
+    let world = World::new(&[false, true, true]).await;
+    let config = invited_to(&world, &[1], "data", Hops::Auto);
+    std::fs::create_dir(&config.data).unwrap();
+    Access::find(&config, None, None).await.unwrap();
+    assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "data").await, world.relays[2].id());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_at_which_a_lost_folder_had_a_channel_is_not_the_exit() {
+    let world = World::new(&[false, true, true]).await;
+    let config = invited_to(&world, &[1], "lost", Hops::One);
+    let only = world.relays[1].id();
+    let weight = move |relay| f64::from(relay == only);
+    let hooks = Hooks { weight: Some(Arc::new(weight)), ..Hooks::default() };
+    let client = Client::start_with(config.clone(), world.key.clone(), None, hooks).await.unwrap();
+    world.fetch(&client, 1000).await.unwrap();
+    client.stop().await.unwrap();
+    drop(client);
+    until("its tasks to end", || FolderLock::take(&config.data).is_ok()).await;
+    world.relays[1].conduct.targets.lock().clear();
+    assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "new").await, world.relays[2].id());
+}
+
+/// Open: see `journal/bug-p8-forgotten-dials.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it saw the address")]
+async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
+    let world = World::new(&[false, true, true]).await;
+    Access::find(&invited_to(&world, &[1], "lost", Hops::Two), None, None).await.unwrap();
+    let exit = exit_with_two_hops(&world, [0, 2, 1], "new").await;
+    assert_eq!(exit, world.relays[2].id(), "it saw the address");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_of_one_exit_and_one_relay_behind_it_still_gives_two_hops() {
+    let mut world = World::new(&[true]).await;
+    world.add_hidden().await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+}
