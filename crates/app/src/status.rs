@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -13,7 +14,8 @@ use hyper_util::rt::TokioExecutor;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tollgate_protocol::{AccountId, Amount, UpgradeNotice};
+use tollgate_platform::files;
+use tollgate_protocol::{AccountId, Amount, PublicKey, UpgradeNotice};
 
 use crate::folder::Home;
 use crate::output::Output;
@@ -55,12 +57,16 @@ impl Arguments {
 
 /// Shows how the client is doing.
 pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let api = arguments.api.or(arguments.home.load()?.api);
+    let config = arguments.home.load()?;
+    let api = arguments.api.or(config.api);
     let api = api.context("this client serves no page; set `api` in its configuration")?;
     let absent =
         || format!("no client that has joined answers at {api}; start it with `tollgate client`");
     let value: Value = ask(api, "/v1/status").await.with_context(absent)?;
     let status = ClientStatus::deserialize(&value).with_context(absent)?;
+    if arguments.api.is_none() && config.key.exists() {
+        ensure_own(status.account.key(), &config.key, api)?;
+    }
     let ClientStatus { known_relays, connections, failed_connections, .. } = status;
     let sum =
         |parts: BTreeMap<_, _>| parts.into_values().fold(Amount::ZERO, Amount::saturating_add);
@@ -100,4 +106,13 @@ pub async fn ask<T: DeserializeOwned>(api: SocketAddr, path: &str) -> anyhow::Re
         Ok(value?)
     };
     tokio::time::timeout(TIMEOUT, fetch).await?
+}
+
+/// Fails unless the node that answered at `api` has the key in this file.
+pub fn ensure_own(answered: PublicKey, key_file: &Path, api: SocketAddr) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        files::read_key(key_file)?.public() == answered,
+        "another node answers at {api}, so this one is not running; give each its own `api` address"
+    );
+    Ok(())
 }

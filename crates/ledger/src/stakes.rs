@@ -42,7 +42,10 @@ impl Stakes {
 
     /// The same, counted afresh.
     pub fn recount(&self) -> u128 {
-        self.members.values().map(|member| u128::from(member.worth().0)).sum()
+        self.members
+            .values()
+            .map(|member| u128::from(member.stake.0) + u128::from(member.earned.0))
+            .sum()
     }
 
     /// An account's bond in a role, even if it is leaving.
@@ -174,5 +177,19 @@ impl Entry {
             Self::Prober { .. } => Role::Prober,
             Self::Validator { .. } => Role::Validator,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_false_snapshots_bond_that_no_amount_can_hold_is_counted_without_a_panic() {
+        let most = Amount(u64::MAX);
+        let entry = Entry::Validator { endpoint: None };
+        let member = Member { entry, stake: most, earned: most, returns: None };
+        let members = BTreeMap::from([((Role::Validator, AccountId([1; 32])), member)]);
+        assert_eq!(Stakes { members, total: most }.recount(), 2 * u128::from(u64::MAX));
     }
 }

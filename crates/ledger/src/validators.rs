@@ -4,11 +4,12 @@
 //! be faulty and a quorum is `n - f`.
 //!
 //! - A bonded candidate is *approved* once a quorum of committee members has voted for it. It stays
-//!   approved until it unbonds, or until a quorum votes to evict it.
+//!   approved until it unbonds, or until a quorum votes to evict it. An approval that has not been used
+//!   lapses when departures lower the `f` of the committee that it was given for.
 //! - The ledger only *nominates*. The engine deals key shares to the nominees, installs them when they
 //!   have accepted, and reports who is in the committee through [`Validators::follow`].
-//! - A member may leave by itself only while the committee keeps the `f` that it had at the quorum's
-//!   last decision. Otherwise honest departures could hand a third of the votes to those who stay.
+//! - A member may leave by itself only if those who stay keep their `f`, and at least 1.
+//!   Otherwise honest departures could hand a third of the votes to those who stay.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,8 +34,6 @@ state! {
         approved: BTreeSet<ValidatorId>,
         /// For each validator, the members who want to approve it or, if it is approved, to evict it.
         votes: BTreeMap<ValidatorId, BTreeSet<ValidatorId>>,
-        /// No member may leave by itself if fewer than this would stay.
-        least_size: u64,
     }
 }
 
@@ -71,7 +70,6 @@ impl Validators {
     pub fn founded(founders: &[ValidatorId]) -> Self {
         let committee: BTreeSet<_> = founders.iter().copied().collect();
         Self {
-            least_size: least_size(committee.len()),
             approved: committee.clone(),
             committee,
             incoming: BTreeSet::new(),
@@ -122,7 +120,6 @@ impl Validators {
             self.withdraw_vote(voter, subject);
         } else if self.add_vote(voter, subject) {
             self.approved.insert(subject);
-            self.least_size = least_size(self.committee.len() + 1);
         }
         Ok(())
     }
@@ -143,14 +140,12 @@ impl Validators {
             self.withdraw_vote(voter, subject);
             return Ok(false);
         }
-        let others = self.staying().filter(|&member| member != subject).count();
-        if others == 0 {
+        if self.staying().all(|member| member == subject) {
             return Err(Refusal::TooFewValidators);
         }
         let is_evicted = self.add_vote(voter, subject);
         if is_evicted {
-            self.approved.remove(&subject);
-            self.least_size = least_size(others);
+            self.disapprove(subject);
         }
         Ok(is_evicted)
     }
@@ -159,11 +154,11 @@ impl Validators {
     /// bring that back, or one member could keep restarting every dealing by changing its mind.
     pub fn resign(&mut self, id: ValidatorId) -> Result<(), Refusal> {
         let is_kept = self.staying().any(|member| member == id);
-        if is_kept && self.staying().count() as u64 <= self.least_size {
+        let staying = self.staying().count();
+        if is_kept && staying <= least_size(staying) {
             return Err(Refusal::TooFewValidators);
         }
-        self.approved.remove(&id);
-        self.votes.remove(&id);
+        self.disapprove(id);
         Ok(())
     }
 
@@ -218,6 +213,20 @@ impl Validators {
         self.committee.intersection(&self.approved).copied()
     }
 
+    /// Ends an approval. Nominees were approved as part of a larger committee, and could be a third of a
+    /// smaller one, so if its `f` falls they must ask again. Those who have their shares cannot be stopped.
+    fn disapprove(&mut self, id: ValidatorId) {
+        let before = max_faults(self.approved.len());
+        self.approved.remove(&id);
+        self.votes.remove(&id);
+        if max_faults(self.approved.len()) < before {
+            let needed: BTreeSet<_> = self.needed().collect();
+            for lapsed in self.approved.extract_if(.., |id| !needed.contains(id)) {
+                self.votes.remove(&lapsed);
+            }
+        }
+    }
+
     fn check_voter(&self, voter: ValidatorId) -> Result<(), Refusal> {
         if self.in_committee(voter) { Ok(()) } else { Err(Refusal::NotInCommittee) }
     }
@@ -267,6 +276,6 @@ fn quorum(members: usize) -> usize {
 }
 
 /// The smallest committee that tolerates as many faults as one of this size, and at least one.
-fn least_size(members: usize) -> u64 {
-    (3 * max_faults(members) + 1).max(SMALLEST_TOLERANT) as u64
+fn least_size(members: usize) -> usize {
+    (3 * max_faults(members) + 1).max(SMALLEST_TOLERANT)
 }

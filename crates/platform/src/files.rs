@@ -61,6 +61,7 @@ pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
     let attempt = || {
         let mut file =
             os::open_private(&draft, File::options().write(true).create(true).truncate(true))?;
+        os::inherit_owner(&file, &draft, if path.exists() { path } else { parent(path) })?;
         file.write_all(content)?;
         tollgate_runtime::sync(&file)?;
         drop(file);
@@ -89,6 +90,7 @@ pub fn write_public(path: &Path, content: &[u8]) -> Result<(), FileError> {
 pub fn append(path: &Path, content: &[u8]) -> Result<(), FileError> {
     let attempt = || {
         let mut file = os::open_private(path, File::options().append(true).create(true))?;
+        os::inherit_owner(&file, path, parent(path))?;
         file.write_all(content)?;
         tollgate_runtime::sync(&file)?;
         sync_parent(path)
@@ -99,8 +101,13 @@ pub fn append(path: &Path, content: &[u8]) -> Result<(), FileError> {
 /// Makes a folder and any that are missing above it, durably.
 pub fn create_folder(path: &Path) -> Result<(), FileError> {
     let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
-    let made = os::create_private_folder(path);
-    made.and_then(|()| missing.into_iter().try_for_each(sync_parent)).map_err(FileError::at(path))
+    os::create_private_folder(path).map_err(FileError::at(path))?;
+    let finish = |folder: &Path| {
+        os::inherit_owner(&os::open_folder_to_sync(folder)?, folder, parent(folder))?;
+        sync_parent(folder)
+    };
+    let named = missing.into_iter().filter(|folder| !folder.as_os_str().is_empty());
+    named.rev().try_for_each(finish).map_err(FileError::at(path))
 }
 
 /// Saves a value with its format's version and a checksum.
@@ -172,9 +179,10 @@ impl FolderLock {
     /// Makes the folder if need be, and takes it.
     pub fn take(folder: &Path) -> Result<Self, FileError> {
         create_folder(folder)?;
-        let file =
-            File::options().write(true).create(true).truncate(false).open(folder.join("lock"));
+        let path = folder.join("lock");
+        let file = File::options().write(true).create(true).truncate(false).open(&path);
         let file = file.map_err(FileError::at(folder))?;
+        os::inherit_owner(&file, &path, folder).map_err(FileError::at(folder))?;
         match file.try_lock() {
             Ok(()) => Ok(Self { _file: file }),
             Err(TryLockError::WouldBlock) => Err(FileError::at(folder)(Problem::InUse)),
@@ -215,8 +223,11 @@ impl FileLock {
 
 /// A new name is only durable once the folder that lists it is.
 fn sync_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    tollgate_runtime::sync(&os::open_folder_to_sync(parent.unwrap_or(Path::new(".")))?)
+    tollgate_runtime::sync(&os::open_folder_to_sync(parent(path))?)
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 fn checksum(content: &[u8]) -> Digest {
@@ -257,6 +268,30 @@ mod tests {
         fs::remove_file(&path).unwrap();
         write_public(&path, hex::encode(key.seed()).as_bytes()).unwrap();
         assert!(matches!(read_or_create_key(&path).unwrap_err().problem, Problem::Exposed));
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn what_root_writes_in_a_services_folder_belongs_to_the_service() {
+        use std::os::unix::fs::{MetadataExt, chown, symlink};
+
+        const SERVICE: u32 = 65534;
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        let owner = |name| fs::metadata(path(name)).unwrap().uid();
+        write(&path("roots"), b"").unwrap();
+        fs::create_dir(path("service")).unwrap();
+        chown(path("service"), Some(SERVICE), Some(SERVICE)).expect("this test needs root");
+
+        (0..2).for_each(|_| write(&path("service/relay.toml"), b"").unwrap());
+        append(&path("service/history"), b"").unwrap();
+        FolderLock::take(&path("service/data/wallet")).unwrap();
+        for name in ["service/relay.toml", "service/history", "service/data/wallet/lock"] {
+            assert_eq!(owner(name), SERVICE, "{name}");
+        }
+        symlink(path("roots"), path("service/link")).unwrap();
+        append(&path("service/link"), b"").unwrap();
+        assert_eq!(owner("roots"), 0);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use tokio::signal::unix::{SignalKind, signal};
@@ -17,6 +17,21 @@ pub fn open_private(path: &Path, options: &mut OpenOptions) -> io::Result<File> 
 
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Gives what root has opened at `path` to the owner of `model`, so that a command under `sudo` locks no service out.
+pub fn inherit_owner(file: &File, path: &Path, model: &Path) -> io::Result<()> {
+    let opened = file.metadata()?;
+    let named = fs::symlink_metadata(path)?;
+    let model = fs::metadata(model)?;
+    // The folder's owner could have put a link to one of root's own files there.
+    let is_link = (named.dev(), named.ino()) != (opened.dev(), opened.ino())
+        || (opened.is_file() && opened.nlink() > 1);
+    if opened.uid() == 0 && model.uid() != 0 && !is_link {
+        // Some file systems have no owners, and in a container that user may not exist.
+        fchown(file, Some(model.uid()), Some(model.gid())).ok();
+    }
+    Ok(())
 }
 
 pub fn is_private(path: &Path) -> io::Result<bool> {

@@ -53,6 +53,11 @@ pub fn create_private_folder(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)
 }
 
+/// No command runs as another user than the node does.
+pub fn inherit_owner(_: &File, _: &Path, _: &Path) -> io::Result<()> {
+    Ok(())
+}
+
 pub fn is_private(path: &Path) -> io::Result<bool> {
     // This names a missing file in the usual way.
     fs::metadata(path)?;

@@ -50,7 +50,7 @@ async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
 }
 
 fn view(prober: &ProberState) -> View {
-    View { upgrade: prober.uplink.upgrade_notice(), ..prober.status.view() }
+    View { id: Some(prober.id), upgrade: prober.uplink.upgrade_notice(), ..prober.status.view() }
 }
 
 fn bond(view: &View) -> Option<Bond> {

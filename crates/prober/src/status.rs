@@ -31,6 +31,8 @@ pub struct Status {
 /// The status at one moment, as `/v1/status` gives it.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct View {
+    /// Whose status this is.
+    pub id: Option<tollgate_protocol::ProberId>,
     /// What stops the prober from working, if anything does.
     pub problem: Option<String>,
     /// Whether this program is out of date.

@@ -11,12 +11,17 @@ use serde::{Deserialize, Serialize};
 use tollgate_app::output::{Output, error_line};
 use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, CeremonyError, Founding};
-use tollgate_platform::files;
+use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId,
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Predecessor, ValidatorId,
 };
 use tollgate_validator::Handover;
+
+const EXPORT_FORMAT: u32 = 1;
+/// The files are public, and a founder opens its shares from them. So one that missed the end has lost nothing.
+const IF_FINISHED: &str = "If another founder has finished, copy its network.toml and founding.bin, \
+                           and compare the network's id with the rest.";
 
 /// Found a network together with its other first validators.
 ///
@@ -104,6 +109,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     let plan = Plan::load(&plan)?;
     let draft = plan.draft()?;
+    if let Some(stopped) = draft.predecessors.last() {
+        ensure_own_export(&key, stopped)?;
+    }
     let network_file = out.join("network.toml");
     let founding_file = out.join("founding.bin");
     for file in [&network_file, &founding_file] {
@@ -118,13 +126,15 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let mut reported = Vec::new();
     let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, |awaited| {
         if !awaited.is_empty() && reported != awaited {
-            reported = awaited.to_vec();
+            if std::mem::replace(&mut reported, awaited.to_vec()).is_empty() {
+                error_line(IF_FINISHED);
+            }
             error_line(format_args!("Waiting for {}.", plan.describe(awaited)));
         }
     });
     let founding: Founding = match founding {
         Err(CeremonyError::Absent(absent)) => anyhow::bail!(
-            "gave up waiting for {}: check that they are running, reachable, and have the same plan",
+            "gave up waiting for {}. {IF_FINISHED} Otherwise check that they are running, reachable, and have the same plan",
             plan.describe(&absent)
         ),
         founding => founding?,
@@ -143,6 +153,27 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         founding_file.display(),
     );
     output.show(&Founded { network, network_file, founding_file }, text)
+}
+
+/// Notes beside a validator's key which state it has exported.
+pub fn note_export(key: &Path, handover: &Handover) -> Result<(), FileError> {
+    files::save(&export_note(key), EXPORT_FORMAT, &(handover.network(), handover.digest()))
+}
+
+/// Nobody can check another's handover, so a survivor founds only on the state that its own disk gave. A
+/// ceremony takes every founder, so one honest survivor is enough to keep a false state out.
+fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
+    let exported: Option<(NetworkId, Digest)> = files::load(&export_note(key), EXPORT_FORMAT)?;
+    ensure!(
+        exported.is_none_or(|(network, own)| network != stopped.genesis || own == stopped.handover),
+        "the plan's handover is not the one that this validator exported, and may be false; run the \
+         survivors together until their heights are equal, and export again"
+    );
+    Ok(())
+}
+
+fn export_note(key: &Path) -> PathBuf {
+    key.with_added_extension("exported")
 }
 
 /// The usual rules with these changes. Plans written for earlier versions keep working.

@@ -97,7 +97,9 @@ fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
     let mut document: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
     let generation = Config::load(path)?.secret_generation.wrapping_add(1);
     document["secret_generation"] = toml_edit::value(i64::from(generation));
+    let permissions = std::fs::metadata(path)?.permissions();
     files::write(path, document.to_string().as_bytes())?;
+    std::fs::set_permissions(path, permissions)?;
     output.show(
         &serde_json::json!({ "secret_generation": generation }),
         "Restart the relay to use its new secret. Invitations that name it will no longer reach it.",

@@ -2,14 +2,16 @@
 
 use std::fmt::Write;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_app::output::Output;
 use tollgate_app::status::{self, Arguments};
-use tollgate_protocol::{AccountState, Epoch, Role, UpgradeNotice, ValidatorId, Version};
+use tollgate_protocol::{
+    AccountId, AccountState, Epoch, Role, UpgradeNotice, ValidatorId, Version,
+};
 
 use crate::relay::report;
 
@@ -57,12 +59,15 @@ async fn show<Status: for<'de> Deserialize<'de>>(
     #[derive(Deserialize)]
     struct Settings {
         api: Option<SocketAddr>,
+        key: Option<PathBuf>,
     }
-    let Settings { api } = tollgate_config::load(Path::new(&format!("{role}.toml")))?;
+    let Settings { api, key } = tollgate_config::load(Path::new(&format!("{role}.toml")))?;
     let api =
         api.with_context(|| format!("this {role} serves no API; set `api` in {role}.toml"))?;
     let absent = || format!("no {role} answers at {api}; start it with `tollgate {role} run`");
     let value: Value = status::ask(api, "/v1/status").await.with_context(absent)?;
+    let id = AccountId::deserialize(&value["id"]).with_context(absent)?;
+    status::ensure_own(id.key(), &key.unwrap_or_else(|| format!("{role}.key").into()), api)?;
     let mut text = describe(Status::deserialize(&value).with_context(absent)?);
     if let Ok(notice) = UpgradeNotice::deserialize(&value["upgrade"]) {
         write!(text, "\n\n{notice}")?;

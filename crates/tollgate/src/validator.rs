@@ -66,15 +66,17 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
     let file = out.clone();
+    let key = config.key.clone();
     // The engine's storage brings its own runtime, which cannot start inside this one.
     let (sender, exported) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
     let handover = exported.await??;
+    crate::found::note_export(&key, &handover)?;
     let Checkpoint { height, settled, .. } = handover.checkpoint();
     let digest = handover.digest();
     let text = format!(
         "Wrote the state after block {height} to {}.\nIts digest is {digest}.\n\
-         Compare both with the other survivors, and restart from the highest block.",
+         Compare both with the other survivors. If they differ, run together for longer, and export again.",
         out.display()
     );
     let value =

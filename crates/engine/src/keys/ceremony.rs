@@ -236,7 +236,15 @@ let mut ticks = tokio::time::interval(SPEAK_EVERY);
         let owes = |it: &&ValidatorId| {
             if everyone { !self.verdicts.contains_key(it) } else { !heard.contains(it) }
         };
-        self.founders().iter().filter(owes).copied().collect()
+        let others =
+            self.founders().iter().filter(|&&founder| founder != self.identity.id::<ValidatorId>());
+        let awaited: Vec<_> = others.clone().filter(owes).copied().collect();
+        // With only its own verdict missing, it lacks the answers of those who have finished.
+        if awaited.is_empty() && self.outcome.is_none() {
+            others.copied().collect()
+        } else {
+            awaited
+        }
     }
 }
 
@@ -294,6 +302,45 @@ mod tests {
         talk(&mut all, &[0, 1, 2, 3], 6).unwrap();
         assert!(all.iter().all(|founder| founder.founding() == all[0].founding()));
         assert!(all[0].founding().is_some());
+    }
+
+    #[test]
+    fn a_founder_that_restarts_after_the_others_have_finished_does_not_wait_for_itself() {
+        let mut all = founders();
+        talk(&mut all, &[0, 1, 2, 3], 6).unwrap();
+        all[0] = restarted(&all[0]);
+        talk(&mut all, &[0, 1, 2, 3], 3).unwrap();
+        let awaited = all[0].awaited(&all[0].founders().iter().copied().collect());
+        assert!(awaited.len() == 3 && !awaited.contains(&all[0].identity.id()), "{awaited:?}");
+        let copied = all[1].founding().unwrap();
+        assert!(copied.keys().open(&all[0].identity).shares.is_some());
+    }
+
+    // An open bug: journal/bug-k13-past-keys.md.
+    #[test]
+    #[should_panic(expected = "former validators hold shares of the key that is in use")]
+    fn validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key() {
+        let [old, new] = [(); 2].map(|()| [(); 4].map(|()| SecretKey::generate()));
+        let founding = Founding::among(&old).unwrap();
+        let successors = Founding::committee(&new.each_ref().map(SecretKey::id)).unwrap();
+        let round = founding.keys().hand_over(1, successors);
+        let deal = |identity: &SecretKey| {
+            let shares = founding.keys().open(identity).shares;
+            let mut dealer =
+                Dealer::new(&round, identity, shares.as_deref(), rand::random()).unwrap();
+            for player in &new {
+                let offer = dealer.offers()[&player.id()].clone();
+                dealer.receive(player.id(), round.accept(player, identity.id(), &offer).unwrap());
+            }
+            (identity.id(), Arc::new(dealer.finish()))
+        };
+        let keys = crate::keys::Keys::conclude(&round, &old.iter().map(deal).collect()).unwrap();
+        let former = founding.keys().open(&old[0]);
+        assert!(
+            former.shares.is_none()
+                || former.sharings[0].public() != keys.open(&new[0]).sharings[0].public(),
+            "former validators hold shares of the key that is in use"
+        );
     }
 
     #[test]

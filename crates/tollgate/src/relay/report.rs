@@ -117,7 +117,8 @@ fn score(score: Option<Rate>) -> String {
 
 async fn ask<T: DeserializeOwned>(config: &Config, path: &str) -> anyhow::Result<T> {
     let api = config.api.context("this relay serves no API; set `api` in its configuration")?;
-    status::ask(api, path)
-        .await
-        .with_context(|| format!("no relay answers at {api}; start it with `tollgate relay run`"))
+    let absent = || format!("no relay answers at {api}; start it with `tollgate relay run`");
+    let Overview { id, .. } = status::ask(api, "/v1/status").await.with_context(absent)?;
+    status::ensure_own(id.key(), &config.key, api)?;
+    status::ask(api, path).await.with_context(absent)
 }

@@ -97,3 +97,24 @@ fn a_relay_whose_stake_is_taken_back_says_that_it_has_left() {
         notices.contains("has left the network. Its stake returns").then_some(())
     });
 }
+
+#[test]
+fn the_status_of_a_node_that_is_not_running_is_not_that_of_another_at_its_address() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "1"]);
+    for role in ["validator", "relay", "prober"] {
+        let settings = std::path::PathBuf::from(&net.all(role)[0].command[4]);
+        let status_in = |folder: &std::path::Path| {
+            let program = env!("CARGO_BIN_EXE_tollgate");
+            std::process::Command::new(program).arg("status").current_dir(folder).output().unwrap()
+        };
+        assert!(status_in(settings.parent().unwrap()).status.success(), "{role}");
+
+        let twin = tempfile::tempdir().unwrap();
+        let mut copy: toml::Table = fs::read_to_string(&settings).unwrap().parse().unwrap();
+        copy.insert("key".into(), "twin.key".into());
+        fs::write(twin.path().join(format!("{role}.toml")), copy.to_string()).unwrap();
+        tollgate_platform::files::read_or_create_key(&twin.path().join("twin.key")).unwrap();
+        let error = String::from_utf8(status_in(twin.path()).stderr).unwrap();
+        assert!(error.contains("another node answers"), "{role}: {error}");
+    }
+}

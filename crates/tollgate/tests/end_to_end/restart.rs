@@ -174,3 +174,46 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
     let old_audit = tollgate(&["verify", "--network", old_file.to_str().unwrap()]);
     assert!(!old_audit.status.success(), "the old key verified the new ledger");
 }
+
+#[test]
+fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_blocks() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let validators = net.all("validator");
+    let survivors = &validators[..2];
+    let height = |node: &Node| node.get("/v1/status").and_then(|status| status["height"].as_u64());
+    let export = |node: &Node, name: &str| {
+        let [settings, out] = ["validator.toml", name].map(|name| file(node, name));
+        succeed(&["validator", "export", "--config", &settings, "--out", &out])
+    };
+    net.stop(&survivors[0], Signal::KILL);
+    let behind = export(&survivors[0], "first.bin");
+    let goal = behind["height"].as_u64().unwrap() + 5;
+    wait("more blocks", || (height(&survivors[1]) > Some(goal)).then_some(()));
+    validators[1..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let ahead = export(&survivors[1], "first.bin");
+
+    // For all that the first can tell, the second has made its file up.
+    let mut plan = format!("name = 'devnet'\nrestart_from = {}\n", ahead["file"]);
+    for founder in &validators {
+        let Config { peers, api, .. } = Config::load(config_file(founder)).unwrap();
+        plan += &format!("[[founders]]\nid = '{}'\npeers = '{peers}'\napi = '{api}'\n", founder.id);
+    }
+    let [key, plan_file, out] =
+        ["validator.key", "restart.toml", "restart"].map(|name| file(&survivors[0], name));
+    fs::write(&plan_file, plan).unwrap();
+    let attempt =
+        tollgate(&["found", "--key", &key, "--plan", &plan_file, "--out", &out, "--wait", "1s"]);
+    let error = String::from_utf8(attempt.stderr).unwrap();
+    assert!(error.contains("not the one that this validator exported"), "{error}");
+
+    survivors.iter().for_each(|survivor| net.restart(survivor));
+    let survivors = &net.all("validator")[..2];
+    let is_level = || {
+        let first = height(&survivors[0]);
+        first >= ahead["height"].as_u64() && first == height(&survivors[1])
+    };
+    wait("equal heights", || is_level().then_some(()));
+    survivors.iter().for_each(|survivor| net.stop(survivor, Signal::TERM));
+    let digest = |survivor| export(survivor, "second.bin")["digest"].take();
+    assert_eq!(digest(&survivors[0]), digest(&survivors[1]));
+}

@@ -1,0 +1,10 @@
+# K11: Approvals never expire, so waiting nominees can become a third
+
+**Fixed.**
+
+- **How it showed.** Two nominees were approved as two of nine, waited until three members had left, and joined as two of six.
+- **Cause.** An approval outlived the committee that it was given for.
+- **Fix.** When a departure lowers the `f` of members and nominees together, nominees that have no key shares yet lose their approval. No clock is involved, since waiting does no harm while the committee stands.
+- **Tests.** `nominees_who_wait_for_the_committee_to_shrink_do_not_become_a_third_of_it`, `nominees_must_ask_again_when_members_leave_by_themselves`.
+- **Cost.** A rule changed. An honest nominee may have to be approved twice.
+- **Tries at breaking it.** None yet.
