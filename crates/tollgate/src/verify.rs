@@ -1,16 +1,19 @@
 //! `tollgate verify`: checks every settled epoch from the network file alone.
 
 mod audit;
+mod books;
 
 use std::path::PathBuf;
 
 use anyhow::Context;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tollgate_app::output::Output;
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{Amount, ByteCount, Digest, Epoch, Version};
-use tollgate_uplink::Uplink;
+use tollgate_uplink::{CallError, Uplink};
 
 use self::audit::Audit;
 
@@ -18,7 +21,8 @@ use self::audit::Audit;
 ///
 /// Every epoch must be certified by the network's key and follow from the one before. Every
 /// committee is drawn again and every score worked out again. No score may exceed what its majority measured, no pay may exceed its
-/// cap or what was signed, and the money must add up.
+/// cap or what was signed, none may be held or burned against the rules, and the money must add up.
+/// Of epochs whose rows the validators have pruned, only the summaries are checked.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tollgate verify --network devnet/network.toml")]
 pub struct Arguments {
@@ -30,6 +34,9 @@ pub struct Arguments {
 #[derive(Default, Serialize)]
 struct Verdict {
     epochs: u64,
+    /// Of those, how many had no rows left to check.
+    pruned_epochs: u64,
+    last_pruned: Option<Epoch>,
     scores: usize,
     payouts: usize,
     paid_bytes: ByteCount,
@@ -40,6 +47,8 @@ struct Verdict {
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (network, endpoints) = tollgate_uplink::find_validators(&arguments.network, None).await?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
+    let alone = |endpoint| Uplink::direct(network.clone(), std::slice::from_ref(endpoint), None);
+    let each: Vec<_> = endpoints.iter().map(alone).collect();
     let epochs = settled_epochs(&uplink).await?;
     let mut audit = Audit::new(network.clone());
     let mut verdict = Verdict { epochs, ..Verdict::default() };
@@ -47,14 +56,21 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     for epoch in (0..epochs).map(Epoch) {
         let missing = || format!("no validator could prove epoch {epoch}");
         // The rows of an unknown version would look like broken rules.
-        let known =
-            uplink.epoch(epoch).await.with_context(missing)?.version.check_known(Version::NEWEST);
-        known.with_context(|| {
+        let summary = uplink.epoch(epoch).await.with_context(missing)?;
+        summary.version.check_known(Version::NEWEST).with_context(|| {
             format!("the epochs before {epoch} are sound, and the rest cannot be checked")
         })?;
-        let ((payouts, summary), (measurements, _)) =
-            tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))
-                .with_context(missing)?;
+        let broken = || format!("epoch {epoch} is certified, but breaks a rule");
+        verdict.root = Some(summary.root());
+        progress.inc(1);
+        let rows = tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch));
+        if rows.is_err() && is_pruned(&each, uplink.max_liars(), epoch).await {
+            audit.skip(&summary).with_context(broken)?;
+            verdict.pruned_epochs += 1;
+            verdict.last_pruned = Some(epoch);
+            continue;
+        }
+        let ((payouts, summary), (measurements, _)) = rows.with_context(missing)?;
         let draw = if measurements.iter().any(|row| !row.committee.is_empty()) {
             Some(uplink.draw(epoch).await.with_context(missing)?)
         } else {
@@ -62,24 +78,41 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         };
         let draw = draw.map(|proof| proof.verify(&network)).transpose()?;
         let entered = audit.enter(&summary, &payouts, &measurements, draw.as_ref());
-        entered.with_context(|| format!("epoch {epoch} is certified, but breaks a rule"))?;
+        entered.with_context(broken)?;
 
         verdict.scores += payouts.iter().filter(|row| row.capacity_bps.is_some()).count();
         verdict.payouts += payouts.len();
         verdict.paid_bytes += payouts.iter().map(|row| row.paid_bytes).sum();
         verdict.amount += payouts.iter().map(|row| row.amount).sum();
-        verdict.root = Some(summary.root());
-        progress.inc(1);
     }
     progress.finish_and_clear();
-    let text = match verdict {
+    let mut text = match verdict {
         Verdict { root: Some(root), scores, payouts, paid_bytes, .. } => format!(
             "Verified {epochs} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
              The newest root is {root}."
         ),
         Verdict { root: None, .. } => "No epoch has settled yet.".to_owned(),
     };
+    if let Verdict { pruned_epochs, last_pruned: Some(last), .. } = verdict {
+        text += &format!(
+            "\nThe rows of {pruned_epochs} epochs are pruned, so only their summaries were checked. \
+             Every epoch after {last} was checked in full."
+        );
+    }
     output.show(&verdict, text)
+}
+
+/// Whether an honest validator has pruned an epoch's rows. One liar must not get them left unchecked.
+async fn is_pruned(validators: &[Uplink], max_liars: usize, epoch: Epoch) -> bool {
+    const PRUNED: CallError = CallError::Unanswered(RpcError::Pruned);
+    let ask = async |validator: &Uplink| validator.payouts(epoch).await.err() == Some(PRUNED);
+    let answers: FuturesUnordered<_> = validators.iter().map(ask).collect();
+    answers
+        .filter(|&is_pruned| std::future::ready(is_pruned))
+        .skip(max_liars)
+        .next()
+        .await
+        .is_some()
 }
 
 /// Asks every validator, so that one cannot hide the newest epochs behind an old checkpoint.

@@ -15,5 +15,6 @@ mod faults;
 mod guides;
 mod main_job;
 mod pages;
+mod pruned;
 mod restart;
 mod user;

@@ -1,0 +1,33 @@
+//! A history whose old rows are gone can still be verified.
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tollgate_validator::Config;
+
+use crate::devnet::{Devnet, tollgate, wait};
+use crate::origin::{Origin, Proxy};
+
+#[test]
+fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    Origin::start().download(&net.client(), Proxy::Socks, 1_000_000);
+    net.settle(4);
+    // Rows are pruned at each start.
+    for validator in net.all("validator") {
+        net.stop(&validator, Signal::TERM);
+        let file = std::path::Path::new(&validator.command[4]);
+        let mut settings = Config::load(file).unwrap();
+        settings.history = toml::from_str("recent_epochs = 2\nmax_bytes = 1").unwrap();
+        tollgate_config::save(file, &settings).unwrap();
+        net.restart(&validator);
+    }
+    net.settle(1);
+    let network = net.path("network.toml");
+    let verdict = wait("the rows to be pruned", || {
+        let audit = tollgate(&["verify", "--json", "--network", network.to_str().unwrap()]);
+        assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stderr));
+        let verdict: Value = serde_json::from_slice(&audit.stdout).unwrap();
+        (verdict["pruned_epochs"].as_u64() > Some(0)).then_some(verdict)
+    });
+    assert!(verdict["payouts"].as_u64() > Some(0), "{verdict}");
+}
