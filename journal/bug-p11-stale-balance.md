@@ -9,6 +9,7 @@
   channels and one-time accounts, and exchanged its oldest note of each size. A copy spends those first, so that finds one without linking the rest. `wallet
   balance` asks the ledger for signs that the file is behind, and fails if there are any. A prober reads its account after bonding.
 - **Tests.** `an_old_or_empty_folder_gives_no_balance_until_it_has_caught_up`, `a_balance_does_not_go_on_counting_notes_that_a_second_copy_has_spent`.
+  Run again, the wiped client's `wallet balance` fails, its status is 503 in the outage, and the prober's page shows 80.0 GB.
 - **Cost.** `/v1/status` answers 503 for up to 4 s after a start, and throughout an outage that a client starts in. A start after a kill exchanges a few notes.
   `wallet balance` makes three more queries, and cannot see that notes in an old file were spent unless something was withdrawn since.
 - **Tries at breaking it.** None yet.

@@ -7,5 +7,6 @@
 - **Fix.** The wallet remembers every gift that it has tried, and goes on with an unanswered one by itself. A client that has credit does not wait for a gift
   that it knows, and waits at most 5 s for a new one.
 - **Tests.** `a_client_with_credit_starts_without_the_ledger_whatever_gift_its_invitation_has`.
+  Run again: `new folder: works=True after 0 s`.
 - **Cost.** None.
 - **Tries at breaking it.** None yet.

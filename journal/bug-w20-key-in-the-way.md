@@ -7,5 +7,6 @@
 - **Fix.** When the page is given a phrase, a key that has never joined is set aside, once the ledger certifies that it has no balance, nonce or notes. Its file
   is kept.
 - **Tests.** `a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_credit`.
+  Run again, the page takes the phrase.
 - **Cost.** None.
 - **Tries at breaking it.** None yet.

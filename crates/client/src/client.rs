@@ -48,8 +48,8 @@ pub struct Addresses {
 }
 
 impl Client {
-    /// Starts a client from its files. It returns once any gift has been taken; connections made
-    /// before there is a path wait for one.
+    /// Starts a client from its files. It returns once any gift has been taken, unless it has other credit
+    /// and the ledger is slow. Connections made before there is a path wait for one.
     ///
     /// If there is no key yet it makes one. A join that fails before any credit can have come leaves
     /// none in its place, so that a seed phrase can still be given.
