@@ -9,6 +9,6 @@
   for gifts. Only an outage ends a round of upkeep early: any other failure is kept until the other jobs have run.
 - **Tests.** `a_gift_of_a_whole_account_reaches_the_account_that_takes_it`, `a_strangers_small_gift_does_not_lock_a_wallet_out_of_its_own_account`,
   `a_gift_that_validators_keep_turning_away_does_not_stop_upkeep`, and for the command, `a_gift_of_a_whole_account_is_redeemed_less_the_fee`.
-  Run again, the stranger's gift is refused as too small, and a download of 600 MB then completes.
+  Run again, the stranger's gift is refused as too small, and a download of 600 MB then completes. The command redeems 4.9 GB of the whole account.
 - **Cost.** The taker of such a gift pays the transfer's fee, 1 MiB by default.
 - **Tries at breaking it.** None yet.

@@ -7,6 +7,6 @@
 - **Fix.** Only a finished search raises `synced`, and only past generations in which no order can still run. A wallet searches at its start, when a generation
   is over, and when its account's nonce has moved without it.
 - **Tests.** `a_wallet_that_keeps_running_finds_what_a_lost_copy_withdrew`, `a_running_wallet_finds_a_lost_copys_notes_within_their_generation`.
-  Run again, the outside check's first device shows what the phrase finds. `every_unit_is_found_after_any_history` mixes this with other faults, and passed on seeds 0 to 105.
+  Run again, the outside check's first device shows what the phrase finds. `every_unit_is_found_after_any_history` mixes this with other faults, and passed on seeds 0 to 185.
 - **Cost.** Three more queries a generation, and two after each `wallet send`.
 - **Tries at breaking it.** None yet.
