@@ -9,4 +9,5 @@
 - **Tests.** Both `without_the_ledger_cancelled_downloads_…`, and the unit tests of those two files. Run again, 100 kB comes at once after each of 40 cancellations.
 - **Cost.** A user pays up to 128 KiB for each cancelled download, while the window is worn. A relay that sends junk can have as much, since junk and a cancellation look alike. It must really send it,
   and declare a shortage, which makes it the last choice for new connections. Debt from connections that broke is still never paid, since the client cannot count it.
+  Unpaid debt counts against the deposit, so a channel ends with up to one credit window carried, unsigned, and still shown as prepaid.
 - **Tries at breaking it.** None yet.
