@@ -3,6 +3,7 @@
 //! One task serves a connection and all its streams, so a byte never crosses between threads.
 
 mod admission;
+mod blocked_uploads;
 mod control;
 mod cover;
 mod datagram;

@@ -22,6 +22,7 @@ use tollgate_session::relay::Direction;
 use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
 
 use super::Dial;
+use super::blocked_uploads::BlockedUploads;
 use super::meter::Meter;
 use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
 use crate::budget::Budget;
@@ -91,6 +92,7 @@ impl Pipes {
         let stream = send.stream_id().as_u32();
         let mut pipe = Pipe {
             meter: &peer.meter,
+            blocked: &peer.blocked_uploads,
             carried: &self.carried,
             id: stream,
             onward,
@@ -99,6 +101,7 @@ impl Pipes {
             upload: Bytes::new(),
             reading: true,
             writing: true,
+            is_blocked: false,
             is_answered: false,
             failure: None,
             order: [Direction::Up, Direction::Down(stream)],
@@ -108,6 +111,7 @@ impl Pipes {
         let outcome = permit.evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
         let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
+        peer.blocked_uploads.remove(stream);
         if outcome.is_err() {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
         }
@@ -149,6 +153,7 @@ impl Pipes {
 
 struct Pipe<'a> {
     meter: &'a Meter,
+    blocked: &'a BlockedUploads,
     carried: &'a AtomicU64,
     id: u32,
     onward: Box<dyn Transport>,
@@ -158,6 +163,8 @@ struct Pipe<'a> {
     upload: Bytes,
     reading: bool,
     writing: bool,
+    /// The destination has taken none of the last write.
+    is_blocked: bool,
     /// The destination has sent something.
     is_answered: bool,
     /// How the connection to the destination broke, if it has.
@@ -234,7 +241,18 @@ impl Pipe<'_> {
             }
         }
         let room = ready!(self.meter.poll_room(Direction::Up, cx)).min(self.upload.len());
-        let bytes = ready!(onward.poll_write(cx, &self.upload[..room]))?;
+        let written = onward.poll_write(cx, &self.upload[..room]);
+        if written.is_pending() {
+            self.is_blocked = true;
+            ready!(self.blocked.poll_evicted(self.id, self.receive.flow_control(), cx));
+            self.failure = Some(io::ErrorKind::TimedOut);
+            self.reading = false;
+            return Poll::Ready(Ok(0));
+        }
+        let bytes = ready!(written)?;
+        if std::mem::take(&mut self.is_blocked) {
+            self.blocked.remove(self.id);
+        }
         if bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }

@@ -31,6 +31,7 @@ use tollgate_transport::{Denial, Ending, Transport};
 use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
+use super::blocked_uploads::BlockedUploads;
 use super::cover::HANDSHAKE_TIMEOUT;
 use super::meter::Meter;
 use super::resume::ResumeEntry;
@@ -95,6 +96,7 @@ pub(super) struct Peer {
     /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
     pub dials: Mutex<Bucket>,
     pub requests: Mutex<Bucket>,
+    pub blocked_uploads: BlockedUploads,
     pub open_dials: Semaphore,
     pub open_requests: Semaphore,
     ticket: ResumeEntry,
@@ -129,8 +131,11 @@ impl Peer {
         self.ticket.handle_credit(credit);
         let allowed = credit.0.saturating_mul(2).min(WIDEST) as u32;
         if allowed > 0 && allowed / 2 >= windows.widest_stream {
-            connection.set_target_window_size(2 * allowed);
             windows.widest_stream = allowed;
+        }
+        let whole = self.blocked_uploads.make_room(2 * windows.widest_stream);
+        if std::mem::replace(&mut windows.whole, whole) != whole {
+            connection.set_target_window_size(whole);
         }
         let stream = windows.widest_stream.min(tuned.0 as u32);
         if stream != windows.stream && connection.set_initial_window_size(stream).is_ok() {
@@ -143,8 +148,9 @@ impl Peer {
 #[derive(Default)]
 struct UploadWindows {
     stream: u32,
-    /// Half of the connection's window.
+    /// Half of the connection's window, while no upload is blocked.
     widest_stream: u32,
+    whole: u32,
 }
 
 impl Server {
@@ -212,6 +218,7 @@ impl Server {
             cpu,
             dials: Mutex::new(Bucket::full(10.0, 300.0, Duration::ZERO)),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
+            blocked_uploads: BlockedUploads::default(),
             open_dials: Semaphore::new(64),
             open_requests: Semaphore::new(32),
             has_control: AtomicBool::new(false),
