@@ -226,13 +226,13 @@ impl Dialer {
         }
         let _waiter = self.paths.add_waiter(to.cloned());
         let outcome = self.paths.until(|| {
-            let empty = || self.paths.trouble().filter(ConnectError::is_empty_wallet);
+            let empty = || self.paths.trouble(&self.wallet).filter(ConnectError::is_empty_wallet);
             let hopeless = || empty().filter(|_| self.wallet.balance().channels.0 == 0);
             find().map(Ok).or_else(|| hopeless().map(Err))
         });
         match self.tasks.stopping.run_until_cancelled(timeout(PATH_TIMEOUT, outcome)).await {
             Some(Ok(outcome)) => outcome,
-            Some(Err(_)) => Err(self.paths.trouble().unwrap_or(ConnectError::NoRelay)),
+            Some(Err(_)) => Err(self.paths.trouble(&self.wallet).unwrap_or(ConnectError::NoRelay)),
             None => Err(ConnectError::Stopped),
         }
     }

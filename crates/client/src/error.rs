@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
-use tollgate_protocol::NetworkId;
 use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Amount, NetworkId};
 use tollgate_transport::TunnelError;
 use tollgate_uplink::CallError;
 use tollgate_wallet::WalletError;
@@ -63,6 +63,11 @@ pub enum ConnectError {
 impl ConnectError {
     pub(crate) fn is_empty_wallet(&self) -> bool {
         matches!(self, Self::Wallet(WalletError::Empty { .. }))
+    }
+
+    /// Whether it is a lack of credit, and the wallet now has enough.
+    pub(crate) fn is_cured_by(&self, free: Amount) -> bool {
+        matches!(self, Self::Wallet(WalletError::Empty { needed, .. }) if free >= *needed)
     }
 
     pub(crate) fn is_ledger_unreachable(&self) -> bool {

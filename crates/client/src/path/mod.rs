@@ -236,8 +236,11 @@ impl Paths {
         self.state.lock().failed_connections += 1;
     }
 
-    pub fn trouble(&self) -> Option<ConnectError> {
-        self.state.lock().trouble.clone()
+    pub fn trouble(&self, wallet: &Wallet) -> Option<ConnectError> {
+        let free = wallet.balance().free();
+        let trouble = &mut self.state.lock().trouble;
+        trouble.take_if(|trouble| trouble.is_cured_by(free));
+        trouble.clone()
     }
 
     /// Keeps an error to explain why there is no path, and logs it if there is none.
@@ -258,6 +261,7 @@ impl Paths {
     pub fn status(&self, wallet: &Wallet) -> Status {
         let balance = wallet.known_balance();
         let epoch = wallet.epoch();
+        let trouble = self.trouble(wallet);
         let state = self.state.lock();
         let roster = self.roster.lock();
         let relays = &roster.known.relays;
@@ -287,8 +291,8 @@ impl Paths {
             account: wallet.account(),
             epoch,
             ready: state.pool.has_path(None, &[]),
-            trouble: state.trouble.as_ref().map(ToString::to_string),
-            is_out_of_credit: state.trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
+            trouble: trouble.as_ref().map(ToString::to_string),
+            is_out_of_credit: trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
             upgrade: wallet.uplink().upgrade_notice(),
             balance,
             paths,

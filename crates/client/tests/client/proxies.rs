@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tollgate_client::{Client, Config};
+use tollgate_client::{Client, Config, Hops};
 use tollgate_wallet::Invitation;
 
-use crate::world::{Act, World, content, listen, signed};
+use crate::world::{Act, World, content, listen, signed, until};
 
 /// Sends the greeting, the request and `early` in one piece, and returns the reply's code.
 async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
@@ -138,6 +138,18 @@ async fn an_empty_wallet_is_named_by_both_proxies_and_the_status() {
     assert!(answer.starts_with("HTTP/1.1 402") && answer.contains("empty wallet"), "{answer}");
     assert_eq!(socks(&client, 80, b"").await.0, 2);
     assert!(client.status().is_out_of_credit);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_that_is_topped_up_while_its_exit_is_down_is_not_called_empty() {
+    let mut world = World::new(&[true, false]).await;
+    let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
+    let client = world.client(Config { invite, hops: Hops::One, ..world.config() }, 0).await;
+    until("an empty wallet", || client.status().is_out_of_credit).await;
+    world.kill(0).await;
+    client.wallet().redeem(world.gift).await.unwrap();
+    let status = client.status();
+    assert!(!status.is_out_of_credit, "{:?} with {:?}", status.trouble, status.balance);
 }
 
 #[tokio::test(flavor = "multi_thread")]
