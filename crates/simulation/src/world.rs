@@ -200,7 +200,7 @@ impl World {
                 if let (Node::User(user), Node::Relay(relay)) = (a, b)
                     && network.has_dialled(member.machine.id, other.machine.id)
                 {
-                    record.users[user].dialled.insert(relay);
+                    record.handle_dial(user, relay);
                 }
             }
         }

@@ -16,8 +16,8 @@
 //! silent, slow, failing or crowded relay needs no rule of its own: it stops counting, and gets
 //! less traffic.
 //!
-//! Promise 5 follows from three things. The pool gives no channel back but to hide a user, so closing a session
-//! loses nothing. It plans routes over prepaid relays without waiting for the ledger, in either
+//! Promise 5 follows from three things. The pool gives no channel back while it has a use for it, so closing a
+//! session loses nothing. It plans routes over prepaid relays without waiting for the ledger, in either
 //! position. And while a user waits, it retries a prepaid relay every 2 s at most.
 
 mod assign;

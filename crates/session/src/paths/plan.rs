@@ -495,7 +495,8 @@ impl Pool {
     /// With two hops, the exits that could become a first hop for good, since another would remain.
     ///
     /// It is for a user who is cut off, and can reach the ledger through none of the relays that have
-    /// been dialled. A prepaid exit loses its channels, so it comes last, and only after a long wait.
+    /// been dialled. A prepaid exit is never one, since it would lose its channels. Nothing tells a
+    /// user whose first hops are blocked from one who is offline, or in a partition, and needs them.
     fn converted_exits(&self, goal: &Goal, tally: Tally, clock: &Clock) -> Vec<Step> {
         let is_locked_out = self.settings.hops == Hops::Two
             && tally.is_urgent
@@ -507,14 +508,15 @@ impl Pool {
             return Vec::new();
         }
         let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
-        exits.retain(|exit| self.is_eligible(exit, false, search) && !self.knows_client(exit));
+        exits.retain(|exit| {
+            self.is_eligible(exit, false, search)
+                && !self.knows_client(exit)
+                && !self.is_hidden_exit(exit)
+        });
         let has_waited =
             self.cut_off_since.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE));
         if !has_waited && !self.is_ledger_unreachable {
             return Vec::new();
-        }
-        if !has_waited || exits.iter().any(|exit| !self.is_hidden_exit(exit)) {
-            exits.retain(|exit| !self.is_hidden_exit(exit));
         }
         exits.into_iter().map(|exit| exit.step(None)).collect()
     }

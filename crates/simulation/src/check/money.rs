@@ -78,6 +78,23 @@ impl Record {
         }
     }
 
+    /// With two hops, the first dial to an exit makes its channels useless.
+    pub fn handle_dial(&mut self, place: usize, relay: usize) {
+        if !self.users[place].dialled.insert(relay) || self.users[place].hops != Hops::Two {
+            return;
+        }
+        let is_lost = |channel: &Channel| {
+            (channel.relay, channel.user, channel.was_hidden) == (relay, Some(place), Some(true))
+                && !channel.is_closed
+                && self.epoch < channel.terms.expires
+                && channel.signed < channel.terms.deposit.0
+        };
+        if self.channels.values().any(is_lost) {
+            let detail = format!("User({place}) dialled Relay({relay}), a prepaid exit");
+            self.violate(Property::Exposure, detail);
+        }
+    }
+
     pub fn handle_wallet(&mut self, user: usize, channels: &[ChannelRecord]) {
         for held in channels {
             let Some(channel) = self.channels.get_mut(&held.id) else { continue };

@@ -244,6 +244,7 @@ impl Record {
         let mut funded = Vec::new();
         let mut buyable = Vec::new();
         let mut funds_at = Vec::new();
+        let mut prepaid = Vec::new();
         for (relay, state) in self.relays.iter().enumerate() {
             let channels = || {
                 self.channels
@@ -261,6 +262,7 @@ impl Record {
             let is_located = state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
             let is_known = unsigned > 0 || self.users[place].invited_to.contains(&relay);
             funds_at.push(funds);
+            prepaid.push(unsigned > 0);
             if funds < LEAST_FUNDS {
                 self.users[place].last_unfunded[relay] = now();
             } else if is_located {
@@ -274,7 +276,8 @@ impl Record {
         // With two hops, no relay may learn both the user's address and its destinations. So a channel
         // at an exit that it has not dialled serves only as an exit, and any other only as a first hop.
         // New channels cannot be linked to the old, so a user who can buy them is owed any path that
-        // keeps the exit undialled, and any path at all if no such exit is left.
+        // keeps the exit undialled, and any path at all if no such exit is left. But it may not give
+        // a prepaid exit up for a first hop, since it cannot know that the ledger is there.
         let user = &self.users[place];
         let is_private = user.hops == Hops::Two;
         let is_hidden = |relay: usize| self.relays[relay].is_exit && !user.dialled.contains(&relay);
@@ -288,7 +291,8 @@ impl Record {
         let out_of_reach: Vec<_> = (0..self.relays.len()).filter(is_out_of_reach).collect();
         let funded = self.find_path(place, &funded, keeps_roles);
         let buyable = self.find_path(place, &buyable, |path| {
-            !is_private || is_hidden(path[1]) || !has_hidden_exit
+            let keeps_channels = !(is_hidden(path[0]) && prepaid[path[0]]);
+            !is_private || keeps_channels && (is_hidden(path[1]) || !has_hidden_exit)
         });
         let buyable = buyable.filter(|_| has_quorum);
 

@@ -515,18 +515,21 @@ fn with_two_hops_the_only_exit_is_taken_back_from_being_a_first_hop() {
 }
 
 #[test]
-fn with_two_hops_a_client_whose_first_hops_are_all_blocked_gives_up_its_prepaid_exit_for_one() {
+fn with_two_hops_a_client_whose_first_hops_are_all_blocked_dials_only_an_exit_that_is_not_prepaid()
+{
     let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
     world.relays.push(exit(20.0));
     world.prepay(2);
     world.relays[0].state = State::Blocked;
-    let took = world.fetch("news.example", MB);
-    assert!((25 * SECOND..60 * SECOND).contains(&took), "{took:?}");
+    world.download("news.example", MB);
+    assert_eq!(world.finish(600 * SECOND), None);
+    assert_eq!(world.exposed, [0].into());
+
+    world.relays.push(exit(20.0));
+    assert!(world.finish(60 * SECOND).is_some(), "{:?}", world.dials);
+    assert_eq!(world.exposed, [0, 3].into());
     assert_eq!(world.exposed_downloads, 0);
-    let first_hop = world.channels.last().unwrap().relay;
-    let channels = world.channels.iter().filter(|channel| channel.relay == first_hop);
-    let usable: Vec<_> = channels.map(|channel| channel.is_usable).collect();
-    assert_eq!(usable, [false, true], "it must not be shown the channel that it had as an exit");
+    assert!(world.channels.iter().all(|channel| channel.is_usable));
 }
 
 #[test]
@@ -557,16 +560,18 @@ fn with_two_hops_an_exit_that_waits_for_its_first_channel_may_be_dialled_to_reac
 }
 
 #[test]
-fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_one_only_if_it_has_lost_the_ledger_too() {
+fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_no_prepaid_one() {
     for reaches_ledger in [false, true] {
         let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
         world.relays.push(exit(20.0));
         world.prepay(2);
         world.relays[0] = Relay { reaches_ledger, reaches_relays: false, ..world.relays[0] };
         world.download("news.example", MB);
-        assert_eq!(world.finish(55 * SECOND).is_none(), reaches_ledger, "{:?}", world.dials);
-        assert_eq!(world.exposed.len(), if reaches_ledger { 1 } else { 2 });
-        assert_eq!(world.exposed_downloads, 0);
+        assert_eq!(world.finish(55 * SECOND), None, "{:?}", world.dials);
+        assert!(world.is_prepaid(1) && world.is_prepaid(2));
+        world.relays[0].reaches_relays = true;
+        assert!(world.finish(30 * SECOND).is_some(), "{:?}", world.dials);
+        assert_eq!(world.exposed, [0].into());
     }
 }
 
