@@ -52,6 +52,8 @@ pub struct UserPlan {
 /// What a user does besides small requests.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Habit {
+    /// Begins one download after another, and cancels each within seconds.
+    Cancel,
     Chat,
     Browse,
     Download,

@@ -70,6 +70,9 @@ impl Applications {
             let rests_at = now() + seconds(rng, 45.0..240.0);
             while now() < rests_at {
                 self.start(rng, 100..1000, 100..8000);
+                if self.habit == Habit::Cancel {
+                    self.start_and_cancel(rng);
+                }
                 bulk.retain(|transfer| !transfer.is_finished());
                 while self.record.lock().stampedes > 0 && bulk.len() < 4 {
                     bulk.push(self.start(rng, 100..1000, 500_000..2_000_000));
@@ -77,7 +80,7 @@ impl Applications {
                 if bulk.is_empty() && now() >= next_habit {
                     next_habit = now() + seconds(rng, 10.0..30.0);
                     let (count, up, down) = match self.habit {
-                        Habit::Chat => (0, 0..1, 0..1),
+                        Habit::Chat | Habit::Cancel => (0, 0..1, 0..1),
                         Habit::Browse => (rng.random_range(2..8), 100..2000, 2000..150_000),
                         Habit::Download => (1, 100..1000, 500_000..4_000_000),
                         Habit::Upload => (1, 200_000..1_500_000, 100..1000),
@@ -107,6 +110,21 @@ impl Applications {
         })
     }
 
+    fn start_and_cancel(self: &Arc<Self>, rng: &mut SmallRng) {
+        let sizes = (100, 4_000_000);
+        let patience = seconds(rng, 0.3..2.0);
+        let id = self.record.lock().begin_transfer(self.user, sizes);
+        let this = self.clone();
+        tokio::spawn(async move {
+            match timeout(patience, this.transfer(id, "site0.example", sizes)).await {
+                Ok(outcome) => {
+                    this.record.lock().end_transfer(id, outcome.map_err(|error| error.to_string()))
+                }
+                Err(_) => this.record.lock().cancel_transfer(id),
+            }
+        });
+    }
+
     /// It has no timeout of its own: ending a dead connection is the client's job.
     async fn transfer(&self, id: usize, site: &str, (up, down): (usize, usize)) -> io::Result<()> {
         let mut connection = self.client.connect(site, PORT).await.map_err(io::Error::other)?;
@@ -118,16 +136,14 @@ impl Applications {
         send(&mut connection, id, up, count).await?;
         let silence_limit =
             (self.bug == Some(Bug::ClientIsImpatient)).then_some(Duration::from_secs(2));
-        let received = receive(&mut connection, id, down, &self.record, silence_limit).await;
-        if received.as_ref().is_err_and(|error| error.to_string() == ENDED_EARLY) {
-            let detail = format!("transfer {id} was cut short, and looked complete");
-            self.record.lock().violate(Property::Integrity, detail);
+        receive(&mut connection, id, down, &self.record, silence_limit).await?;
+        if self.habit == Habit::Cancel {
+            // Hanging up before the end is a cancellation too, and this user's are counted.
+            connection.read_u8().await.ok();
         }
-        received
+        Ok(())
     }
 }
-
-const ENDED_EARLY: &str = "the stream ended early without an error";
 
 async fn send(
     to: &mut (impl AsyncWrite + Unpin),
@@ -160,7 +176,9 @@ async fn receive(
             None => read.await?,
         };
         if length == 0 {
-            return Err(io::Error::other(ENDED_EARLY));
+            let detail = format!("transfer {id} was cut short, and looked complete");
+            record.lock().violate(Property::Integrity, detail);
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
         if buffer[..length] != *content(id, received, length) {
             let detail = format!("transfer {id} has wrong bytes after {received}");

@@ -240,6 +240,8 @@ impl Record {
             let slack = 1 << 20;
             let hops = if user.hops == Hops::One { 1 } else { 2 };
             let most = hops * (user.uploaded + user.delivered_down) * 11 / 10 + slack;
+            // The exit may be paid for 128 KiB of a cancelled download, and a first hop for a window.
+            let most = most + user.cancelled * ((128 << 10) + (hops - 1) * (1 << 20));
             let least = (user.delivered_down * 9 / 10).saturating_sub(slack);
             if !(least..=most).contains(&signed) {
                 let detail = format!("User({place}) signed {signed}, not {least} to {most}");

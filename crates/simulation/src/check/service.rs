@@ -34,6 +34,8 @@ pub struct User {
     /// Written by its applications, and read by them.
     pub uploaded: u64,
     pub delivered_down: u64,
+    /// How many downloads it has cancelled.
+    pub cancelled: u64,
     /// Since when it has got nothing, though it had a funded path, and though it could buy one.
     stalled_since: Duration,
     locked_out_since: Duration,
@@ -64,7 +66,7 @@ enum State {
     Open,
     Completed(Duration),
     Failed,
-    /// Its user's process ended.
+    /// It was cancelled, or its user's process ended.
     Dropped,
 }
 
@@ -77,6 +79,7 @@ impl User {
             is_active: false,
             uploaded: 0,
             delivered_down: 0,
+            cancelled: 0,
             stalled_since: Duration::ZERO,
             locked_out_since: Duration::ZERO,
             longest_stall: Duration::ZERO,
@@ -185,6 +188,14 @@ impl Record {
         } else if last_out_of_reach[exit] < since {
             self.violate(Property::Interruption, format!("User({user})'s {summary}"));
         }
+    }
+
+    /// The application has hung up.
+    pub fn cancel_transfer(&mut self, id: usize) {
+        let transfer = &mut self.transfers[id];
+        transfer.state = State::Dropped;
+        self.users[transfer.user].cancelled += 1;
+        self.users[transfer.user].count_undelivered(transfer);
     }
 
     /// A user's process is ending.
