@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::FolderLock;
 use tollgate_protocol::RelayId;
+use tollgate_transport::Target;
 
 use crate::world::{World, until};
 
@@ -25,7 +26,10 @@ async fn exit_with_two_hops(world: &World, invited: [usize; 3], data: &str) -> R
     let hooks = Hooks { weight: Some(Arc::new(weight)), ..Hooks::default() };
     let client = Client::start_with(config, world.key.clone(), None, hooks).await.unwrap();
     world.fetch(&client, 1000).await.unwrap();
-    let has_fetched = |number: usize| !world.relays[number].conduct.targets.lock().is_empty();
+    // A first hop is given targets too, which are relays.
+    let is_site = |target: &Target| matches!(target, Target::Host { .. });
+    let has_fetched =
+        |number: usize| world.relays[number].conduct.targets.lock().iter().any(is_site);
     world.relays[if has_fetched(1) { 1 } else { 2 }].id()
 }
 
