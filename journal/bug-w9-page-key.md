@@ -7,4 +7,4 @@
 - **Fix.** Each start makes a new key, after it has the port.
 - **Tests.** `a_key_that_was_overheard_while_the_client_was_off_is_not_its_next_one`. The outside check `page_key_while_stopped` passes.
 - **Cost.** A bookmark or an old tab is read-only after a restart.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** None yet. A lead that has not been run: a page that the squatter serves to a bookmark could register a service worker for that address, which would see the next key.

@@ -249,6 +249,10 @@ impl Paths {
         // The way to the validators is through relays, so while none answers, that is the cause.
         let has_relay = state.pool.direct_sessions().next().is_some() || self.links.is_any_up();
         let is_cut_off = error.is_ledger_unreachable() && !has_relay;
+        // While the first dials are under way, it is not known whom to blame.
+        if is_cut_off && state.departures == 0 && !state.hops.is_empty() {
+            return;
+        }
         let error = if is_cut_off { ConnectError::RelaysUnreachable } else { error };
         let text = error.to_string();
         let is_repeated = state.trouble.replace(error).is_some_and(|old| old.to_string() == text);
