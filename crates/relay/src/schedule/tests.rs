@@ -444,7 +444,7 @@ fn a_claim_that_only_trickles_leaves_the_link_to_a_later_one() {
 }
 
 /// How much of 2 s a burst gets beside a regular flow, if it uploads in so many of its first quanta.
-async fn share_of_burst(uploads: usize) -> f64 {
+async fn share_of_burst(uploads: usize, bytes: usize) -> f64 {
     async fn quantum(flow: &mut Flow) -> f64 {
         poll_fn(|cx| flow.poll_quantum(cx.waker())).await as f64
     }
@@ -454,7 +454,7 @@ async fn share_of_burst(uploads: usize) -> f64 {
     quantum(&mut flows[0]).await;
     sleep(Duration::from_secs(3)).await;
     for _ in 0..uploads {
-        flows[0].handle_uploaded(150);
+        flows[0].handle_uploaded(bytes);
         quantum(&mut flows[0]).await;
     }
     let end = Instant::now() + Duration::from_secs(2);
@@ -471,8 +471,9 @@ async fn share_of_burst(uploads: usize) -> f64 {
 
 #[tokio::test(start_paused = true)]
 async fn a_second_hops_session_that_once_paused_is_not_taken_for_a_probe_for_long() {
-    assert!(share_of_burst(8).await > 0.8);
-    assert!(share_of_burst(24).await < 0.6);
+    assert!(share_of_burst(8, 150).await > 0.8);
+    assert!(share_of_burst(24, 150).await < 0.6);
+    assert!(share_of_burst(8, 3000).await < 0.6);
 }
 
 /// A connection that loses half of what it sends.
