@@ -129,9 +129,9 @@ class Tls(Stream):
         shared = curve.exchange(X25519PublicKey.from_public_bytes(share[-32:]))
         if key_share[4:6] == b"\x11\xec":
             shared = kem.decapsulate(share[:-32]) + shared
-        self.finish_handshake(shared, io.BytesIO(flight.records), contact.pin)
+        self.finish_handshake(shared, io.BytesIO(flight.records), contact.pin, flight.padding)
 
-    def finish_handshake(self, shared, records, pin):
+    def finish_handshake(self, shared, records, pin, padding):
         zeros = bytes(self.hash.digest_size)
         secret = self.mac(self.derive(self.mac(zeros, zeros), "derived", b""), shared)
         ours, theirs = (self.derive(secret, f"{side} hs traffic", self.transcript) for side in "cs")
@@ -147,6 +147,8 @@ class Tls(Stream):
                 public = x509.load_der_x509_certificate(body[7 : 7 + big(body[4:7])]).public_key()
                 der = public.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
                 check(H("tollgate/pin/1", "Vec<u8>", der) == pin, "the pin")
+                second = body[7 + big(body[4:7]) + 2 :]
+                check(read("Padding", io.BytesIO(second[3:])) == padding, "the padding scheme in the chain")
             elif kind == 15:
                 public.verify(body[4:], b" " * 64 + b"TLS 1.3, server CertificateVerify\0" + self.digest(self.transcript))
                 expected = self.finished(theirs, self.transcript + messages[:end])

@@ -70,7 +70,7 @@ pub fn relay_flights() -> Vec<Vec<u8>> {
 /// What a site says when it is measured. Users must also be served in whatever sizes it could have.
 pub fn from_site(bytes: &[u8]) {
     let connect = async || Ok(saying(bytes));
-    drop(run(Shape::measure(connect, Disguise::default())));
+    drop(run(Shape::measure(connect, Disguise::default(), "site.example", None)));
 
     let sizes = bytes.as_chunks().0.iter().map(|pair| 17 + u16::from_be_bytes(*pair) % 16_624);
     let shape = Shape {

@@ -32,6 +32,11 @@ impl CoverSite {
         self.host.parse().ok().filter(|_| self.host.parse::<IpAddr>().is_err())
     }
 
+    /// What its certificate must name.
+    pub fn host(&self) -> &str {
+        &self.host
+    }
+
     /// As `host:port`.
     pub fn address(&self) -> String {
         format!("{}:{}", self.host, self.port)

@@ -14,7 +14,8 @@ use tollgate_protocol::{ExitPolicy, HostRule, is_public};
 pub struct ExitConfig {
     /// Whether to connect to the open internet. Otherwise it forwards only to other relays.
     pub enabled: bool,
-    /// Whether to connect to private addresses, to this host and to its neighbours. For test networks.
+    /// Whether to connect to private addresses, to this host and to its neighbours, and to take any
+    /// certificate from the cover site. For test networks.
     pub allow_private: bool,
     /// If there are any, the only ports that it exits to.
     pub allow_ports: Vec<u16>,

@@ -18,8 +18,8 @@ use tollgate_web::ListenError;
 
 use crate::budget::Budget;
 use crate::carry::{
-    self, AddressGuard, Admission, Control, Cover, LedgerProxy, Lookups, Pipes, Priority,
-    RendezvousService, Server, Services,
+    self, AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
+    Priority, RendezvousService, Server, Services,
 };
 use crate::identity::{PrefixCertificate, RotatingIdentity};
 use crate::overview::Sources;
@@ -141,6 +141,7 @@ pub fn start_with(
     tasks.spawn(scheduler.clone().run());
     tasks.spawn(server.clone().listen(listener));
     tasks.spawn(server.cover.clone().follow_site());
+    tasks.spawn(server.backlog.clone().enforce());
     tasks.spawn(claimer.run());
     tasks.spawn(payouts.run());
     let traffic = sources.traffic.clone();
@@ -340,6 +341,12 @@ fn assemble_server(
         cover: Arc::new(Cover::new(config)),
         padding: config.padding,
         admission: Arc::new(Admission::new(&budget)),
+        overhead: Arc::new(Overhead::new(
+            config.limit(),
+            status.subscribe(),
+            earnings.overhead.clone(),
+        )),
+        backlog: Arc::new(Backlog::new(config.limit())),
         cpu_limit: CpuLimit::new(unpaid_us_per_s, 5 * unpaid_us_per_s),
         scheduler,
         sessions: sessions.clone(),

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
+use rustls::RootCertStore;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::select;
 use tokio::sync::watch;
@@ -24,7 +25,7 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::tls::{ProvedHello, Recognition, Shape, TlsIdentity, UnfitSite};
 
-use crate::Config;
+use crate::{Config, CoverSite};
 
 /// On an overloaded link, either half of a handshake can be lost a dozen times.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -52,6 +53,9 @@ const REJECTION: [u8; 7] = [21, 3, 3, 0, 2, 2, 112];
 pub(crate) struct Cover {
     /// As `host:port`.
     address: Option<String>,
+    name: String,
+    /// Who may sign its certificate. On a test network anyone may.
+    roots: Option<Arc<RootCertStore>>,
     source: Option<IpAddr>,
     disguise: Disguise,
     /// `None` until the first attempt to measure the site is over.
@@ -75,6 +79,9 @@ impl Cover {
         Self {
             shapes: watch::Sender::new(address.is_none().then(Vec::new)),
             address,
+            name: config.cover.as_ref().map(CoverSite::host).unwrap_or_default().to_owned(),
+            roots: (!config.exit.allow_private)
+                .then(|| RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }.into()),
             source: config.source,
             disguise: config.disguise(),
             handshake_timeout: Mutex::new(HANDSHAKE_TIMEOUT),
@@ -253,7 +260,8 @@ impl Cover {
     }
 
     async fn measure(&self) -> Result<Shape, UnfitSite> {
-        let measured = timeout(SITE_TIMEOUT, Shape::measure(|| self.dial(), self.disguise)).await;
+        let measure = Shape::measure(|| self.dial(), self.disguise, &self.name, self.roots.clone());
+        let measured = timeout(SITE_TIMEOUT, measure).await;
         measured.map_err(io::Error::from)?
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
 use tollgate_session::FrameSize;
 use tollgate_session::relay::{Direction, SessionId, Sessions};
 
+use super::overhead::OverheadAccount;
 use crate::schedule::Flow;
 use crate::sessions::{SessionTable, SessionWakers};
 
@@ -33,6 +35,7 @@ pub(super) struct Meter {
     table: SessionTable,
     id: SessionId,
     wakers: SessionWakers,
+    overhead: Arc<OverheadAccount>,
     /// Wakes all the waiting streams.
     streams_waker: Waker,
     /// From its first channel on.
@@ -53,10 +56,17 @@ impl Meter {
         self.id
     }
 
-    pub fn open(table: &SessionTable) -> Self {
+    pub fn open(table: &SessionTable, overhead: Arc<OverheadAccount>) -> Self {
         let (id, wakers) = table.open();
         let streams_waker = wakers.streams.clone().into();
-        Self { table: table.clone(), id, wakers, streams_waker, scheduled: Mutex::new(None) }
+        Self {
+            table: table.clone(),
+            id,
+            wakers,
+            overhead,
+            streams_waker,
+            scheduled: Mutex::new(None),
+        }
     }
 
     /// Calls the state machine about this session.
@@ -76,6 +86,7 @@ impl Meter {
 
     /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
+        self.overhead.handle_attached(client.channel);
         self.scheduled.lock().get_or_insert_with(|| Scheduled {
             client,
             flow: join(),
@@ -119,7 +130,8 @@ impl Meter {
         if scheduled.quantum == 0 {
             // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
-            scheduled.quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
+            let quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
+            scheduled.quantum = self.overhead.trim(quantum);
         }
         let most = match direction {
             Direction::Down(_) => credit.min(scheduled.frame_size.get(Instant::now())),
@@ -133,6 +145,7 @@ impl Meter {
     pub fn handle_carried(&self, direction: Direction, bytes: usize, cx: &mut Context<'_>) {
         self.wakers.streams.remove(cx.waker());
         cx.waker().wake_by_ref();
+        self.overhead.handle_carried(direction, bytes);
         if let Some(scheduled) = &mut *self.scheduled.lock() {
             scheduled.quantum = scheduled.quantum.saturating_sub(bytes);
             if direction == Direction::Up {

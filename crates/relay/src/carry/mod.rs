@@ -3,6 +3,7 @@
 //! One task serves a connection and all its streams, so a byte never crosses between threads.
 
 mod admission;
+mod backlog;
 mod blocked_uploads;
 mod control;
 mod cover;
@@ -10,6 +11,7 @@ mod datagram;
 mod egress;
 mod ledger;
 mod meter;
+mod overhead;
 mod own_network;
 mod pipe;
 mod priority;
@@ -22,12 +24,14 @@ mod source_address;
 mod write_through;
 
 pub(crate) use admission::Admission;
+pub(crate) use backlog::Backlog;
 pub(crate) use control::{Control, Lookups};
 pub(crate) use cover::Cover;
 pub use cover::check_cover;
 pub use egress::{Dial, Internet};
 pub(crate) use ledger::LedgerProxy;
 pub use meter::PayingClient;
+pub(crate) use overhead::Overhead;
 pub(crate) use own_network::{AddressGuard, record_public_address, recorded_public_address};
 pub(crate) use pipe::Pipes;
 pub(crate) use priority::Priority;

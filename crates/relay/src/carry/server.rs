@@ -34,9 +34,11 @@ use super::admission::Slot;
 use super::blocked_uploads::BlockedUploads;
 use super::cover::HANDSHAKE_TIMEOUT;
 use super::meter::Meter;
+use super::overhead::Charged;
 use super::resume::ResumeEntry;
 use super::{
-    AddressGuard, Admission, Control, Cover, LedgerProxy, Pipes, RendezvousService, Tickets,
+    AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
+    RendezvousService, Tickets,
 };
 use crate::identity::{PrefixCertificate, RotatingIdentity};
 use crate::schedule::{Scheduler, queue_bytes};
@@ -56,6 +58,10 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
 /// page's connections elsewhere during a silence. Beyond this, h2 ends the session as an attack
 /// (CVE-2023-44487). It is as many connections as a client's proxy takes.
 const MAX_RESET_STREAMS: usize = 16 * wire::MAX_STREAMS as usize;
+/// A reply that its client has not taken by now is thrown away.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(75);
+/// A `ServerHello` with a post-quantum key share, and TCP's own handshake.
+const HELLO_BYTES: usize = 1500;
 /// Time for the last frames to be written.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -67,6 +73,8 @@ pub(crate) struct Server {
     pub admission: Arc<Admission>,
     /// The processor time that unpaid connections may take.
     pub cpu_limit: Arc<CpuLimit>,
+    pub overhead: Arc<Overhead>,
+    pub backlog: Arc<Backlog>,
     pub scheduler: Scheduler,
     pub sessions: SessionTable,
     pub tickets: Tickets,
@@ -194,6 +202,9 @@ impl Server {
         // Anyone else could tell these settings from a web server's, by acknowledging nothing.
         transport.tune(UNACKNOWLEDGED_TIMEOUT);
         let shape = self.cover.imitate(identity.info.bridge_secret).await;
+        let overhead = self.overhead.open(IpPrefix::of(address));
+        let records = shape.flight.iter().chain(&shape.afterwards);
+        overhead.spend(HELLO_BYTES + records.map(|size| usize::from(*size)).sum::<usize>()).await;
         let handshake = Box::pin(identity.accept(transport, hello, &shape, self.padding));
         let (mut stream, binding) =
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
@@ -206,10 +217,10 @@ impl Server {
             .max_pending_accept_reset_streams(MAX_RESET_STREAMS)
             .max_header_list_size(16 << 10)
             .max_send_buffer_size(STREAM_QUEUE_BYTES)
-            .handshake(stream);
+            .handshake(Charged::new(stream, overhead.clone()));
         let connection = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {
-            meter: Meter::open(&self.sessions),
+            meter: Meter::open(&self.sessions, overhead),
             ticket,
             connected: Instant::now(),
             address,
@@ -248,8 +259,10 @@ impl Server {
             let mut have_streams_run = false;
             loop {
                 match connection.poll_accept(cx) {
-                    Poll::Ready(Some(Ok((request, respond)))) => {
-                        tasks.extend(self.route(peer, request, respond));
+                    Poll::Ready(Some(Ok((mut request, respond)))) => {
+                        let counted = self.backlog.count(peer, request.body_mut());
+                        let task = self.route(peer, request, respond);
+                        tasks.extend(task.map(|task| task.inspect(|_| drop(counted)).boxed()));
                         have_streams_run = false;
                     }
                     Poll::Ready(Some(Err(_)) | None) => return Poll::Ready(()),
@@ -339,6 +352,9 @@ async fn reply(
         Ok(body) => {
             if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
                 let _ = stream.send_data(body.into(), true);
+                // HTTP/2 does not say when a last frame has left. If it has, the reset sends nothing.
+                let _ = timeout(REPLY_TIMEOUT, poll_fn(|cx| stream.poll_reset(cx))).await;
+                stream.send_reset(h2::Reason::CANCEL);
             }
         }
         Err(denial) => deny(&mut respond, denial),
@@ -360,4 +376,27 @@ pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<
         Ok(whole)
     };
     timeout(BODY_TIMEOUT, read).await.map_err(|_| Denial::TimedOut)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_that_is_never_taken_is_thrown_away() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        tokio::spawn(async {
+            let mut connection = h2::server::handshake(far).await.unwrap();
+            while let Some(Ok((_, respond))) = connection.accept().await {
+                tokio::spawn(reply(respond, async { Ok(vec![0; 1 << 20]) }));
+            }
+        });
+        let deaf = h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(near);
+        let (mut requests, connection) = deaf.await.unwrap();
+        tokio::spawn(connection);
+        let request = Request::post("https://localhost/").body(()).unwrap();
+        let answer = requests.send_request(request, true).unwrap().0.await.unwrap();
+        let ending = timeout(2 * REPLY_TIMEOUT, answer.into_body().data()).await.unwrap();
+        assert!(ending.unwrap().unwrap_err().is_reset());
+    }
 }

@@ -13,6 +13,8 @@ pub(crate) struct Earnings {
     pub accounts: Mutex<Accounts>,
     /// Bytes that streams have carried, and that the accounts do not have yet.
     pub carried: Arc<AtomicU64>,
+    /// Likewise what was sent besides, which counts only against the quota.
+    pub overhead: Arc<AtomicU64>,
     is_archive_due: AtomicBool,
     uplink: Uplink,
 }
@@ -22,6 +24,7 @@ impl Earnings {
         Self {
             accounts: Mutex::new(accounts),
             carried: Arc::default(),
+            overhead: Arc::default(),
             is_archive_due: false.into(),
             uplink,
         }
@@ -29,6 +32,7 @@ impl Earnings {
 
     /// Moves the bytes that streams have counted into the accounts, and returns their total.
     pub fn count_carried(&self) -> ByteCount {
+        self.accounts.lock().handle_overhead(ByteCount(self.overhead.swap(0, Relaxed)));
         let bytes = ByteCount(self.carried.swap(0, Relaxed));
         // By the ledger's clock, since a machine's own may be years out in either direction.
         let month = self.uplink.now().and_then(crate::hours::month_of).unwrap_or_default();

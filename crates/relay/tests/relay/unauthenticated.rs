@@ -212,7 +212,7 @@ async fn a_users_handshake_names_the_site_and_has_its_sizes() {
     let site = tls_site(b"h2").await;
     let world = World::new().await;
     let relay = relay_before(&world, site).await;
-    let mut config = Config::default();
+    let mut config = world.config(0);
     cover_with(&mut config, site);
     // Two measurements in a row end after the relay's first.
     check_cover(&config).await.unwrap();
@@ -237,8 +237,16 @@ async fn a_users_handshake_names_the_site_and_has_its_sizes() {
 #[tokio::test]
 async fn a_site_without_http_2_is_unfit() {
     let mut config = Config::default();
+    config.exit.allow_private = true;
     cover_with(&mut config, tls_site(b"http/1.1").await);
     assert!(matches!(check_cover(&config).await, Err(UnfitSite::NoHttp2)));
+}
+
+#[tokio::test]
+async fn off_a_test_network_a_site_that_signs_its_own_certificate_is_no_cover() {
+    let mut config = Config::default();
+    cover_with(&mut config, tls_site(b"h2").await);
+    assert!(matches!(check_cover(&config).await, Err(UnfitSite::Impostor)));
 }
 
 #[tokio::test]

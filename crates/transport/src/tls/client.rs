@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tokio::io::AsyncWriteExt;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{Connect, TlsConnector};
-use tollgate_protocol::{BridgeSecret, Digest, Disguise};
+use tollgate_protocol::{BridgeSecret, Digest, Disguise, codec};
 use tollgate_session::wire::Binding;
 
 use super::flight::FlightKey;
@@ -64,6 +64,11 @@ async fn handshake<T: Transport>(
     *expects_hello = true;
 
     let stream = connecting.await?;
+    // Whoever has the contact can rewrite the flight, but not the chain inside it.
+    let signed = stream.get_ref().1.peer_certificates().and_then(|chain| chain.get(1));
+    if signed.is_none_or(|scheme| **scheme != codec::encode(&flight.padding)) {
+        return Err(unexpected());
+    }
     let binding = binding::export(stream.get_ref().1)?;
     Ok((Padded::client(stream, flight.padding), binding))
 }

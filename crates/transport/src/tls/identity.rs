@@ -8,18 +8,21 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::ParsedCertificate;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ServerConfig};
-use tollgate_protocol::{BridgeSecret, Contact, Digest, Disguise, RelayId, Rendezvous, SecretKey};
+use tollgate_protocol::{
+    BridgeSecret, Contact, Digest, Disguise, RelayId, Rendezvous, SecretKey, codec,
+};
 use tollgate_tls::CertificateCheck;
 
 use super::hello::ClientHello;
 use super::inner;
+use crate::padding::Padding;
 
 /// The server's side. All of it is derived, so a relay that loses its disk keeps its contact.
 #[derive(Clone)]
 pub struct TlsIdentity {
     /// What its clients are told.
     pub info: ServerInfo,
-    certificate: Arc<SingleCertAndKey>,
+    certificate: Arc<CertifiedKey>,
 }
 
 /// All that a client needs to shake hands with one server.
@@ -55,21 +58,28 @@ impl TlsIdentity {
         let certified = CertifiedKey::from_der(vec![certificate], secret, &inner::provider());
         Self {
             info: ServerInfo { pin, bridge_secret, disguise },
-            certificate: Arc::new(certified.expect(OURS).into()),
+            certificate: Arc::new(certified.expect(OURS)),
         }
     }
 
     /// For QUIC, whose packets are masked whole.
     pub(crate) fn undisguised_config(&self) -> ServerConfig {
-        self.config(inner::provider().into())
+        self.config(inner::provider().into(), None)
     }
 
-    pub(super) fn config(&self, provider: Arc<CryptoProvider>) -> ServerConfig {
+    /// A padding scheme follows the certificate in its chain, where the handshake's signature covers it.
+    pub(super) fn config(
+        &self,
+        provider: Arc<CryptoProvider>,
+        padding: Option<Padding>,
+    ) -> ServerConfig {
+        let mut certified = CertifiedKey::clone(&self.certificate);
+        certified.cert.extend(padding.map(|padding| codec::encode(&padding).into()));
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has a suite of TLS 1.3")
             .with_no_client_auth()
-            .with_cert_resolver(self.certificate.clone());
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
         config.send_tls13_tickets = 0;
         config
     }

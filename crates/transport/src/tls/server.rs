@@ -77,7 +77,7 @@ impl TlsIdentity {
         let rebuilt = inner::client_hello(&hello.shares().ok_or_else(unfit)?).encode();
         let provider = inner::server_provider(shape.suite, shape.group).ok_or_else(unfit)?;
         let mut written = Ok(Vec::new());
-        let mut accepting = TlsAcceptor::from(Arc::new(self.config(provider)))
+        let mut accepting = TlsAcceptor::from(Arc::new(self.config(provider, Some(padding))))
             .accept_with(Records::new(transport), |tls| written = first_flight(tls, &rebuilt));
         let mut written = written?;
         let records = written.split_off(record_length(&written).ok_or_else(unfit)?);
