@@ -12,7 +12,7 @@ use tollgate_protocol::*;
 use tollgate_session::wire::{self, FromClient, FromRelay, Highest, Payment, Revoke};
 use tollgate_session::{Ending, Rejection, Resume, Sequence};
 use tollgate_transport::padding::Padding;
-use tollgate_transport::punch::PunchRequest;
+use tollgate_transport::punch::{PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
 use tollgate_wallet::Invitation;
 
@@ -124,6 +124,7 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             vector("Padding", &Padding::default()),
             vector("Resume", &resume),
             vector("PunchRequest", &call),
+            vector("PunchAnswer", &PunchAnswer { port: 4, prefix: None }),
         ],
     ]
     .concat()
