@@ -131,6 +131,112 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
 | [following-the-guides](following-the-guides.md) | What stopped someone who had read only the guides, and what was done about it |
 
+## Bugs
+
+One entry for each bug that the reviews for correctness found: how it showed, its cause, its fix and cost, and its tests. Those numbered N were found while fixing the rest.
+
+| Entry | The bug | State |
+| --- | --- | --- |
+| [W21](bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | Fixed |
+| [W1](bug-w1-gift-of-a-whole-account.md) | A gift of a whole account cannot be taken, and locks the wallet that tries | Fixed |
+| [W3](bug-w3-hidden-notes.md) | One lying validator makes a restore succeed without the wallet's notes | Fixed |
+| [W4](bug-w4-list-pays-twice.md) | `send-list`, interrupted and resumed as it advises, pays a line twice | Fixed |
+| [W15](bug-w15-nothing-was-changed.md) | "Nothing was changed" is said of a transfer that ran, or that still can | Fixed |
+| [W10](bug-w10-gift-shown-before-it-is-taken.md) | A gift is shown as taken while its giver can still take it back | Fixed |
+| [W5](bug-w5-cut-streams.md) | A cut download or upload ends as if whole | Fixed |
+| [W19](bug-w19-second-devices-notes.md) | A running wallet never finds the notes that a second device withdrew | Fixed |
+| [W14](bug-w14-notes-expire.md) | Notes expire after a clean stop, and after a kill | **Partly fixed** |
+| [W12](bug-w12-void-generation.md) | A restore misses what a busy wallet parked, once that generation is void | Fixed |
+| [W13](bug-w13-change-of-a-pass.md) | The change of every pass is left behind | Fixed |
+| [W16](bug-w16-two-sends-at-once.md) | Two equal sends at once both say "Sent", and one is paid | Fixed |
+| [W17](bug-w17-gift-without-its-link.md) | A gift whose answer is lost is paid for, and its link never shown | Fixed |
+| [W18](bug-w18-backup-to-a-full-disk.md) | `wallet backup` exits with 0 when it could not write the phrase | Fixed |
+| [K21](bug-k21-stranded-deposit.md) | A lost copy's deposit stays in an account that the survivor has finished with | Fixed |
+| [P11](bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | Fixed |
+| [C3](bug-c3-empty-wallet-with-credit.md) | A client with credit goes on saying "empty wallet" | Fixed |
+| [C4](bug-c4-status-of-another-relay.md) | `relay status` shows another relay's state and account | Fixed |
+| [W20](bug-w20-key-in-the-way.md) | A key whose gift got no answer blocks restoring a phrase on the page | Fixed |
+| [K15b](bug-k15b-empty-directory.md) | An honest, empty directory is reported as forgery | Fixed |
+| [K1](bug-k1-probe-money.md) | Any relay can keep the money of every probe, and its score | Fixed |
+| [L1](bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | Fixed |
+| [R9](bug-r9-spent-channels-served-again.md) | After a long halt, spent channels are served again for nothing | Fixed |
+| [L6](bug-l6-late-routine-pull.md) | A routine pull that is disclosed late is not refunded | Fixed |
+| [P9](bug-p9-prober-loses-its-disk.md) | A relay is paid for probes when their prober loses its disk | Fixed |
+| [O2](bug-o2-probe-channel-opens-late.md) | A probe's channel that opens late loses its fee, and is locked for two days | Fixed |
+| [R13](bug-r13-receipt-on-disk-never-claimed.md) | A receipt that is on disk is never claimed | Fixed |
+| [L9](bug-l9-debt-behind-held-pay.md) | A relay that always has pay held never repays a late probe | Fixed |
+| [L7](bug-l7-neighbours-take-turns.md) | A neighbour cuts an honest score to a third, for as long as it likes | Fixed |
+| [L3](bug-l3-borrowed-prefixes.md) | One address is dealt users as ten prefixes, with borrowed certificates | Fixed |
+| [L8](bug-l8-strangers-order-pulls.md) | A stranger spends any prefix's budget of pulls | Fixed |
+| [L5](bug-l5-verify-passes-false-books.md) | `tollgate verify` passes books that rob or overpay a relay | Fixed |
+| [L4](bug-l4-verify-after-pruning.md) | `tollgate verify` fails for good once rows are pruned | Fixed |
+| [P10](bug-p10-false-losses.md) | A statement reports losses and receipts that never were | Fixed |
+| [R14](bug-r14-statement-and-quota.md) | The statement is wrong after a day off, and a wrong clock resets the quota | Fixed |
+| [L10](bug-l10-genesis-rules.md) | A genesis may have rules that wedge the network or rob a relay | Fixed |
+| [V1](bug-v1-private-batches.md) | One validator of four stops all receipts and settlement | Fixed |
+| [V2](bug-v2-echoed-batches.md) | One validator makes the honest ones drop their answers | Fixed |
+| [V3](bug-v3-batches-kept-for-ever.md) | A lying leader fills every honest disk, for ever | Fixed |
+| [O1](bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | Fixed |
+| [T1](bug-t1-reads-never-recover.md) | After a short pause, a validator that is read steadily goes on answering 503 | Fixed |
+| [V4](bug-v4-dripped-blocks.md) | A liar that drips old blocks keeps a returning validator out | Fixed |
+| [V6](bug-v6-repeated-batch.md) | A leader has one small batch executed without end | Fixed |
+| [V5](bug-v5-log-cut-short.md) | A log file that is cut short stops the validator at every start | Fixed |
+| [K9](bug-k9-clocks-ahead.md) | Clocks that were briefly ahead stop all epochs for up to a day | Fixed |
+| [L2](bug-l2-leaving-lowers-f.md) | Leaving can lower `f`, and a nominee that never joins blocks leaving | Fixed |
+| [K11](bug-k11-approvals-never-expire.md) | Approvals never expire, so waiting nominees can become a third | Fixed |
+| [K14](bug-k14-restart-trusts-one-file.md) | A restart of the network trusts one survivor's file | Fixed |
+| [K17](bug-k17-snapshot-overtaken.md) | A wiped validator may never finish a large snapshot | Fixed |
+| [K12](bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | Fixed |
+| [V7](bug-v7-slow-backfill.md) | A slow liar stalls the backfill of old epochs | Fixed |
+| [O3](bug-o3-copies-are-charged.md) | Each copy of a good payment is charged | Fixed |
+| [V8](bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
+| [C6](bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
+| [C7](bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
+| [K13](bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
+| [S1](bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
+| [K3](bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
+| [S2](bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | **Partly fixed** |
+| [K4](bug-k4-long-halt.md) | 12 to 36 hours into a halt, relays close funded channels | Fixed |
+| [S4](bug-s4-hiccup-ends-session.md) | A hiccup during a page load ends the whole session | Fixed |
+| [S5](bug-s5-shrinking-link.md) | When a crowded link shrinks, users get nothing for up to 75 s | **Partly fixed** |
+| [S6](bug-s6-bursts-starve-users.md) | Probes, and users who are taken for probes, starve everyone else | Fixed |
+| [R6](bug-r6-one-validator-moves-a-relay.md) | One lying validator, or an honest split, changes a relay's secret | Fixed |
+| [W2](bug-w2-no-pass-after-a-restart.md) | After a restart of the network, a client never buys another pass | Fixed |
+| [S7](bug-s7-blocked-uploads.md) | Two blocked uploads freeze every connection on the path | Fixed |
+| [S8](bug-s8-prepaid-exits-given-up.md) | A two-hop client gives up prepaid channels in a partition | Fixed |
+| [W11](bug-w11-start-in-an-outage.md) | A restored client serves nothing for four minutes when it starts in an outage | Fixed |
+| [W7](bug-w7-invitation-evicts-relays.md) | One invitation evicts every relay that a client knows | Fixed |
+| [W6](bug-w6-invitation-with-a-new-address.md) | A new invitation cannot update a known relay's address | Fixed |
+| [C2](bug-c2-rotate-as-root.md) | `relay rotate` stops a relay that runs as a service from starting | Fixed |
+| [K18](bug-k18-vanished-site-off-linux.md) | Off Linux, a stream whose site has vanished hangs | Fixed |
+| [R1](bug-r1-one-fee-takes-a-relay.md) | One opening fee takes all of a relay's places and streams | Fixed |
+| [R2](bug-r2-files-run-out.md) | A client makes a relay exit, by using up its files | Fixed |
+| [R3](bug-r3-next-hop-fills-memory.md) | A next hop behind NAT fills its first hop's memory | Fixed |
+| [R8](bug-r8-relay-fills-client-memory.md) | A relay fills its client's or prober's memory | Fixed |
+| [W9](bug-w9-page-key.md) | Another user of the machine can get the seed phrase | Fixed |
+| [W8](bug-w8-commands-dial-exits.md) | With two hops, wallet commands show the user's address to her exits | Fixed |
+| [R7](bug-r7-next-hop-reaches-home.md) | A next hop reaches the relay's own machine, its LAN and third parties | **Partly fixed** |
+| [K10](bug-k10-rendezvous-as-exit.md) | A two-hop exit can be the rendezvous that saw the user's address | Fixed |
+| [P8](bug-p8-forgotten-dials.md) | A two-hop client that lost its `data` exits through relays that saw its address | **Partly fixed** |
+| [C1](bug-c1-call-holds-a-socket.md) | A caller holds a hidden relay's socket for 49 s | Fixed |
+| [K15](bug-k15-one-validator-deals.md) | One lying validator deals a newcomer only its friend | Fixed |
+| [K16](bug-k16-old-keys-and-lists.md) | After a start, old gateway keys and old lists of validators are believed | Fixed |
+| [R11](bug-r11-stranger-exceeds-the-limit.md) | A stranger pushes a relay over its speed limit, outside its quota | Fixed |
+| [C5](bug-c5-forged-check-reflected.md) | One forged datagram is reflected 47-fold | Fixed |
+| [R12](bug-r12-via-leads-home.md) | A descriptor's `via` leads callers into their own networks | Fixed |
+| [K19](bug-k19-padding-and-cover-site.md) | Padding can be turned off from the path, and an impostor can be the cover site | **Partly fixed** |
+| [T4](bug-t4-checker-passes-planted-violations.md) | The lab's checker passes 11 planted violations | Fixed |
+| [T3](bug-t3-lost-receipt-rule.md) | The rewritten `LostReceipt` rule misses two losses that the old one caught | Fixed |
+| [T7](bug-t7-tests-that-fail-under-load.md) | Seven tests fail on a loaded machine, through their own fault | Fixed |
+| [T6](bug-t6-tests-on-two-cores.md) | The README's test command fails on two cores | Fixed |
+| [T8](bug-t8-guards-that-said-less.md) | One guard was deleted, and three tests assert less than they are said to | Fixed |
+| [T5](bug-t5-false-alarm-at-a-windows-end.md) | A false alarm at the end of a claim window | Fixed |
+| [N1](bug-n1-rejoin-measure.md) | The lab times a node's recovery while churn still holds it down | Fixed |
+| [N2](bug-n2-offers-amplified.md) | One validator's offers are passed on to everyone, at any rate | Fixed |
+| [N3](bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | **Open** |
+| [N4](bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Open** |
+| [N5](bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
+
 ## Old words
 
 Earlier entries use words that the code and the documents have since dropped. [The glossary](../docs/glossary.md) has today's.
