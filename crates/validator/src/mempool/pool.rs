@@ -35,6 +35,8 @@ const OFFER_EVERY: Duration = Duration::from_secs(1);
 /// Three failures take a whole block's share down to one eager batch.
 const SHARE_CUT: usize = 8;
 const SHARE_GROWTH_BYTES: usize = Batch::TARGET_BYTES / 2;
+/// A block has only so many entries, so each takes at least its part of the room from its origin's turn and share.
+const ENTRY_BYTES: usize = Payload::MAX_BYTES / Payload::MAX_BATCHES;
 /// An honest origin's batch is executed within so many blocks of its origin's next turn to lead.
 const PIPELINE_BLOCKS: u64 = 8;
 
@@ -268,7 +270,7 @@ impl<T> Pool<T> {
         for (digest, pending) in ready {
             let weight = pending.weight.expect("a ready batch has been checked");
             let served = served.entry(pending.origin).or_default();
-            *served += weight;
+            *served += weight.max(ENTRY_BYTES);
             if pending.origin == self.me || *served <= self.share {
                 is_harmless &= pending.origin == self.me;
                 turns.push((*served, weight, Entry { digest: *digest, size: pending.size }));
@@ -430,6 +432,17 @@ mod tests {
         assert!(table.pool.accepts(table.ids[1]));
         let honest = table.add(1, 500_000, false, &[1, 2]);
         assert_eq!(table.select(1, &[])[1], honest);
+    }
+
+    #[test]
+    fn a_blocks_worth_of_tiny_batches_crowds_out_no_large_one() {
+        let mut table = Table::new();
+        while table.pool.accepts(table.ids[3]) {
+            table.add(3, 0, true, &[]);
+        }
+        let large = [0, 1].map(|origin| table.add(origin, 500_000, false, &[1, 2]));
+        let named = table.select(1, &[]);
+        assert!(large.iter().all(|batch| named.contains(batch)));
     }
 
     #[test]
