@@ -214,13 +214,19 @@ impl Validators {
     }
 
     /// Ends an approval. Nominees were approved as part of a larger committee, and could be a third of a
-    /// smaller one, so if its `f` falls they must ask again. Those who have their shares cannot be stopped.
+    /// smaller one. Any number of them may go on to join, so if `f` would be lower for any such number they must
+    /// ask again. Those who have their shares cannot be stopped.
     fn disapprove(&mut self, id: ValidatorId) {
-        let before = max_faults(self.approved.len());
-        self.approved.remove(&id);
         self.votes.remove(&id);
-        if max_faults(self.approved.len()) < before {
-            let needed: BTreeSet<_> = self.needed().collect();
+        if !self.approved.remove(&id) {
+            return;
+        }
+        let needed: BTreeSet<_> = self.needed().collect();
+        let with_all = self.approved.len();
+        let with_one = self.approved.intersection(&needed).count() + 1;
+        // A nominee's going changes only the size that the committee would have had with all of them.
+        let least = if needed.contains(&id) { with_one } else { with_all };
+        if (least..=with_all).any(|size| max_faults(size) < max_faults(size + 1)) {
             for lapsed in self.approved.extract_if(.., |id| !needed.contains(id)) {
                 self.votes.remove(&lapsed);
             }
