@@ -157,17 +157,21 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 
 /// Notes beside a validator's key which state it has exported.
 pub fn note_export(key: &Path, handover: &Handover) -> Result<(), FileError> {
-    files::save(&export_note(key), EXPORT_FORMAT, &(handover.network(), handover.digest()))
+    files::save(&export_note(key), EXPORT_FORMAT, &handover.digest())
 }
 
 /// Nobody can check another's handover, so a survivor founds only on the state that its own disk gave. A
-/// ceremony takes every founder, so one honest survivor is enough to keep a false state out.
+/// ceremony takes every founder, so one honest survivor is enough to keep a false state out. The handover's own word for
+/// which network it is of counts for nothing, since a made-up genesis can name the real one as its predecessor.
 fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
-    let exported: Option<(NetworkId, Digest)> = files::load(&export_note(key), EXPORT_FORMAT)?;
+    let note = export_note(key);
+    let exported: Option<Digest> = files::load(&note, EXPORT_FORMAT)?;
     ensure!(
-        exported.is_none_or(|(network, own)| network != stopped.genesis || own == stopped.handover),
+        exported.is_none_or(|own| own == stopped.handover),
         "the plan's handover is not the one that this validator exported, and may be false; run the \
-         survivors together until their heights are equal, and export again"
+         survivors together until their heights are equal, and export again. Only if that export was for \
+         an earlier restart, and this validator has no data folder to export now, delete {}",
+        note.display()
     );
     Ok(())
 }

@@ -201,10 +201,19 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     let [key, plan_file, out] =
         ["validator.key", "restart.toml", "restart"].map(|name| file(&survivors[0], name));
     fs::write(&plan_file, plan).unwrap();
-    let attempt =
-        tollgate(&["found", "--key", &key, "--plan", &plan_file, "--out", &out, "--wait", "1s"]);
-    let error = String::from_utf8(attempt.stderr).unwrap();
-    assert!(error.contains("not the one that this validator exported"), "{error}");
+    let is_refused = || {
+        let found = ["found", "--key", &key, "--plan", &plan_file, "--out", &out, "--wait", "1s"];
+        let error = String::from_utf8(tollgate(&found).stderr).unwrap();
+        assert!(error.contains("not the one that this validator exported"), "{error}");
+    };
+    is_refused();
+
+    // Nor does it help to make the genesis up too. Its name follows the file's header and a length.
+    let theirs = ahead["file"].as_str().unwrap();
+    let mut renamed = fs::read(theirs).unwrap();
+    renamed["tollgate/handover/3".len() + 4] ^= 1;
+    fs::write(theirs, renamed).unwrap();
+    is_refused();
 
     survivors.iter().for_each(|survivor| net.restart(survivor));
     let survivors = &net.all("validator")[..2];

@@ -17,7 +17,7 @@ use tollgate_ledger::{
     BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, Nullifier, Settlement, Snapshot,
 };
 use tollgate_protocol::{
-    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, NetworkId, Predecessor, Transaction,
+    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction,
     UnknownVersion, ValidatorId, Version,
 };
 
@@ -105,11 +105,6 @@ impl Handover {
     /// only some of them have the last epoch's certificate.
     pub fn digest(&self) -> Digest {
         Digest::of("tollgate/handover/1", self)
-    }
-
-    /// The hash of the genesis of the network that stopped.
-    pub fn network(&self) -> NetworkId {
-        self.genesis.hash()
     }
 
     /// The ledger after the last block that it includes.
