@@ -7,4 +7,4 @@
 - **Fix.** As soon as it waits, and again if it gives up, it says to copy a finished founder's two files. It never names itself.
 - **Tests.** `a_founder_that_restarts_after_the_others_have_finished_does_not_wait_for_itself`, which also opens the shares from a copy, and `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only, and nothing was found.

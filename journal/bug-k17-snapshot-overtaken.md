@@ -8,4 +8,4 @@
 - **What remains.** The fetch must end while 7 more are taken, which at Driftway's peak takes about 40 Mbit/s. A validator must be faster than that to follow the log at all.
 - **Tests.** `a_snapshot_and_the_log_after_it_are_kept_for_a_peer_that_fetches_slowly`, which also checks that the extra snapshots go afterwards.
 - **Cost.** A new peer message. One member, honest or not, can make the others keep 8 snapshots and the log since the oldest: about 31 GB at Driftway, where it was 8.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: a false `Needs` can do no more than the stated cost, and also keeps a liar's unordered batches four times as long.

@@ -7,4 +7,4 @@
 - **Fix.** An origin may offer 2,048 digests a second, four times what an honest one can.
 - **Tests.** `a_flood_of_offers_is_not_passed_on_to_every_validator`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: an honest origin stays under the limit, even with 10 s of offers at once. `Ask` and `Missing` are limited only to 48 at a time for each member.

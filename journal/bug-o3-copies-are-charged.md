@@ -7,4 +7,4 @@
 - **Fix.** A copy of a waiting transaction is free. The allowance is also given back after `Busy`, and for a transaction that is dropped unchecked.
 - **Tests.** `copies_of_a_payment_that_waits_for_the_log_use_up_no_allowance`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: each charge is given back at most once. A sender that hangs up at once now queues for nothing, within its share of the queue.

@@ -7,4 +7,4 @@
 - **Fix.** A task of its own sends the queries, and no reader can cancel one. A reader waits for up to 10 s while blocks keep coming.
 - **Tests.** `a_validator_that_is_read_steadily_answers_again_after_a_short_stall` (of 200 reads in each 5 s it answered 200, 33, 0, 0, 0 before) and `reads_are_answered_while_blocks_come_slowly_and_not_without_a_quorum`, both simulated.
 - **Cost.** A 503 can take 10 s and not 2.5, if blocks come and the query is not in them.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: a reader joins only a query that is sent after it came, so no answer is stale, and a lost query fails only its own readers.

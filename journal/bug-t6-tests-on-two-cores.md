@@ -7,4 +7,4 @@
 - **Fix.** [Its replacement](bug-t7-tests-that-fail-under-load.md) looks at what was sealed, and does no such work.
 - **Tests.** It passes on two shared cores, with eight of its neighbours, in 41 s. The whole of `scripts/test` has not been run there.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** See [T7](bug-t7-tests-that-fail-under-load.md). A reviewer did not run it on two cores.

@@ -17,4 +17,5 @@
 
 - **Tests.** All eight pass at a load of 80, and the validator's seven on two shared cores and with 100 ms added to each sync. Each of the three replacements fails with its guard taken out. `a_stalled_log_ends_the_crowd…` only showed a cause, and is gone.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer read each replacement beside its original. The three flood tests are as strict or stricter, since they name each forgery where the originals counted. The rest keep their bounds, and count
+  their waits in blocks or epochs. One replacement hung in 2 runs of 24: [N11](bug-n11-flood-test-hangs.md), fixed.

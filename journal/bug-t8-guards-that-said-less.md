@@ -8,4 +8,4 @@
 - **Tests.** `a_relay_that_flips_one_bit_of_a_probe_gets_no_score`, `no_validator_seals_a_strangers_forged_receipts_and_honest_claims_overtake_them`, `old_batches_and_snapshots_leave_the_disk`.
   The first fails if the prober ignores a bad record, and the last if batches are not pruned.
 - **Cost.** About a minute of one core in each run of the tests.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer read the three guards, and ran the two of the validator. Each asserts what its name says, and the renamed test's assertions are unchanged.

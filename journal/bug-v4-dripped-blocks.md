@@ -7,4 +7,4 @@
 - **Fix.** It is also sought as soon as `f + 1` members say that they have pruned the next block. The fetch runs beside execution, and is given up only if the log reaches the snapshot's height first.
 - **Tests.** `a_liar_that_drips_old_blocks_keeps_nobody_from_a_snapshot` now passes: 1 s with the drip, and 1 s without.
 - **Cost.** A validator that far behind fetches a snapshot even if one peer could have given it the whole log.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: no order of blocks and fetch was found in which the executor jumps backwards, and the fetch holds no lock that a block needs.

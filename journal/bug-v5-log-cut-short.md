@@ -7,4 +7,4 @@
 - **Fix.** `UnexpectedEof` is damage. The log is moved to `engine/damaged` and fetched again, if the disk can be written to.
 - **Tests.** `a_validator_whose_files_are_cut_short_fetches_the_log_again` now passes.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: the log is set aside only if the disk can be written to, and not twice in a row.

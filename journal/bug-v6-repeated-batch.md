@@ -8,4 +8,4 @@
   A voter abstains if over 1 MiB of a block was executed before. That is not zero, because a leader that has just started cannot know of every executed batch. A jump to a snapshot empties the pool for the same reason.
 - **Tests.** `a_leader_cannot_have_one_batch_executed_again_and_again` now passes. New: `a_leader_cannot_fill_block_after_block_with_the_same_batches`, `a_leader_cannot_put_more_work_in_a_block_than_a_full_one_of_receipts`.
 - **Cost.** Which blocks are valid has changed. A block holds at most 5,700 notes. Each batch is decoded once more, to weigh it.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only. Weight depends on a batch's bytes alone, so honest validators agree on validity. What they may disagree on, earlier execution, only withholds a vote, and is not asked when a block is certified.
