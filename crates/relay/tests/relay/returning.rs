@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Request, RpcError};
-use tollgate_protocol::{ByteCount, Params};
+use tollgate_protocol::{ByteCount, Epoch, Params, Transaction};
 use tollgate_relay::{Config, RelayHooks};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
@@ -124,4 +124,44 @@ async fn a_total_that_a_wiped_relay_had_forgotten_is_not_shown_as_newly_signed()
     until("the receipts", || (signed() >= since).then_some(())).await;
     sleep(Duration::from_millis(100)).await;
     assert_eq!(signed(), since);
+}
+
+/// A validator that logs claims, and whose acknowledgements are lost.
+struct LosesAcknowledgements(Arc<Chain>);
+
+#[async_trait]
+impl Route for LosesAcknowledgements {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let decoded = rpc::decode_request(&request).unwrap();
+        let answer = self.0.exchange(request).await;
+        match decoded {
+            Request::Submit(Transaction::Claims(_)) => std::future::pending().await,
+            _ => answer,
+        }
+    }
+}
+
+// An open bug: journal/bug-n31-receipt-shown-twice.md.
+#[tokio::test]
+#[should_panic(expected = "a receipt is shown twice")]
+async fn a_receipt_whose_payout_overtakes_its_acknowledgement_is_shown_once() {
+    let world = World::new().await;
+    let validator = Arc::new(LosesAcknowledgements(world.chain.clone()));
+    let uplink = Uplink::new(world.network().clone(), vec![validator]);
+    let relay =
+        tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).unwrap();
+    relay.listed().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let moved = world.download(&tunnel, 2 * MB).await;
+    let statement = || relay.overview().statement;
+    until("the last receipt", || (statement().signed_bytes.0 == moved).then_some(())).await;
+
+    // A newcomer's proof is how this relay learns that the ledger's clock has jumped.
+    world.chain.run_until(|checkpoint| checkpoint.epoch == Epoch(1));
+    world.user(&relay, 3 * MB).await;
+    until("the claim", || (world.on_ledger(&funding).saved.0 == moved).then_some(())).await;
+    world.chain.run_until(|checkpoint| checkpoint.settled.is_some());
+    until("the payout", || relay.overview().latest).await;
+    let statement = statement();
+    assert!(statement.signed_bytes.0 <= moved, "a receipt is shown twice: {statement:?}");
 }
