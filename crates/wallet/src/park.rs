@@ -6,14 +6,17 @@
 //! how far to search. It takes the note back when nothing else of that generation is left.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
-use tollgate_protocol::{AccountId, Amount, Generation, Params, Spend};
+use tollgate_protocol::{AccountId, Amount, Denomination, Generation, Params, Spend};
 use tollgate_uplink::CallError;
 
 use crate::error::WalletError;
 use crate::record::{ChangeTo, KeySlot};
+use crate::size::ChannelSize;
 use crate::spend::ATTEMPTS;
 use crate::state::{Core, State};
+use crate::stock;
 use crate::withdraw::CONCURRENT_WITHDRAWALS;
 
 impl Core {
@@ -40,14 +43,23 @@ impl Core {
     /// Funds a marker for each generation that has outgrown its own.
     pub(crate) async fn place_markers(&self) -> Result<(), WalletError> {
         let missing = self.state.lock().missing_markers();
+        // The ledger charges a small account a transfer's fee, which must not empty a marker.
+        let fee = self.uplink.network().params().transfer_fee();
+        let least = fee.saturating_add(Denomination::SMALLEST.value()).min(Params::KEPT_FREE);
         for marker in missing {
-            let choose = |state: &State| {
-                // One that is large enough is kept for nothing.
-                let fitness = |value: Amount| (value.min(Params::KEPT_FREE), Reverse(value));
-                let spare = state.record.balance().free().0 / 8;
-                let held = state.held().into_iter().filter(|(_, note)| note.value().0 <= spare);
-                Vec::from_iter(held.max_by_key(|(_, note)| fitness(note.value())).map(|it| it.0))
+            let free = self.state.lock().record.balance().free();
+            let spare = Amount(free.0 / 8);
+            let worth = if spare >= Params::KEPT_FREE { Params::KEPT_FREE } else { least };
+            let size = ChannelSize::covering(worth.buys());
+            let choose = |state: &State| match spare_note(state, least..=spare) {
+                Some(slot) => vec![slot],
+                None => stock::pick(&state.held(), size).unwrap_or_default(),
             };
+            let must_obtain = free >= size.value() && choose(&self.state.lock()).is_empty();
+            if must_obtain {
+                let _guard = self.account_lock.lock().await;
+                self.obtain(size).await?;
+            }
             self.deposit_into(choose, |_| self.key_of(marker).id()).await?;
         }
         Ok(())
@@ -83,6 +95,13 @@ impl Core {
         }
         Ok(())
     }
+}
+
+/// The best note for a marker, of those within these values. One that is large enough is kept for nothing.
+fn spare_note(state: &State, values: RangeInclusive<Amount>) -> Option<KeySlot> {
+    let fitness = |value: Amount| (value.min(Params::KEPT_FREE), Reverse(value));
+    let held = state.held().into_iter().filter(|(_, note)| values.contains(&note.value()));
+    held.max_by_key(|(_, note)| fitness(note.value())).map(|(slot, _)| slot)
 }
 
 /// The largest note and the smallest ones, so that as few accounts as possible are too small to be kept for nothing.

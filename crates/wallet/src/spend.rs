@@ -251,7 +251,7 @@ impl Core {
     ///
     /// What has left the account already is used first, if it is enough. Otherwise every restart or
     /// renewal would draw on the account for notes that the wallet has in another form.
-    async fn obtain(&self, size: ChannelSize) -> Result<(), WalletError> {
+    pub(crate) async fn obtain(&self, size: ChannelSize) -> Result<(), WalletError> {
         const OWN: [Source; 3] = [Source::Unusable, Source::Change, Source::Large];
         let enough = || stock::pick(&self.state.lock().held(), size).is_some();
         let mut sources = vec![Source::Paid];
