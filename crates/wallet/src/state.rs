@@ -60,7 +60,7 @@ pub(crate) struct State {
     pub signed: ByteCount,
     /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
     pub reading: Option<OwnReading>,
-    /// The nonce of this copy's last transaction on that account.
+    /// The nonce of this copy's last transaction on that account that is known to have run.
     pub own_nonce: Option<u64>,
     /// Reasons to look for another copy's work since the last look: the start, and each use of the account.
     pub signs: u32,

@@ -268,11 +268,14 @@ impl Core {
         order: AccountTx,
     ) -> Result<AccountState, CallError> {
         let payee = if let Action::Transfer { to, .. } = order.action { to } else { key.id() };
-        if key.public() == self.key.public() {
-            self.state.lock().own_nonce = Some(order.nonce);
-        }
+        let nonce = order.nonce;
         let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
-        Ok(self.record_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
+        let answer = self.uplink_of(payee).submit(order).await?;
+        // Only now is it known that no other copy took the nonce.
+        if key.public() == self.key.public() {
+            self.state.lock().own_nonce = Some(nonce);
+        }
+        Ok(self.record_account(key.id(), &answer)?.0)
     }
 
     /// Reads an answer about one account. The record takes it if that is the wallet's own, unless it
