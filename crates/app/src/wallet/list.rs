@@ -36,25 +36,40 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Transfer>> {
 
 /// A transfer cannot be taken back, so a list that is run twice, or again after it stopped, is refused.
 pub(super) fn ensure_unsent(transfers: &[Transfer], history: &[Entry]) -> anyhow::Result<()> {
-    let lines = |outcome| {
-        let has_it = |transfer: &&Transfer| {
-            let event = Event::Sent { amount: transfer.amount, to: transfer.to.account };
-            history.iter().any(|entry| entry.event == event && entry.outcome == outcome)
+    let event_of = |line: &Transfer| Event::Sent { amount: line.amount, to: line.to.account };
+    // A list may have equal lines, and one payment accounts for only one of them.
+    let mut unsent: Vec<_> = transfers.iter().collect();
+    let [sent, doubtful] = [Outcome::Done, Outcome::Unknown].map(|outcome| {
+        let payments = history.iter().filter(|entry| entry.outcome == outcome);
+        let line_of = |entry: &Entry| {
+            let place = unsent.iter().position(|line| event_of(line) == entry.event)?;
+            Some(unsent.remove(place))
         };
-        let lines = transfers.iter().filter(has_it).map(|transfer| transfer.line.to_string());
-        lines.collect::<Vec<_>>().join(", ")
+        payments.filter_map(line_of).collect::<Vec<_>>()
+    });
+    unsent.retain(|line| sent.iter().chain(&doubtful).any(|it| event_of(it) == event_of(line)));
+    let alike = match numbers(unsent) {
+        lines if lines.is_empty() => lines,
+        lines => format!(
+            ". These equal lines were not sent, and will need --again, so keep them: {lines}"
+        ),
     };
-    let sent = lines(Outcome::Done);
     ensure!(
         sent.is_empty(),
-        "nothing was sent, because these lines were already sent in the last day: {sent}; \
-         remove them, or add --again to pay them twice"
+        "nothing was sent, because these lines were already sent in the last day: {}; \
+         remove them, or add --again to pay them twice{alike}",
+        numbers(sent)
     );
-    let doubtful = lines(Outcome::Unknown);
     ensure!(
         doubtful.is_empty(),
         "nothing was sent, because these lines may have been paid, and the ledger no longer remembers: \
-         {doubtful}; ask their payees, and then remove them, or add --again to pay them anyway"
+         {}; ask their payees, and then remove them, or add --again to pay them anyway{alike}",
+        numbers(doubtful)
     );
     Ok(())
+}
+
+fn numbers(mut transfers: Vec<&Transfer>) -> String {
+    transfers.sort_by_key(|transfer| transfer.line);
+    transfers.iter().map(|transfer| transfer.line.to_string()).collect::<Vec<_>>().join(", ")
 }

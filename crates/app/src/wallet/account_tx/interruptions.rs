@@ -155,6 +155,16 @@ async fn a_list_that_was_killed_names_the_line_that_ran_unheard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
+    let world = World::new();
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(2)).unwrap();
+    let history = history::last_day(&world.key_file()).unwrap();
+    let told = list::ensure_unsent(&lines, &history).unwrap_err().to_string();
+    assert!(told.contains("last day: 1;") && told.ends_with("so keep them: 2"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_list_that_is_resumed_too_late_to_tell_names_the_line_as_doubtful() {
     let world = World::new();
     world.kill_a_send(Fate::AnswerLost).await;
