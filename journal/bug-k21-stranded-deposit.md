@@ -7,4 +7,4 @@
 - **Fix.** Every recovery reads the accounts of the channels that have ended since the record was last up to date.
 - **Tests.** `a_surviving_copy_finds_what_a_lost_one_paid_into_an_emptied_account_by_itself`.
 - **Cost.** A recovery also shows that those closed channels have one owner.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: the channels that a recovery reads again cover every generation since the record was up to date. No fault was found.

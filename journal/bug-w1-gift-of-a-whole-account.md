@@ -11,4 +11,4 @@
   `a_gift_that_validators_keep_turning_away_does_not_stop_upkeep`, and for the command, `a_gift_of_a_whole_account_is_redeemed_less_the_fee`.
   Run again, the stranger's gift is refused as too small, and a download of 600 MB then completes. The command redeems 4.9 GB of the whole account.
 - **Cost.** The taker of such a gift pays the transfer's fee, 1 MiB by default.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: a gift that is topped up or taken between the two transfers, and a restart between them. No fault was found.

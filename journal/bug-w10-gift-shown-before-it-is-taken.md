@@ -12,4 +12,5 @@
   Run again, one page says `Done` and the other that the gift is taken. The stopped newcomer's phrase finds all 1,996,854,272, and the giver gets nothing.
 - **Cost.** A newcomer waits for three more transactions before its first notes; the lab's crowd still models the old order. The wallet's file has a new format,
   and an older one is read back from the ledger.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: lost answers, two takers and a restart. No credit is lost or counted twice. A taker whose answer is lost for over 6
+  epochs is told that the gift is spent, though its own account has the credit and shows it.

@@ -9,4 +9,4 @@
 - **Tests.** `a_client_with_credit_starts_without_the_ledger_whatever_gift_its_invitation_has`.
   Run again: `new folder: works=True after 0 s`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: a known gift, a new one and an unanswered one, with and without credit. No fault was found.

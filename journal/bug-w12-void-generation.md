@@ -10,6 +10,7 @@
   comes back when nothing else of the generation is left.
 - **Tests.** `the_phrase_finds_what_a_busy_wallet_parked_in_a_generation_that_is_void`,
   `the_phrase_finds_a_busy_wallets_last_channel_and_its_marker_comes_back`.
-- **Cost.** A busy wallet has one note, usually of 64 MiB, set aside for each live generation, and shown as returning. One that has no note of under 1/8 of its
-  free credit sets none aside, and is searched as before.
-- **Tries at breaking it.** None yet.
+- **Cost.** A busy wallet has one note, usually of 64 MiB, set aside for each live generation, and shown as returning. One with under 512 MiB free may set aside less,
+  and [pay a fee for it](bug-n6-marker-charged-away.md).
+- **Tries at breaking it.** Run: with under 512 MiB the bug was still there, since the marker was charged away or never placed. That is
+  [N6](bug-n6-marker-charged-away.md).

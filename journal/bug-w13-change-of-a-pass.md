@@ -8,4 +8,4 @@
   needless recovery.
 - **Tests.** `the_change_of_a_pass_comes_back`.
 - **Cost.** One withdrawal for each pass that has change.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: a repeated purchase, and a recovery that finds the pass's account. No fault was found.

@@ -13,4 +13,5 @@
 - **Tests.** `a_clean_stop_parks_the_notes_of_a_withdrawal_that_is_under_way`, `a_clean_stop_leaves_no_order_that_could_still_buy_notes`. Expected to fail:
   `a_killed_wallet_has_its_notes_after_any_absence`.
 - **Cost.** A stop in mid-withdrawal takes a few more round trips.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only: a stop during a withdrawal, a refusal or a recovery parks everything or warns. The argument holds. A note is unknown to
+  the ledger from its withdrawal until it is spent, so any signed refund that is lodged with someone only shortens that window, as parking does.

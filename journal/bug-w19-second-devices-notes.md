@@ -9,4 +9,6 @@
 - **Tests.** `a_wallet_that_keeps_running_finds_what_a_lost_copy_withdrew`, `a_running_wallet_finds_a_lost_copys_notes_within_their_generation`.
   Run again, the outside check's first device shows what the phrase finds. `every_unit_is_found_after_any_history` mixes this with other faults, and passed on seeds 0 to 185.
 - **Cost.** Three more queries a generation, and two after each `wallet send`.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Run: a copy's order that takes the nonce of a lost one went unnoticed, which is [N7](bug-n7-lost-order-hides-a-copy.md). Read only:
+  the single slot that is asked about in a finished change chain can be a gap. But in each case that we traced the copy had also spent a note that the wallet
+  holds or finds, which starts a full recovery.

@@ -9,4 +9,5 @@
 - **Tests.** `a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_credit`.
   Run again, the page takes the phrase.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only. If a validator holds the old key's transfer of the gift and runs it just after the check, the gift goes to the key that
+  was set aside. Its file is kept, but nothing says so. That was not run.

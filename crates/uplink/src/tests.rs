@@ -32,6 +32,10 @@ enum Validator {
     Foreign,
     /// Answers with a genuine proof of something else, and withholds or misprices notes.
     Evasive,
+    /// Honest, but for the size of the first note that it signs.
+    Mispricing,
+    /// Honest, but says that the first note was never paid for.
+    Withholding,
     /// Asks for so many hashes, and is honest to whoever brings them. At zero it never has enough.
     Demanding(u64),
 }
@@ -82,10 +86,14 @@ impl Validator {
                 let mint =
                     |(_, blinded)| authority.mint(NoteRequest { denomination: sizes[0], blinded });
                 let mut signed: Vec<_> = notes.into_iter().map(mint).map(Some).collect();
-                if let Self::Evasive = self {
+                if let Self::Evasive | Self::Mispricing = self {
                     signed[0] = signed[0]
                         .map(|signature| BlindSignature { denomination: sizes[1], ..signature });
-                    signed.pop();
+                }
+                match self {
+                    Self::Evasive => signed.truncate(signed.len() - 1),
+                    Self::Withholding => signed[0] = None,
+                    _ => {}
                 }
                 Response::Minted(signed)
             }
@@ -300,12 +308,14 @@ async fn only_a_certified_refusal_counts_as_one() {
 async fn a_liar_can_neither_hide_notes_nor_misprice_them() {
     use Validator::*;
     let blinded_notes = [(); 3].map(|()| BlindedNote::new(&SecretKey::generate(), Generation(0)));
-    assert_eq!(uplink(&[Evasive]).notes(&blinded_notes).await, Err(CallError::Forged));
-    assert_eq!(uplink(&[Evasive]).find_notes(&blinded_notes).await, Err(CallError::Forged));
+    for liar in [Evasive, Mispricing, Withholding] {
+        assert_eq!(uplink(&[liar]).notes(&blinded_notes).await, Err(CallError::Forged));
+        assert_eq!(uplink(&[liar]).find_notes(&blinded_notes).await, Err(CallError::Forged));
 
-    let notes = uplink(&[Evasive, Honest]).notes(&blinded_notes).await.unwrap();
-    let found = uplink(&[Evasive, Silent, Honest]).find_notes(&blinded_notes).await.unwrap();
-    assert_eq!(found, notes.into_iter().map(Some).collect::<Vec<_>>());
+        let notes = uplink(&[liar, Honest]).notes(&blinded_notes).await.unwrap();
+        let found = uplink(&[liar, Silent, Honest]).find_notes(&blinded_notes).await.unwrap();
+        assert_eq!(found, notes.into_iter().map(Some).collect::<Vec<_>>());
+    }
 }
 
 #[tokio::test(start_paused = true)]
