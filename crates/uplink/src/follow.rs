@@ -36,7 +36,7 @@ struct Follower {
     /// Of the list that they came from.
     epoch: Epoch,
     known: BTreeMap<Endpoint, Arc<dyn Route>>,
-    /// How many polls in a row have brought no newer list.
+    /// How many polls in a row have brought no newer list, or only from as few as may lie.
     polls_without_news: u32,
 }
 
@@ -157,8 +157,11 @@ impl Follower {
         let newest = lists.filter(|list| list.epoch >= self.epoch).max_by_key(|list| list.epoch);
         let Some(list) = newest.cloned() else { return };
         if list.epoch > self.epoch {
+            // A liar may have kept many old lists, and give them out one by one.
+            if self.epoch == Epoch(0) || answers.len() > list.members.len().saturating_sub(1) / 3 {
+                self.polls_without_news = 0;
+            }
             self.epoch = list.epoch;
-            self.polls_without_news = 0;
         }
         let hints = self.hints(&list, &answers);
         answers.extend(self.ask(hints).await);

@@ -98,7 +98,13 @@ impl Access {
                 endpoints = given;
                 network
             }
-            (None, Some((network, _)), _) => network.clone(),
+            (None, Some((network, _)), _) => {
+                // The list may have come from an invitation that another key took.
+                if let Some(account) = account.filter(|_| network.genesis_hash() != network.id()) {
+                    membership::check(config, account, network)?;
+                }
+                network.clone()
+            }
             (None, None, Some(invitation)) => {
                 let greeted = greet(invitation, &links, spares_exits).await?;
                 if let Some(account) = account {
