@@ -2,6 +2,8 @@
 
 mod audit;
 mod books;
+#[cfg(test)]
+mod histories;
 
 use std::path::PathBuf;
 

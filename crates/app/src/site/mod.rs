@@ -120,4 +120,15 @@ mod tests {
         assert_ne!(key, overheard);
         assert!(files::read_secret(&config.data.join("page.key")).unwrap().starts_with(&key));
     }
+
+    /// Open: journal/bug-w9-page-key.md. A browser gives a service worker every request to its origin.
+    #[tokio::test]
+    #[should_panic(expected = "a squatter's service worker would see the key")]
+    async fn a_key_is_not_sent_to_an_origin_that_another_user_could_have_served() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::default().within(folder.path());
+        let server = Server::listen(([127, 0, 0, 1], 0).into(), &config).unwrap();
+        let is_foreseeable = server.link().starts_with(&format!("http://{}/", server.address));
+        assert!(!is_foreseeable, "a squatter's service worker would see the key");
+    }
 }
