@@ -8,4 +8,4 @@
   Burning is held to the ledger's grouping, which is an eighth of `hold_epochs` wide. No more may be taken back than was paid, which is all that rows can show of that.
 - **Tests.** `pay_out_of_cap_that_has_expired_is_caught`, `pay_that_is_burned_withheld_or_taken_back_against_the_rules_is_caught`. Their fixture's summary now says what its rows hold.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer drove the real ledger through 400 random histories of 48 epochs, in which relays leave, return, idle and have pay burned or taken back, and the audit raised no false alarm. `honest_books_pass_whichever_epochs_are_pruned` keeps 8 of them. The changed fixture is as strict as before.

@@ -7,4 +7,4 @@
 - **Fix.** Each debt records how much was held when it was disclosed. That figure falls as the relay is paid, oldest first, and only so much of the debt waits. Only the burning of that pay forgives any of it.
 - **Tests.** `a_probe_that_was_paid_for_goes_back_though_the_relay_always_has_some_pay_held`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read, and run in the random histories of [L5](bug-l5-verify-passes-false-books.md), with late disclosures and burned pay. No relay gave back more than it had been paid.

@@ -7,4 +7,4 @@
 - **Fix.** A channel with nothing saved may take one of the places for channels in an earlier allowance of that prober at that relay. That refunds its fee and lists it, and takes back no bytes.
 - **Tests.** `a_probes_channel_that_opens_an_epoch_late_is_refunded_and_its_relay_is_told_to_close_it`, `an_earlier_allowance_takes_back_no_bytes_from_a_channel_that_opened_later`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only. A prober can have the fees of other unused channels back this way, but no more of them than its allowances have places for, and no bytes.

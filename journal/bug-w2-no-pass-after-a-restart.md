@@ -7,4 +7,4 @@
 - **Fix.** When the genesis changes, only the relays are kept: passes and their count go.
 - **Tests.** `a_client_buys_a_new_pass_at_once_when_its_network_has_been_restarted`. The outside check `restart_pass.py` passes.
 - **Cost.** One pass's fee after a restart.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer read the change, and found nothing. No new attack was run.
