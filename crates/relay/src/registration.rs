@@ -1,16 +1,18 @@
 //! Joining the network: learning the relay's address, bonding its stake, and telling the directory.
 
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::maybe_done;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tollgate_platform::files;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, IpPrefix, Rate, Role,
-    RoutedPrefix, Signed, TxResult,
+    RoutedPrefix, Signed, Timestamp, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError};
 
@@ -46,8 +48,9 @@ pub(crate) async fn run(
     let epoch = Duration::from_millis(host.uplink.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
     let ingress = Ingress::restore(&host, listening);
-    let listing =
-        Listing { ip_prefix: last_prefix(&host.config), is_recorded: false, listening, ingress };
+    let ip_prefix = last_prefix(&host.config);
+    let serial = Serial::load(&host.config.data);
+    let listing = Listing { ip_prefix, is_recorded: false, listening, ingress, serial };
     let mut registrar = Registrar { host, registration, registered: None, listing };
     let mut backoff = Backoff::default();
     // Each try holds a request open at every validator, so a crowd that kept trying would never get in.
@@ -96,6 +99,16 @@ struct Listing {
     is_recorded: bool,
     listening: SocketAddr,
     ingress: Option<Ingress>,
+    serial: Serial,
+}
+
+/// The serial of the last descriptor, which the next must exceed or be ignored.
+///
+/// It is the ledger's time. That runs on through a halt, but falls back to the last block's at a
+/// restart, so the last serial is kept on disk.
+struct Serial {
+    path: PathBuf,
+    last: u64,
 }
 
 impl Registrar {
@@ -108,6 +121,8 @@ impl Registrar {
                 // The directory needs no quorum, and a relay that is bonded already must stay within reach.
                 let mut meanwhile = pin!(maybe_done(async {
                     sleep(SLOW_LEDGER).await;
+                    // Nothing else has told it the ledger's time, which its serial needs.
+                    host.uplink.tip().await.ok();
                     listing.announce(host, registration, certificate.clone()).await.ok();
                 }));
                 let mut registering = pin!(register(host, registration, entry.0, entry.1));
@@ -188,9 +203,30 @@ impl Listing {
             registration.contact = Some(contact.clone());
         });
         let exit = config.exit.published();
-        let descriptor = Descriptor { contact, exit, prefix, serial: ledger_time(uplink).now.0 };
+        let serial = self.serial.next(ledger_time(uplink).now).await;
+        let descriptor = Descriptor { contact, exit, prefix, serial };
         uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())
+    }
+}
+
+impl Serial {
+    const FORMAT: u32 = 1;
+
+    fn load(data: &Path) -> Self {
+        let path = data.join("serial");
+        Self { last: files::load(&path, Self::FORMAT).ok().flatten().unwrap_or(0), path }
+    }
+
+    async fn next(&mut self, now: Timestamp) -> u64 {
+        let serial = now.0.max(self.last.saturating_add(1));
+        self.last = serial;
+        let path = self.path.clone();
+        let save = move || files::save(&path, Self::FORMAT, &serial);
+        if let Ok(Err(error)) = tollgate_runtime::spawn_blocking(save).await {
+            tracing::warn!(%error, "the descriptor's serial was not saved");
+        }
+        serial
     }
 }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Request, RpcError};
-use tollgate_protocol::{ByteCount, Epoch, Params, Transaction};
+use tollgate_protocol::{ByteCount, Epoch, Params, Query, Transaction};
 use tollgate_relay::{Config, RelayHooks};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
@@ -57,6 +58,76 @@ async fn move_with_no_quorum(to: [u8; 4], knows_prefix: bool) {
 #[tokio::test]
 async fn with_no_quorum_a_relay_announces_its_new_port() {
     move_with_no_quorum([127, 0, 0, 1], true).await;
+}
+
+/// A validator that can lose its quorum, and then has only an old tip. It notes each descriptor's serial.
+struct Halting {
+    chain: Arc<Chain>,
+    old_tip: Mutex<Option<Bytes>>,
+    serials: Mutex<Vec<u64>>,
+}
+
+#[async_trait]
+impl Route for Halting {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let old_tip = self.old_tip.lock().clone();
+        match (rpc::decode_request(&request).unwrap(), old_tip) {
+            (Request::Submit(_), Some(_)) => std::future::pending().await,
+            (Request::Tip, Some(tip)) => return Ok(tip),
+            (Request::Announce(descriptor), _) => {
+                self.serials.lock().push(descriptor.unverified().serial);
+            }
+            _ => {}
+        }
+        self.chain.exchange(request).await
+    }
+}
+
+/// A directory drops a descriptor unless its serial is the highest yet.
+async fn outrank_the_last_descriptor(lost_files: &[&str], is_tip_older: bool) {
+    let world = World::new().await;
+    let tip = async || world.chain.exchange(rpc::encode(&Request::Tip).into()).await.unwrap();
+    let pass_time = || world.chain.block(200_000, Transaction::query(Query::Accounts(Vec::new())));
+    let chain = world.chain.clone();
+    let validator = Arc::new(Halting { chain, old_tip: None.into(), serials: Mutex::default() });
+    let start = || {
+        let uplink = Uplink::new(world.network().clone(), vec![validator.clone()]);
+        tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).ok()
+    };
+    let older_tip = tip().await;
+    pass_time();
+    let relay = until("the relay to start", start).await;
+    relay.listed().await;
+    relay.stop().await.unwrap();
+    let last = validator.serials.lock().drain(..).max().unwrap();
+    for name in lost_files {
+        std::fs::remove_file(world.config(0).data.join(name)).ok();
+    }
+    pass_time();
+    let old_tip = if is_tip_older { older_tip } else { tip().await };
+    *validator.old_tip.lock() = Some(old_tip);
+
+    let _relay = until("the relay to start", start).await;
+    let first = until("a descriptor", || validator.serials.lock().first().copied()).await;
+    assert!(first > last, "serial {first} came after {last}");
+}
+
+#[tokio::test]
+async fn with_no_quorum_a_relay_that_has_lost_its_disk_outranks_its_last_descriptor() {
+    outrank_the_last_descriptor(&["channels", "accounts", "receipts", "serial"], false).await;
+}
+
+#[tokio::test]
+async fn a_killed_relay_outranks_a_descriptor_that_is_newer_than_the_halted_ledger() {
+    outrank_the_last_descriptor(&["channels", "accounts"], true).await;
+}
+
+// An open bug: journal/bug-s2-unreachable-without-the-ledger.md.
+#[tokio::test]
+#[should_panic(expected = "came after")]
+async fn a_relay_that_has_lost_its_disk_outranks_a_descriptor_that_is_newer_than_the_halted_ledger()
+{
+    outrank_the_last_descriptor(&["channels", "accounts", "receipts", "serial"], true).await;
 }
 
 // An open bug: journal/bug-s2-unreachable-without-the-ledger.md.
