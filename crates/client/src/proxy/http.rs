@@ -14,6 +14,7 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, Uri, client, server};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::AsyncWriteExt;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
@@ -30,15 +31,21 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
         let dialer = dialer.clone();
         async move { Ok::<_, Infallible>(answer(request, dialer).await) }
     });
-    server::conn::http1::Builder::new()
+    let mut connection = server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .preserve_header_case(true)
         .auto_date_header(false)
         .serve_connection(TokioIo::new(application), service)
-        .with_upgrades()
-        .await
-        .map_err(io::Error::other)
+        .with_upgrades();
+    let served = (&mut connection).await;
+    // No further request has come. The last answer was whole, and a reset would discard its unsent end.
+    if served.as_ref().is_err_and(hyper::Error::is_timeout)
+        && let Some(parts) = connection.into_parts()
+    {
+        return parts.io.into_inner().shutdown().await;
+    }
+    served.map_err(io::Error::other)
 }
 
 async fn answer(request: Request<Incoming>, dialer: Arc<Dialer>) -> Answer {
