@@ -86,6 +86,7 @@ impl Stream {
                 ready!(Pin::new(answer).poll(cx)).map_err(|error| self.tunnel.explain(error));
             self.receive = answer
                 .and_then(RelayConnection::granted)
+                .inspect_err(|_| self.refuse_rest())
                 .map_or_else(Receive::Failed, Receive::Open);
         }
         match &mut self.receive {
@@ -109,6 +110,8 @@ impl AsyncBufRead for Stream {
             let released = chunk.and_then(|chunk| {
                 body.flow_control().release_capacity(chunk.len()).map(|()| chunk)
             });
+            // A stream that its relay has ended was not cancelled.
+            let released = released.inspect_err(|_| this.refuse_rest());
             this.unread = released.map_err(|error| this.tunnel.explain(error))?;
         }
         Poll::Ready(Ok(&this.unread))
