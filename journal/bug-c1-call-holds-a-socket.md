@@ -7,4 +7,4 @@
 - **Fix.** An endpoint's tasks are ended 250 ms after its stream is dropped or its handshake given up, at both ends. The [budget](bug-r2-files-run-out.md) has slack for that time.
 - **Tests.** `a_caller_cannot_make_a_relay_keep_the_socket_of_a_call_that_is_over` passes. It follows the new signatures of `endpoint` and `accept`.
 - **Cost.** If the closing packet is lost, the peer may learn of the close only by its own timeout.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read. What is unsent 250 ms after a stream is dropped is lost, which the TLS inside shows as a cut.

@@ -7,4 +7,4 @@
 - **Fix.** It is dropped whenever it is read and the free balance covers what it names. Connections then wait for a path as usual.
 - **Tests.** `a_wallet_that_is_topped_up_while_its_exit_is_down_is_not_called_empty`. The first case, run again, passes.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read. Nothing was found.

@@ -7,4 +7,4 @@
 - **Fix.** Every system gets a number of probes that ends at 75 s. Unacknowledged data gets the same limit, by `TCP_USER_TIMEOUT` on Android, `TCP_MAXRT` on Windows and `TCP_RXT_CONNDROPTIME` on macOS.
 - **Tests.** `the_probes_alone_give_up_on_a_silent_peer_in_time` checks the part that all systems share.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read, and not run on any other system. Nothing was found.

@@ -7,4 +7,4 @@
 - **Fix.** A credit-blocked path ranks as `Unfunded`, below every poor one, and no site is kept on it.
 - **Tests.** `a_site_leaves_an_exit_that_gives_no_credit_even_for_one_with_a_bad_record`. The first case, run again, is served until both relays have carried their whole deposits, at the 35th of its 60 cancellations.
 - **Cost.** A site may change its exit while the old one is short of credit only for a moment.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read, with nothing found. The outside check's 40 cancellations were run again, and pass.

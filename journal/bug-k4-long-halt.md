@@ -8,4 +8,4 @@
   After half a claim window without an epoch, the relay's page and log say that its pay is at risk.
 - **Tests.** `a_funded_channel_is_served_through_a_long_halt_and_the_operator_is_told`. The outside check's long halt, run again, is served to its end. The client's half has no test of its own.
 - **Cost.** A relay that is cut off from a running ledger for days serves channels that have been refunded, and is not paid for that.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read: every place where a relay refuses, ends or forgets a channel now uses a certified epoch. Nothing was found.

@@ -10,4 +10,4 @@
 - **Tests.** The three `one_channel_…` tests, which first showed it, pass. New: `a_session_that_is_ended_loses_its_place_though_its_client_reads_nothing`, `a_user_is_served_while_many_channels_hold_all_the_streams`, `a_place_is_kept_by_real_traffic…`, `many_channels_together_queue_no_more_upload…`, `a_reply_that_is_never_taken_is_thrown_away`, `names_that_never_answer_leave_lookups_for_other_channels`.
   The tests in `hostile/exhaustion.rs` now run each in its own process, with the same assertions.
 - **Cost.** On a full relay, a user who moves under 32 KiB in 30 s may lose her place, and the heaviest user her oldest stream. A client too slow to take `Ended` within 2 s sees a broken connection. The threat model has the prices that remain.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read for honest users who are refused. None is until a limit is full, and a channel may have more lookups than a connection has dials. The changed tests keep their loads and assertions, and a test's own process must report one pass, so they are as strict.

@@ -8,4 +8,4 @@
   A client or prober does not list its own interfaces, so a `via` can still be any public address, its own among them.
 - **Tests.** `a_public_relays_descriptor_does_not_lead_into_its_callers_own_network` passes.
 - **Cost.** One more rule for listings.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read: IPv4 addresses inside IPv6 ones are unwrapped before the check. Nothing was found.

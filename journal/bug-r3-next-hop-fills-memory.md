@@ -8,4 +8,4 @@
   Following the session's credit was the other choice, but it has no bound in all.
 - **Tests.** `a_next_hop_behind_nat_cannot_fill_its_first_hops_memory` passes. New: `windows_grow_only_when_they_are_read_quickly_and_no_further_than_their_pool`.
 - **Cost.** Whoever drains a pool holds new punched connections to 64 KiB a round trip: 5 Mbps at 100 ms. A client's or prober's own downloads keep the full window.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read, for honest users who are slowed. A window doubles each time it is read through, an idle spell costs one doubling, and the downloads of a prober or a one-hop client have no pool. The test is as strict as before.

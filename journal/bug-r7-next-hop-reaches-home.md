@@ -9,4 +9,4 @@
 - **Tests.** `at_home_a_next_hop_does_not_lead_to_the_relays_own_machine` was ignored, and now makes its own namespace. In `a_relay_that_is_no_exit_sends_no_datagrams…` the accomplice answers in the new form. Both pass, with the same assertions.
   New: `at_home_no_request_sends_a_packet_to_the_operators_network` (IPv4 and IPv6), `a_first_hop_punches_no_hole_on_a_missing_forged_or_other_prefixs_certificate`, and, expected to fail, `a_first_hop_sends_no_datagrams_to_a_neighbour_of_a_relay…`.
 - **Cost.** Relays and probers on one public subnet, or behind one router, cannot be each other's next hop, rendezvous or punched caller. The answer to `/v1/call` has changed, and there is a new file, `prefix-certificate`. A punched second hop takes two more round trips and a pairing.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read: destinations, both of a next hop's addresses, helpers, callers and calls back all pass the guard. The changed tests keep their assertions. The accomplice's answer now has no certificate, which makes that test weaker alone, but the two new ones cover forged and borrowed certificates.

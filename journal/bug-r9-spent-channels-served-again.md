@@ -7,4 +7,4 @@
 - **Fix.** With [K4](bug-k4-long-halt.md), a channel is forgotten only by a certified epoch. That never falls back, and refuses the channel from then on.
 - **Tests.** `a_spent_channel_is_not_served_again_after_a_long_halt`, which is the first case.
 - **Cost.** None beyond K4's.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Only read, with K4. Nothing was found.

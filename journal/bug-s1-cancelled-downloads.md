@@ -9,6 +9,6 @@
 - **Tests.** Both `without_the_ledger_cancelled_downloads_…`, and the unit tests of those two files. Run again, 100 kB comes at once after each of 40 cancellations.
   The simulation's `cancels` world bounds what is paid. It passes without the fix too, since its users read what comes and so wear the window less.
 - **Cost.** A user pays up to 128 KiB for each cancelled download, while the window is worn. A relay that sends junk can have as much, since junk and a cancellation look alike. It must really send it,
-  and declare a shortage, which makes it the last choice for new connections. Debt from connections that broke is still never paid, since the client cannot count it.
+  and declare a shortage, which makes it the last choice for new connections only for as long as it keeps saying so. Debt from connections that broke is still never paid, since the client cannot count it.
   Unpaid debt counts against the deposit, so a channel ends with up to one credit window carried, unsigned, and still shown as prepaid.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A hostile relay was run, and earned by denying streams: [N13](bug-n13-junk-on-denied-streams.md), which is fixed. By reading, only unpadded payload that has arrived is counted, once and above replays, and the relay's credit rule is unchanged. A relay can still have up to 128 KiB more than before from each stream that the client drops before its end, and one brief shortage is enough for that until a new channel comes.

@@ -8,4 +8,4 @@
   The exit remembers a write's error, and resets the stream once the site's last byte has left. A refused upload no longer cuts off an answer that the client has yet to hand over.
 - **Tests.** `a_stream_is_reset_unless_it_was_shut_down_and_then_loses_nothing`, the three in `hostile/streams.rs`, the three `…_does_not_look_complete…`, and `a_whole_answer_reaches_a_slow_application_though_its_upload_was_refused`. Run again, every cut in the outside check ends in a reset, through SIGTERM and SIGKILL too.
 - **Cost.** Two more system calls for a socket. Sites see a reset where a user hangs up without a shutdown. A library caller must shut a `Connection` down, and not just drop it, to end an upload.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** The outside check's cut downloads were run again, and each ends in a reset. Reading for the opposite fault, a whole stream that is reset, found [N12](bug-n12-slow-reader-loses-a-whole-answer.md), which is fixed.
