@@ -32,6 +32,8 @@ const BYTES_PER_WRITE: usize = 200;
 /// Payload brings this part of its size for framing and acknowledgements, of which so much can be saved up.
 const FRAMING_DIVISOR: usize = 8;
 const MOST_SAVED_BYTES: usize = 64 << 10;
+/// Enough to start HTTP/2 and attach a channel. In a flood, the handshake alone can overdraw an address.
+const FIRST_ANSWER_BYTES: usize = 8 * BYTES_PER_WRITE;
 /// While bytes are dear, they are sent in pieces, so that one long write cannot bring a long silence.
 const PIECE_BYTES: usize = 1024;
 /// How much dearer they are once the month's quota is used up.
@@ -133,13 +135,14 @@ impl Overhead {
 }
 
 impl OverheadAccount {
-    /// Waits until so many bytes may be sent, and charges for them.
-    pub async fn spend(&self, bytes: usize) {
+    /// Waits until a handshake of so many bytes may be sent, and charges for it and the first answers.
+    pub async fn spend_on_handshake(&self, bytes: usize) {
         let source = self.state.lock().source;
         while !self.overhead.is_open(source) {
             sleep(RETRY_AFTER).await;
         }
-        self.overhead.charge(source, bytes);
+        self.overhead.charge(source, bytes + FIRST_ANSWER_BYTES);
+        self.state.lock().framing += FIRST_ANSWER_BYTES;
     }
 
     /// A client shares no limit with others at its address, such as all who come through one first hop.
@@ -315,6 +318,22 @@ mod tests {
         for _ in 0..1000 {
             account.handle_carried(Direction::Down(1), 4000);
             stream.write_all(&[0; 4009]).await.unwrap();
+        }
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_does_not_hold_up_a_newcomers_first_answers_on_a_slow_relay() {
+        let status = watch::channel(Status::default()).1;
+        let overhead = Arc::new(Overhead::new(Rate(1_000_000), status, Arc::default()));
+        overhead.charge(Source::Prefix(IpPrefix::of([192, 0, 2, 1].into())), 1 << 20);
+        assert!(overhead.is_saturated());
+        let began = Instant::now();
+        let account = overhead.open(IpPrefix::of([198, 51, 100, 1].into()));
+        account.spend_on_handshake(5500).await;
+        let mut stream = Charged::new(sink(), account);
+        for _ in 0..5 {
+            stream.write_all(&[0; 60]).await.unwrap();
         }
         assert_eq!(began.elapsed(), Duration::ZERO);
     }

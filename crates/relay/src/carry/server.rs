@@ -204,7 +204,9 @@ impl Server {
         let shape = self.cover.imitate(identity.info.bridge_secret).await;
         let overhead = self.overhead.open(IpPrefix::of(address));
         let records = shape.flight.iter().chain(&shape.afterwards);
-        overhead.spend(HELLO_BYTES + records.map(|size| usize::from(*size)).sum::<usize>()).await;
+        overhead
+            .spend_on_handshake(HELLO_BYTES + records.map(|size| usize::from(*size)).sum::<usize>())
+            .await;
         let handshake = Box::pin(identity.accept(transport, hello, &shape, self.padding));
         let (mut stream, binding) =
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
