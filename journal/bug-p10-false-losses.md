@@ -7,4 +7,4 @@
 - **Fix.** Receipts from the disk, and totals that clients show on channels in doubt, stay out of the sums until the ledger answers. They and receipts of forgotten channels are shown as "Unknown whether saved".
 - **Tests.** `receipts_on_an_old_disk_that_were_paid_long_ago_are_not_shown_as_lost`, `a_total_that_a_wiped_relay_had_forgotten_is_not_shown_as_newly_signed`.
 - **Cost.** The statement has a new figure, `unknown_bytes`. A real loss after the claim window is shown as unknown too, since the ledger no longer says.
-- **Tries at breaking it.** Only read: the doubtful part never exceeds what is waiting, so no sum can underflow. Nothing was found.
+- **Tries at breaking it.** Only read: the doubtful part never exceeds what is waiting, so no sum can underflow. The outside check did find a sibling, [N31](bug-n31-receipt-shown-twice.md).
