@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_protocol::{Draw, Epoch, Measurement, Network, Params, Payout, Rate};
+use tollgate_protocol::{
+    Draw, Epoch, Measurement, Network, Params, Payout, ProberId, Rate, RosterProber,
+};
 
 use super::Violations;
 use crate::Breach;
@@ -59,6 +61,26 @@ fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mu
         let detail = format_args!("epoch {epoch}: {relay:.12}'s committee is not the one drawn");
         violations.add(Breach::ScoreWithoutMajority, detail);
     }
+    if row.capacity_bps.is_some() && !follows_stake(&row.committee, &draw.roster().probers) {
+        let detail = format_args!("epoch {epoch}: a prober holds too many of {relay:.12}'s places");
+        violations.add(Breach::ScoreWithoutMajority, detail);
+    }
+}
+
+/// Whether nobody holds more places than its share of the eligible stake, rounded up. The draw is replayed
+/// by the code under test, so this is what keeps a few probers from passing for a whole committee.
+fn follows_stake(committee: &[ProberId], probers: &[RosterProber]) -> bool {
+    let mut stakes = Vec::from_iter(probers.iter().map(|prober| u128::from(prober.stake.0)));
+    stakes.sort_unstable();
+    // Two thirds of the stake are always eligible, and as many probers as there are places.
+    let smallest: u128 = stakes.iter().take(committee.len()).sum();
+    let least_eligible = smallest.max(stakes.iter().sum::<u128>() * 2 / 3);
+    committee.iter().all(|&holder| {
+        let held = committee.iter().filter(|&&other| other == holder).count() as u128;
+        let prober = probers.iter().find(|prober| prober.id == holder);
+        let stake = prober.map_or(0, |prober| u128::from(prober.stake.0));
+        (held - 1) * least_eligible < stake * committee.len() as u128
+    })
 }
 
 fn check_majority(
@@ -126,5 +148,28 @@ fn check_pulls(
             "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and pulls of {pulls:?}"
         );
         violations.add(Breach::UnconfirmedScore, detail);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::Amount;
+
+    use super::*;
+
+    #[test]
+    fn only_stake_lets_a_prober_hold_several_places() {
+        let is_lawful = |first_stake, holders: [u8; 9]| {
+            let stake = |id| Amount(if id == 0 { first_stake } else { 1 });
+            let prober = |id| RosterProber::new(ProberId([id; 32]), stake(id), Rate::mbps(100));
+            follows_stake(
+                &holders.map(|id| ProberId([id; 32])),
+                &Vec::from_iter((0..9).map(prober)),
+            )
+        };
+        assert!(is_lawful(1, [0, 1, 2, 3, 4, 5, 6, 7, 8]));
+        assert!(!is_lawful(1, [0, 0, 2, 3, 4, 5, 6, 7, 8]));
+        assert!(is_lawful(8, [0, 0, 0, 0, 0, 5, 6, 7, 8]));
+        assert!(!is_lawful(8, [0, 0, 0, 0, 0, 0, 6, 7, 8]));
     }
 }
