@@ -72,6 +72,7 @@ pub fn start(
         uplink,
         wallet,
         disclosed: Default::default(),
+        probe_channels: Default::default(),
         pool,
         first_hops,
         conduct,

@@ -22,6 +22,8 @@ pub(crate) struct ProberState {
     /// Those of the wallet's channels that need no disclosing: the ledger has acknowledged them in this
     /// run, or they are too old.
     pub disclosed: Mutex<BTreeSet<ChannelId>>,
+    /// Those that this run opened for probes. No other channel to a first hop is known to be one.
+    pub probe_channels: Mutex<BTreeSet<ChannelId>>,
     pub pool: MeasurerPool,
     pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,

@@ -86,6 +86,7 @@ impl<'a> ProbeTarget<'a> {
         // The first channel is the same with a pull as without, so it tells the relay nothing.
         let (payment, funds) = pay(round, &descriptor.contact, need(false)).await?;
         let channel = ChannelUsage::new(payment.key.clone());
+        prober.probe_channels.lock().insert(channel.key.id());
         let hops = prober.first_hops.iter().filter(|hop| hop.relay != relay.id);
         let mut first_hop = None;
         if let Some(hop) = hops.choose(&mut tollgate_runtime::rng()) {
@@ -136,6 +137,7 @@ impl<'a> ProbeTarget<'a> {
             };
             let epoch = round.epoch();
             let channel = payment.key.id();
+            round.prober.probe_channels.lock().insert(channel);
             round.prober.conduct.before_probe(&ProbeNotice {
                 epoch,
                 relay: self.relay.id,
