@@ -194,6 +194,11 @@ impl Ledger {
         self.state.channel(id)
     }
 
+    /// Whether a channel is known, and no prober has disclosed it yet.
+    pub fn is_undisclosed(&self, id: ChannelId) -> bool {
+        self.channel(id).is_some() && !self.state.channels.is_disclosed(id)
+    }
+
     /// The size in which the mint should sign this blinded note, if it has been paid for and its
     /// nullifier is not flushed. [`Lookup::issued`] finds one that is.
     pub fn issued_note(

@@ -26,7 +26,10 @@ pub fn submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submissi
         Transaction::Reports(reports) => {
             let Reports { epoch, reports: sent, channels, .. } = reports.unverified();
             let items = sent.len().max(channels.len());
-            let is_new = ledger.checkpoint().and_then(|tip| tip.settled) < Some(*epoch);
+            let settled = ledger.checkpoint().and_then(|tip| tip.settled);
+            let discloses = settled < Some(epoch.plus(Reports::LATE_EPOCHS))
+                && channels.iter().any(|channel| ledger.is_undisclosed(channel.receipt.channel));
+            let is_new = settled < Some(*epoch) || discloses;
             (reports.signer(), Role::Prober, items, Transaction::MAX_ITEMS, is_new)
         }
         _ => return None,

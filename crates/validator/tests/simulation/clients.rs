@@ -93,6 +93,11 @@ impl<'a> Clients<'a> {
         self.channels.borrow_mut().push(Channel { key: channel, signed: 0, acknowledged: 0 });
     }
 
+    /// The first channel's key.
+    pub fn channel_key(&self) -> SecretKey {
+        self.channels.borrow()[0].key.clone()
+    }
+
     /// A receipt for the first channel, which the checks of promises know nothing of.
     pub fn receipt(&self, total: u64) -> Receipt {
         *Receipt::sign(self.cluster.network.id(), &self.channels.borrow()[0].key, ByteCount(total))

@@ -1,13 +1,14 @@
-//! Claims that others send in a relay's name must not hold up its own.
+//! What others send in the name of a relay or a prober must not hold up its own.
 
 use tollgate_engine::simulation::Simulation;
 use tollgate_protocol::rpc::{Reply, Request, Response};
 use tollgate_protocol::{
-    Action, AddressTag, Claims, NetworkId, Rate, Receipt, Signed, Transaction,
+    Action, AddressTag, Claims, Epoch, NetworkId, ProbeChannel, ProbeDisclosure, ProbeStatus, Rate,
+    Receipt, Report, Reports, Signed, Transaction,
 };
 
 use crate::clients::Clients;
-use crate::cluster::{Cluster, RELAY, key};
+use crate::cluster::{Cluster, RELAY, USER, key};
 
 /// Four batches' worth.
 const REPLAYS: u64 = 12;
@@ -60,4 +61,48 @@ fn replays_of_a_relays_old_claims_take_none_of_its_quota() {
 #[test]
 fn claims_forged_in_a_relays_name_take_none_of_its_quota() {
     new_claims_overtake_replays(2);
+}
+
+#[test]
+fn replays_of_a_probers_old_reports_do_not_hold_up_its_late_disclosure() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        for number in 0..4 {
+            cluster.add(number, false);
+        }
+        let network = &cluster.network;
+        let clients = Clients::new(&cluster);
+        let prober = key(USER);
+        let stake = network.params().prober_stake;
+        clients.order(&prober, Action::Prober { stake, link: Rate::mbps(50) }).await;
+        let stake = network.params().relay_stake;
+        let bond = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
+        clients.order(&key(RELAY), bond).await;
+        clients.open_channel().await;
+        simulation.wait(std::time::Duration::from_millis(3 * network.params().epoch_ms)).await;
+
+        let epoch = Epoch(0);
+        let said = |reports, channels| {
+            let reports = Reports { epoch, ticket: None, reports, channels };
+            Transaction::Reports(Signed::new(network.id(), &prober, reports))
+        };
+        let replays = (1..=REPLAYS).map(|bps| {
+            let status = ProbeStatus::Measured;
+            let report = Report { relay: key(RELAY).id(), bps: Rate(bps), status, pull_bps: None };
+            said(vec![report; Transaction::MAX_ITEMS], vec![])
+        });
+        let disclosure = ProbeDisclosure { prober: prober.id(), epoch };
+        let signature = clients.channel_key().sign(network.id(), &disclosure);
+        let channel = ProbeChannel { receipt: clients.receipt(1), signature, delivery: None };
+        let requests = replays.chain([said(vec![], vec![channel])]).map(Request::Submit).collect();
+        let mut replies = cluster.hosts[0].ask_together(requests).await.unwrap();
+
+        let height = |reply: &Reply| match reply {
+            Ok(Response::Proof(proof)) => Some(proof.verify(network).unwrap().1.height),
+            _ => None,
+        };
+        let new = height(&replies.pop().unwrap()).expect("the disclosure was turned away");
+        let replayed: Vec<_> = replies.iter().filter_map(height).collect();
+        assert!(replayed.iter().any(|&replay| new < replay), "{new} after {replayed:?}");
+    });
 }
