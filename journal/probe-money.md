@@ -58,5 +58,4 @@ naming the channel again, so a liar gains nothing.
 ## What is left
 
 - One run with `drop_and_pad` showed a gain of 10 kB, and its record was not kept. A seat that signs a little more after it has named a channel on time would explain it, but we have not shown that.
-- A closed channel is forgotten after `closed_epochs`, and cannot be named after that.
 - A run's last epoch has no later one, so the lab still counts a report lost there as the ring's gain.

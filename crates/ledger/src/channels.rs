@@ -190,11 +190,24 @@ impl Channels {
         ByteCount(taken.into())
     }
 
-    /// Forgets one channel whose time ran out with this epoch, while there is one.
-    pub fn expire(&mut self, earnings: &mut Earnings, settled: Epoch) -> Option<Change> {
+    /// Forgets one channel whose time ran out with this epoch, while there is one. A closed channel stays
+    /// through the last epoch in which it can be disclosed, which `last_call` gives for its relay and expiry.
+    pub fn expire(
+        &mut self,
+        earnings: &mut Earnings,
+        settled: Epoch,
+        last_call: impl Fn(RelayId, Epoch) -> Option<Epoch>,
+    ) -> Option<Change> {
         let channel = self.table.pop_due(settled)?;
-        earnings.remove_channel(channel.relay);
         let change = channel.change();
+        if channel.closed
+            && let Some(last) = last_call(earnings.relay(channel.relay), channel.expires.into())
+            && last > settled
+        {
+            self.table.insert(last.into(), channel);
+            return Some(change);
+        }
+        earnings.remove_channel(channel.relay);
         self.escrow -= change.amount;
         Some(change)
     }

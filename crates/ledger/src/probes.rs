@@ -151,6 +151,13 @@ impl Probes {
         usage.is_some_and(|usage| usage.channels < Self::CHANNELS) && self.left(params, id).0 > 0
     }
 
+    /// The last epoch in which a channel that was opened to a relay in this one can be disclosed, if it
+    /// still can. It cannot if nobody was drawn for the relay.
+    pub fn last_call(&self, relay: RelayId, opened: Epoch) -> Option<Epoch> {
+        let group = self.rounds.get(&opened)?.draw.group_of(relay)?;
+        (!group.committee.is_empty()).then(|| opened.plus(Reports::LATE_EPOCHS))
+    }
+
     /// The newest allowance before this one, of the same prober at the same relay, that has room.
     pub fn earlier(&self, params: &Params, id: AllowanceId) -> Option<AllowanceId> {
         let earlier = self.rounds.range(..id.epoch).rev();

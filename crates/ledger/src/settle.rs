@@ -88,8 +88,9 @@ impl BlockRun<'_> {
     pub fn forget(&mut self, settled: Epoch) {
         const AT_ONCE: usize = 8192;
         for _ in 0..AT_ONCE {
-            let State { channels, earnings, .. } = self.state;
-            let Some(change) = channels.expire(earnings, settled) else { break };
+            let State { channels, earnings, probes, .. } = self.state;
+            let last_call = |relay, expires| probes.last_call(relay, self.params.opening(expires));
+            let Some(change) = channels.expire(earnings, settled, last_call) else { break };
             self.refund(change);
         }
         self.state.burned += self.state.accounts.expire(self.now, settled, AT_ONCE);

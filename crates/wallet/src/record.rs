@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tollgate_protocol::{
     AccountId, AccountTx, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination,
-    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, SecretKey,
+    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, Reports, SecretKey,
 };
 
 use crate::gift::Gift;
@@ -506,9 +506,9 @@ impl WalletRecord {
         let mut closed: Vec<_> =
             closed.map(|channel| (channel.terms.expires, channel.terms.id)).collect();
         closed.sort_unstable();
-        // A prober has still to disclose those that the ledger remembers, however many they are.
+        // A prober may still have to disclose the newest, however many they are.
         let is_old = |(expires, _): &&(Epoch, _)| {
-            params.opening(*expires).plus(params.closed_epochs) < epoch
+            params.opening(*expires).plus(Reports::LATE_EPOCHS) < epoch
         };
         for (_, id) in closed.iter().rev().skip(Self::CLOSED_CHANNELS).filter(is_old) {
             // A deposit's outcome is booked to its account by way of the channel.

@@ -1,6 +1,6 @@
 //! What the ledger should have done, worked out the slow and obvious way from what it was sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_ledger::{Ledger, Settlement};
 use tollgate_protocol::*;
@@ -12,11 +12,14 @@ pub struct Model {
     /// The highest figure that each prober has sent in the epoch that is not settled.
     votes: BTreeMap<(RelayId, ProberId), Rate>,
     last: Option<EpochSummary>,
+    /// Each relay, and the epochs in which it had a committee.
+    probed: BTreeSet<(RelayId, Epoch)>,
 }
 
 pub struct Channel {
     pub state: ChannelState,
-    /// The last epoch after whose settlement it must be gone, and before which it must be there.
+    /// The last epoch after whose settlement it must be gone, and before which it must be there. A closed
+    /// one stays beyond that while it can be disclosed.
     last_epoch: Epoch,
 }
 
@@ -73,7 +76,8 @@ impl Model {
     }
 
     /// Promises 1, 2 and 4 for an epoch's rows, and that it follows the one before.
-    pub fn settle(&mut self, params: &Params, Settlement { summary, payouts, .. }: &Settlement) {
+    pub fn settle(&mut self, params: &Params, settlement: &Settlement) {
+        let Settlement { summary, payouts, measurements, .. } = settlement;
         assert_eq!(summary.epoch, self.epoch());
         if let Some(last) = &self.last {
             assert_eq!((summary.previous, summary.start_ms), (last.root(), last.end_ms));
@@ -107,7 +111,14 @@ impl Model {
             let has_row = payouts.iter().any(|row| row.relay == *id);
             assert!(has_row || (relay.saved, relay.held) == (0, 0), "{id} has no row");
         }
-        self.channels.retain(|_, channel| channel.last_epoch > summary.epoch);
+        let drawn = measurements.iter().filter(|row| !row.committee.is_empty());
+        self.probed.extend(drawn.map(|row| (row.relay, summary.epoch)));
+        self.channels.retain(|_, Channel { state, last_epoch }| {
+            let opened = params.opening(state.terms.expires);
+            let may_be_disclosed = self.probed.contains(&(state.terms.relay, opened))
+                && opened.plus(Reports::LATE_EPOCHS) > summary.epoch;
+            *last_epoch > summary.epoch || state.closed && may_be_disclosed
+        });
         self.votes.clear();
         self.last = Some(summary.clone());
     }
