@@ -7,4 +7,4 @@
 - **Fix.** The restart is recorded when the last hold goes.
 - **Tests.** `a_node_that_is_away_when_its_fault_ends_begins_to_recover_when_it_returns`, of the holds alone.
 - **Cost.** None. A relay that leaves after its restart and before its first answer is still timed to its next answer.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Read only, for either order of a fault and an absence, and for two faults at once. Each records one restart, when the last hold goes.

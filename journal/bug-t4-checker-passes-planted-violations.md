@@ -10,4 +10,5 @@
   `only_its_own_relays_request_excuses_a_channels_going` had let such a channel go after 6 epochs, and now demands the whole window. The lab's `rig` and `live` tests raise no alarm, and nor do `thieves` and `cheats-in-the-dark`, live.
 - **Cost.** The lab verifies each disclosure that it records. A record from before this change cannot be read.
 - **Left out.** The checker takes the certified roster as it is, and replays the draw with the protocol's own code. It does not ask whether whoever disclosed a channel was drawn.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer ran four more histories. Three violations passed ([N28](bug-n28-checker-counts-any-pull.md), [N29](bug-n29-checker-misses-the-newest-epochs.md)), and a lawful partition raised an alarm ([N30](bug-n30-false-alarm-with-honest-relays-down.md)). All are fixed.
+  The rules for promises 1 and 2 were only read. The changed tests are as strict: every planted bug expects the breaches that it did, and the one changed limit is stricter.

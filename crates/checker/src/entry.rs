@@ -82,6 +82,8 @@ pub enum Entry {
     Drawn(Box<DrawProof>),
     /// This channel pays for a probe or an attack, and not for an honest user's traffic.
     NoUser(ChannelId),
+    /// A validator said that this epoch was settled, and was then asked for every epoch's tables.
+    Swept { by: ValidatorId, settled: Epoch },
 }
 
 /// Whose word a read is.

@@ -40,6 +40,7 @@ pub(crate) struct History {
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
     pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
     pub epochs: BTreeMap<Epoch, EpochHistory>,
+    pub swept: BTreeSet<(Epoch, ValidatorId)>,
     pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
     pub malformed: BTreeSet<(ValidatorId, String, String)>,
 }
@@ -175,6 +176,7 @@ impl History {
             Entry::Shown { by, epoch, part, digest } => {
                 self.epoch(epoch).shown.insert((part, by, digest));
             }
+            Entry::Swept { by, settled } => _ = self.swept.insert((settled, by)),
             Entry::Supply { by, issued, parts } => _ = self.supplies.insert((by, issued, parts)),
             Entry::Malformed { by, path, why } => _ = self.malformed.insert((by, path, why)),
             Entry::Released { channel: id, by } => match self.channels.get_mut(&id) {

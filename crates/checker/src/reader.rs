@@ -71,6 +71,7 @@ impl Reader {
                 self.read_tables(validator, epoch).await?;
                 self.read_epoch(validator, epoch).await;
             }
+            self.recorder.record(Entry::Swept { by: validator.id, settled });
         }
         let (channels, accounts) = self.recorder.with_history(|history| {
             let used =

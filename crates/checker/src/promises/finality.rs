@@ -62,6 +62,8 @@ fn check_gaps(history: &History, violations: &mut Violations) {
         settlement.is_some_and(|heard| heard.payouts.is_some() && heard.measurements.is_some())
     };
     let newest = history.epochs.keys().copied().rfind(is_whole).unwrap_or_default();
+    let swept = history.swept.iter().rfind(|(_, by)| history.believes(ReadSource::Validator(*by)));
+    let newest = swept.map_or(newest, |&(settled, _)| settled.max(newest));
     for epoch in (0..newest.0).map(Epoch) {
         if !is_whole(&epoch) {
             let detail = format_args!("no validator could give the tables of epoch {epoch}");

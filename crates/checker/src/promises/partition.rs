@@ -2,14 +2,14 @@
 //!
 //! Users say when a relay cuts them off. That is excused only if the relay cheats or was down, or
 //! the channel was by then spent or expired. In case they say nothing, honest users who paid honest relays
-//! before a partition must also pay them late in it, unless all users or all relays were down throughout.
+//! before a partition must also pay them late in it, unless all users or all such relays were down throughout.
 
 use std::collections::BTreeSet;
 
 use tollgate_protocol::{ChannelId, Timestamp};
 
 use super::Violations;
-use crate::history::History;
+use crate::history::{ChannelHistory, History};
 use crate::{Breach, Span};
 
 /// How long after a relay is back its users may still be giving up on old connections.
@@ -31,8 +31,13 @@ pub(super) fn check(history: &History, violations: &mut Violations) {
         let half = end.saturating_sub(start) / 2;
         let busy = |seconds| busy_seconds.range(seconds).next().is_some();
         let late = Timestamp((end - half) * 1000);
+        let lasts = |span: &Span| span.contains(late) && span.contains(until);
+        let is_down = |channel: &ChannelHistory| {
+            let outages = channel.terms.and_then(|terms| history.outages.get(&terms.relay));
+            outages.is_some_and(|outages| outages.iter().any(lasts))
+        };
         let is_all_down =
-            history.all_down.iter().any(|span| span.contains(late) && span.contains(until));
+            history.all_down.iter().any(lasts) || honest_channels(history).all(is_down);
         let stopped = busy(start.saturating_sub(half)..start) && !busy(end - half..end);
         if half >= 5 && stopped && !is_all_down {
             let detail = format_args!("nothing was carried in the last {half} s of a partition");
@@ -43,15 +48,17 @@ pub(super) fn check(history: &History, violations: &mut Violations) {
 
 /// The seconds in which an honest user signed a receipt for an honest relay.
 fn busy_seconds(history: &History) -> BTreeSet<u64> {
-    let mut seconds = BTreeSet::new();
-    for channel in history.channels.values() {
+    let signings = honest_channels(history).flat_map(|channel| &channel.signings);
+    signings.map(|(at, _)| at.0 / 1000).collect()
+}
+
+/// The channels from honest users to honest relays.
+fn honest_channels(history: &History) -> impl Iterator<Item = &ChannelHistory> {
+    history.channels.values().filter(|channel| {
         let pays_cheat =
             channel.terms.is_some_and(|terms| history.dishonest.contains(&terms.relay.key()));
-        if !(pays_cheat || channel.has_no_user || channel.named) {
-            seconds.extend(channel.signings.iter().map(|(at, _)| at.0 / 1000));
-        }
-    }
-    seconds
+        !(pays_cheat || channel.has_no_user || channel.named)
+    })
 }
 
 fn excused(history: &History, id: ChannelId, at: Timestamp) -> bool {

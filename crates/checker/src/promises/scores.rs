@@ -23,7 +23,7 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
             }
             check_majority(epoch, row, settlement, network.params(), violations);
             let pulls = found.entry(row.relay).or_default();
-            check_pulls(epoch, row, settlement, pulls, network, violations);
+            check_pulls(epoch, row, draw.as_ref(), settlement, pulls, network, violations);
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
@@ -50,10 +50,13 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
     }
 }
 
+fn drawn(row: &Measurement, draw: &Draw) -> Vec<ProberId> {
+    draw.group_of(row.relay).into_iter().flat_map(|group| draw.committee(group)).collect()
+}
+
 fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mut Violations) {
     let relay = row.relay;
-    let group = draw.group_of(relay);
-    let mut drawn = Vec::from_iter(group.into_iter().flat_map(|group| draw.committee(group)));
+    let mut drawn = drawn(row, draw);
     let mut shown = row.committee.clone();
     drawn.sort_unstable();
     shown.sort_unstable();
@@ -116,10 +119,12 @@ fn check_majority(
     }
 }
 
-/// `pulls` is what the relay's long pulls read, newest first, as far as the record goes back.
+/// `pulls` is what the relay's long pulls read, newest first, as far as the record goes back. Each
+/// prober that was drawn adds one at most.
 fn check_pulls(
     epoch: Epoch,
     row: &Measurement,
+    draw: Option<&Draw>,
     record: &EpochHistory,
     pulls: &mut Vec<Rate>,
     network: &Network,
@@ -127,7 +132,9 @@ fn check_pulls(
 ) {
     const KEPT: usize = 5;
     let relay = row.relay;
-    for report in &row.reports {
+    let mut uncounted =
+        BTreeSet::from_iter(draw.map_or(row.committee.clone(), |draw| drawn(row, draw)));
+    for report in row.reports.iter().filter(|report| uncounted.remove(&report.prober)) {
         let Some(pull) = report.pull_bps else { continue };
         let signed = record.reported.get(&(relay, report.prober));
         // A lost host takes its probers' reports with it, so this is of a kind that needs the whole record.
