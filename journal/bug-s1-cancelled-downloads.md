@@ -8,6 +8,8 @@
   up to 1/8 of the first window for each stream that was dropped before its end (`session/src/cancelled.rs`). Bytes that were rejected, or garbled, never count. The relay is unchanged, so a client that takes and runs gains no more.
 - **Tests.** Both `without_the_ledger_cancelled_downloads_…`, and the unit tests of those two files. Run again, 100 kB comes at once after each of 40 cancellations.
   The simulation's `cancels` world bounds what is paid. It passes without the fix too, since its users read what comes and so wear the window less.
+- **A reviewer's verdict on `Metering`,** by reading. It is unchanged for a user who cancels nothing, so no earlier seed is judged more kindly. For one who cancels it is loose: it allows the most for every cancellation, whatever arrived,
+  and with two hops it sums both, so the first hop's 1 MiB could hide an overpaid exit. That only what arrived is signed for is checked by this fix's other tests, and not by the simulation.
 - **Cost.** A user pays up to 128 KiB for each cancelled download, while the window is worn. A relay that sends junk can have as much, since junk and a cancellation look alike. It must really send it,
   and declare a shortage, which makes it the last choice for new connections only for as long as it keeps saying so. Debt from connections that broke is still never paid, since the client cannot count it.
   Unpaid debt counts against the deposit, so a channel ends with up to one credit window carried, unsigned, and still shown as prepaid.

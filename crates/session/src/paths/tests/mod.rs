@@ -532,6 +532,35 @@ fn with_two_hops_a_client_whose_first_hops_are_all_blocked_dials_only_an_exit_th
     assert!(world.channels.iter().all(|channel| channel.is_usable));
 }
 
+/// See `journal/bug-n26-locked-out-beside-prepaid-exits.md`.
+#[test]
+#[should_panic(expected = "she is still locked out")]
+fn with_two_hops_a_client_whose_first_hops_stay_blocked_is_served_within_an_hour() {
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+    world.relays.push(exit(20.0));
+    world.prepay(2);
+    world.relays[0].state = State::Blocked;
+    world.download("news.example", MB);
+    assert!(world.finish(HOUR).is_some(), "she is still locked out");
+    assert_eq!(world.exposed_downloads, 0);
+    for first_hop in world.exposed.iter().filter(|&&relay| relay != 0) {
+        let oldest = world.channels.iter().find(|channel| channel.relay == world::id(*first_hop));
+        assert!(!oldest.unwrap().is_usable, "it must not be shown the channel it had as an exit");
+    }
+}
+
+/// See `journal/bug-n27-last-exit-saw-the-address.md`.
+#[test]
+#[should_panic(expected = "her exit has seen her address")]
+fn with_two_hops_the_only_exit_carries_nothing_once_it_has_been_dialled() {
+    let mut world = busy(Hops::Two, &[exit(20.0); 2], 0);
+    let exit = world.last_exit();
+    world.relays[exit].is_exit = false;
+    world.download("news.example", MB);
+    world.finish(60 * SECOND);
+    assert_eq!(world.exposed_downloads, 0, "her exit has seen her address");
+}
+
 #[test]
 fn with_two_hops_a_newcomer_whose_only_first_hop_cannot_reach_the_ledger_dials_another() {
     let cut_off = Relay { reaches_ledger: false, ..volunteer(20.0) };
