@@ -68,6 +68,8 @@ pub(crate) struct State {
     pub is_checked: bool,
     /// Withdrawals that were sent and may yet run, under their first slot.
     pub unanswered: BTreeMap<KeySlot, Transaction>,
+    /// Channels that the file is known to have had.
+    pub saved_channels: BTreeSet<ChannelId>,
 }
 
 impl State {

@@ -106,6 +106,7 @@ impl Wallet {
                 signs: 1,
                 is_checked: false,
                 unanswered: BTreeMap::new(),
+                saved_channels: Default::default(),
             }),
             account_lock: tokio::sync::Mutex::new(()),
             gift_lock: tokio::sync::Mutex::new(()),
@@ -333,6 +334,17 @@ impl Wallet {
     /// Every channel, spent ones too, oldest first.
     pub fn channels(&self) -> Vec<ChannelRecord> {
         channels_of(&self.core.state.lock().record)
+    }
+
+    /// The same, once the file has them all, so that a kill takes none away that was shown.
+    pub async fn channels_once_saved(&self) -> Vec<ChannelRecord> {
+        let channels = self.channels();
+        let ids = channels.iter().map(|channel| channel.id).collect();
+        let is_saved = self.core.state.lock().saved_channels.is_superset(&ids);
+        if !is_saved && self.core.save().await.is_ok() {
+            self.core.state.lock().saved_channels = ids;
+        }
+        channels
     }
 
     /// Whether there is less than 100 MB left, or less than was spent in the recent epochs.

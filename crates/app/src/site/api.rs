@@ -41,7 +41,10 @@ pub fn routes(site: Arc<Site>) -> Router {
     Router::new()
         .route("/proxy.pac", get(pac))
         .route("/v1/status", get(status))
-        .route("/v1/channels", get(async |Running(client)| Json(client.wallet().channels())))
+        .route(
+            "/v1/channels",
+            get(async |Running(client)| Json(client.wallet().channels_once_saved().await)),
+        )
         .with_state(site)
         .merge(tollgate_web::common_routes(registry, health))
 }

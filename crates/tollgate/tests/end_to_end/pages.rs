@@ -69,7 +69,10 @@ fn every_page_agrees_with_the_ledger() {
                 .filter(|page| page.0.contains_key(&format!("amount:{last}")))
         });
         let own = |row: &&Value| row["relay"] == relay.id;
-        assert_eq!(page.one("earned"), total(rows.iter().filter(own), "amount"));
+        // The page may have later epochs than `last` by now, and held pay can come in one of those.
+        let shown = page.0.keys().filter_map(|name| name.strip_prefix("amount:")?.parse().ok());
+        let later: Vec<_> = (last + 1..=shown.max().unwrap()).flat_map(payouts).collect();
+        assert_eq!(page.one("earned"), total(rows.iter().chain(&later).filter(own), "amount"));
         for name in COLUMNS {
             let due = total(payouts(last).iter().filter(own), name);
             assert_eq!(page.one(&format!("{name}:{last}")), due, "{name}");

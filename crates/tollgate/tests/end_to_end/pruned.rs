@@ -21,6 +21,9 @@ fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
         tollgate_config::save(file, &settings).unwrap();
         net.restart(&validator);
     }
+    for validator in net.all("validator") {
+        validator.read("/v1/supply");
+    }
     net.settle(1);
     let network = net.path("network.toml");
     let verdict = wait("the rows to be pruned", || {

@@ -187,8 +187,10 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     };
     net.stop(&survivors[0], Signal::KILL);
     let behind = export(&survivors[0], "first.bin");
-    let goal = behind["height"].as_u64().unwrap() + 5;
-    wait("more blocks", || (height(&survivors[1]) > Some(goal)).then_some(()));
+    // The first misses a whole epoch, whose certificate no quorum will sign again.
+    let missed = behind["settled_epoch"].as_u64().map_or(0, |epoch| epoch + 1);
+    let has_file = |node: &Node, epoch: u64| node.data.join(format!("epochs/{epoch}")).exists();
+    wait("another epoch", || has_file(&survivors[1], missed).then_some(()));
     validators[1..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
     let ahead = export(&survivors[1], "first.bin");
 
@@ -222,6 +224,9 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
         first >= ahead["height"].as_u64() && first == height(&survivors[1])
     };
     wait("equal heights", || is_level().then_some(()));
+    let last = ahead["settled_epoch"].as_u64().unwrap() + 1;
+    let is_alike = |epoch| has_file(&survivors[0], epoch) == has_file(&survivors[1], epoch);
+    wait("the same epochs", || (0..=last).all(is_alike).then_some(()));
     survivors.iter().for_each(|survivor| net.stop(survivor, Signal::TERM));
     let digest = |survivor| export(survivor, "second.bin")["digest"].take();
     assert_eq!(digest(&survivors[0]), digest(&survivors[1]));

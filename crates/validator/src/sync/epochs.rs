@@ -36,6 +36,8 @@ const FETCH_WITHIN: Duration = Duration::from_secs(2);
 const RARE_ROWS_WITHIN: Duration = Duration::from_secs(60);
 /// One that had such a turn, and did not send them, gets no other for this long.
 const SLOW_FOR: Duration = Duration::from_secs(600);
+/// After this, peers are asked for an epoch's certificate as well as for their signatures.
+const CERTIFIED_WITHIN: Duration = Duration::from_secs(10);
 const REPAIR_RETRY: Duration = Duration::from_millis(300);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
@@ -127,7 +129,11 @@ impl Archive {
                     assert_eq!(*stored.unverified(), summary, "a settled epoch changed");
                     stored
                 }
-                None => context.engine.sign(summary).await,
+                None => tokio::select! {
+                    biased;
+                    signed = context.engine.sign(summary.clone()) => signed,
+                    fetched = this.fetch_certificate(&summary) => fetched,
+                },
             };
             // Relays need not wait for the file: until it is written, the log is kept.
             let settled = Arc::new(Settled { summary, payouts, probes, draw });
@@ -320,6 +326,25 @@ impl Archive {
             state.fetched_bytes =
                 if state.missing.is_empty() { 0 } else { state.fetched_bytes + bytes };
         });
+    }
+
+    /// Peers that certified an epoch while this validator was away may no longer be a quorum, and
+    /// then only their files have its certificate.
+    async fn fetch_certificate(&self, summary: &EpochSummary) -> Certified<EpochSummary> {
+        let epoch = summary.epoch;
+        loop {
+            self.context.host.sleep(CERTIFIED_WITHIN).await;
+            for attempt in self.peers.attempts(FETCH_WITHIN) {
+                let Some(file) = self.fetch(attempt, epoch, false).await else { continue };
+                let network = self.context.network.clone();
+                let read = move || Settled::summary_of(&network, epoch, &file);
+                if let Some(fetched) = self.context.host.compute(read).await
+                    && fetched.unverified() == summary
+                {
+                    return fetched;
+                }
+            }
+        }
     }
 
     /// An epoch's file, checked: with all of its rows, or pruned.

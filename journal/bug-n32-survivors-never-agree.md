@@ -1,0 +1,10 @@
+# N32: A validator that missed an epoch cannot get its certificate without a quorum
+
+**Fixed.**
+
+- **How it showed.** Two survivors at the same height exported different handovers. With [K14's fix](bug-k14-restart-trusts-one-file.md) they could then never have restarted the network together.
+- **Cause.** A validator that executed an epoch late asked only for signatures, and no quorum was left to give them. So its handover had the epoch as uncertified, and the other's did not.
+- **Fix.** After 10 s it also asks its peers' files for the certificate.
+- **Tests.** `a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_blocks` showed it by chance. Its first survivor now always misses an epoch.
+- **Cost.** None.
+- **Tries at breaking it.** None yet.
