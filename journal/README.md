@@ -137,7 +137,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 
 | Entry | The bug | State |
 | --- | --- | --- |
-| [W21](bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | Fixed |
+| [W21](bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | **Partly fixed** |
 | [W1](bug-w1-gift-of-a-whole-account.md) | A gift of a whole account cannot be taken, and locks the wallet that tries | Fixed |
 | [W3](bug-w3-hidden-notes.md) | One lying validator makes a restore succeed without the wallet's notes | Fixed |
 | [W4](bug-w4-list-pays-twice.md) | `send-list`, interrupted and resumed as it advises, pays a line twice | Fixed |
@@ -152,20 +152,20 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [W17](bug-w17-gift-without-its-link.md) | A gift whose answer is lost is paid for, and its link never shown | Fixed |
 | [W18](bug-w18-backup-to-a-full-disk.md) | `wallet backup` exits with 0 when it could not write the phrase | Fixed |
 | [K21](bug-k21-stranded-deposit.md) | A lost copy's deposit stays in an account that the survivor has finished with | Fixed |
-| [P11](bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | Fixed |
+| [P11](bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | **Partly fixed** |
 | [C3](bug-c3-empty-wallet-with-credit.md) | A client with credit goes on saying "empty wallet" | Fixed |
 | [C4](bug-c4-status-of-another-relay.md) | `relay status` shows another relay's state and account | Fixed |
 | [W20](bug-w20-key-in-the-way.md) | A key whose gift got no answer blocks restoring a phrase on the page | Fixed |
 | [K15b](bug-k15b-empty-directory.md) | An honest, empty directory is reported as forgery | Fixed |
 | [K1](bug-k1-probe-money.md) | Any relay can keep the money of every probe, and its score | Fixed |
-| [L1](bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | Fixed |
+| [L1](bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | **Partly fixed** |
 | [R9](bug-r9-spent-channels-served-again.md) | After a long halt, spent channels are served again for nothing | Fixed |
 | [L6](bug-l6-late-routine-pull.md) | A routine pull that is disclosed late is not refunded | Fixed |
 | [P9](bug-p9-prober-loses-its-disk.md) | A relay is paid for probes when their prober loses its disk | Fixed |
 | [O2](bug-o2-probe-channel-opens-late.md) | A probe's channel that opens late loses its fee, and is locked for two days | Fixed |
 | [R13](bug-r13-receipt-on-disk-never-claimed.md) | A receipt that is on disk is never claimed | Fixed |
 | [L9](bug-l9-debt-behind-held-pay.md) | A relay that always has pay held never repays a late probe | Fixed |
-| [L7](bug-l7-neighbours-take-turns.md) | A neighbour cuts an honest score to a third, for as long as it likes | Fixed |
+| [L7](bug-l7-neighbours-take-turns.md) | A neighbour cuts an honest score to a third, for as long as it likes | **Partly fixed** |
 | [L3](bug-l3-borrowed-prefixes.md) | One address is dealt users as ten prefixes, with borrowed certificates | Fixed |
 | [L8](bug-l8-strangers-order-pulls.md) | A stranger spends any prefix's budget of pulls | Fixed |
 | [L5](bug-l5-verify-passes-false-books.md) | `tollgate verify` passes books that rob or overpay a relay | Fixed |
@@ -186,7 +186,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [K11](bug-k11-approvals-never-expire.md) | Approvals never expire, so waiting nominees can become a third | Fixed |
 | [K14](bug-k14-restart-trusts-one-file.md) | A restart of the network trusts one survivor's file | Fixed |
 | [K17](bug-k17-snapshot-overtaken.md) | A wiped validator may never finish a large snapshot | Fixed |
-| [K12](bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | Fixed |
+| [K12](bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | **Partly fixed** |
 | [V7](bug-v7-slow-backfill.md) | A slow liar stalls the backfill of old epochs | Fixed |
 | [O3](bug-o3-copies-are-charged.md) | Each copy of a good payment is charged | Fixed |
 | [V8](bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
@@ -213,14 +213,14 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [R2](bug-r2-files-run-out.md) | A client makes a relay exit, by using up its files | Fixed |
 | [R3](bug-r3-next-hop-fills-memory.md) | A next hop behind NAT fills its first hop's memory | Fixed |
 | [R8](bug-r8-relay-fills-client-memory.md) | A relay fills its client's or prober's memory | Fixed |
-| [W9](bug-w9-page-key.md) | Another user of the machine can get the seed phrase | Fixed |
+| [W9](bug-w9-page-key.md) | Another user of the machine can get the seed phrase | **Partly fixed** |
 | [W8](bug-w8-commands-dial-exits.md) | With two hops, wallet commands show the user's address to her exits | Fixed |
 | [R7](bug-r7-next-hop-reaches-home.md) | A next hop reaches the relay's own machine, its LAN and third parties | **Partly fixed** |
 | [K10](bug-k10-rendezvous-as-exit.md) | A two-hop exit can be the rendezvous that saw the user's address | Fixed |
 | [P8](bug-p8-forgotten-dials.md) | A two-hop client that lost its `data` exits through relays that saw its address | **Partly fixed** |
 | [C1](bug-c1-call-holds-a-socket.md) | A caller holds a hidden relay's socket for 49 s | Fixed |
-| [K15](bug-k15-one-validator-deals.md) | One lying validator deals a newcomer only its friend | Fixed |
-| [K16](bug-k16-old-keys-and-lists.md) | After a start, old gateway keys and old lists of validators are believed | Fixed |
+| [K15](bug-k15-one-validator-deals.md) | One lying validator deals a newcomer only its friend | **Partly fixed** |
+| [K16](bug-k16-old-keys-and-lists.md) | After a start, old gateway keys and old lists of validators are believed | **Partly fixed** |
 | [R11](bug-r11-stranger-exceeds-the-limit.md) | A stranger pushes a relay over its speed limit, outside its quota | Fixed |
 | [C5](bug-c5-forged-check-reflected.md) | One forged datagram is reflected 47-fold | Fixed |
 | [R12](bug-r12-via-leads-home.md) | A descriptor's `via` leads callers into their own networks | Fixed |
@@ -236,6 +236,25 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N3](bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | **Open** |
 | [N4](bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Open** |
 | [N5](bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
+| [N6](bug-n6-marker-charged-away.md) | A poor wallet's marker is charged away, or never placed | Fixed |
+| [N7](bug-n7-lost-order-hides-a-copy.md) | A wallet takes another copy's order for its own lost one | Fixed |
+| [N8](bug-n8-equal-lines.md) | `send-list` names equal lines as sent when only one was | Fixed |
+| [N9](bug-n9-closed-probe-forgotten.md) | A relay that closes a probe's channel halves the time to disclose it | Fixed |
+| [N10](bug-n10-empty-batches.md) | A liar's empty batches take every entry of every block | Fixed |
+| [N11](bug-n11-flood-test-hangs.md) | A flood's test now and then stops its own validator | Fixed |
+| [N12](bug-n12-slow-reader-loses-a-whole-answer.md) | The HTTP proxy resets a whole answer that its application reads slowly | Fixed |
+| [N13](bug-n13-junk-on-denied-streams.md) | A relay is paid for junk on streams that it denies | Fixed |
+| [N21](bug-n21-probe-of-a-first-hop.md) | A probe of a prober's own first hop is never disclosed late | **Partly fixed** |
+| [N23](bug-n23-replays-hold-up-a-disclosure.md) | Replays of a prober's old reports hold up its late disclosures | Fixed |
+| [N25](bug-n25-flood-holds-up-newcomers.md) | A flood from 3 addresses holds up a slow relay's newcomers and probers | Fixed |
+| [N26](bug-n26-locked-out-beside-prepaid-exits.md) | A two-hop user who can reach only her prepaid exits is locked out for good | **Open** |
+| [N27](bug-n27-last-exit-saw-the-address.md) | When every exit has been dialled, one is used that has seen the user's address | **Open** |
+| [N28](bug-n28-checker-counts-any-pull.md) | The lab's checker counts a stranger's long pull, and one pull twice | Fixed |
+| [N29](bug-n29-checker-misses-the-newest-epochs.md) | The lab's checker misses the loss of the newest epochs | Fixed |
+| [N30](bug-n30-false-alarm-with-honest-relays-down.md) | A false alarm when only cheats are up in a partition | Fixed |
+| [N31](bug-n31-receipt-shown-twice.md) | A statement counts a receipt twice while its acknowledgement is lost or late | **Open** |
+| [N32](bug-n32-survivors-never-agree.md) | A validator that missed an epoch cannot get its certificate without a quorum | Fixed |
+| [N33](bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
 
 ## Old words
 
