@@ -9,3 +9,4 @@
 - **Cost.** A rule changed. An honest nominee may have to be approved twice.
 - **Tries at breaking it.** A reviewer broke the first fix, which looked only at the `f` of members and all nominees together. With a third nominee that never started, two still joined as two of six. That was run, and is fixed.
   A quorum that approves more than it can bear if some never start is not stopped.
+  The second fix was only read. It checks every size that the committee could reach, at each departure, so several small departures cannot add up unseen. Nothing was found.

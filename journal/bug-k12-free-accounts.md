@@ -17,3 +17,4 @@
   help, since a new account costs the same two transactions. The best lead, not tried, is a free time in proportion to the balance; it would charge a wallet's
   small accounts within hours. Of the changed tests, the one with 64 MiB notes is as strict. The other's count could hide as many accounts as were forgotten
   meanwhile, so it now counts the holders' own, and their deposits must succeed.
+  Another reviewer read that change, and finds it stricter.

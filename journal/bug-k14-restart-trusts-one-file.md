@@ -10,3 +10,4 @@
 - **Cost.** Survivors at different heights must run together and export again. A key that exported for an earlier restart, and has no disk now, must have that note deleted.
 - **Tries at breaking it.** A reviewer broke the first fix, which checked only a handover that said it was of the exported network. One with a made-up genesis, which can name the real one as its predecessor and so keep its id, went unchecked.
   A handover with a changed genesis was run, and is now refused. A survivor that founds without having exported is still not checked.
+  The second fix was only read: the digest covers the whole handover, its genesis too, and nothing was found. The test, as changed for that and for [N32](bug-n32-survivors-never-agree.md), keeps every assertion and adds one.

@@ -9,3 +9,5 @@
 - **Cost.** A new node whose file is nearly all out of date, and has no seeds, uses its one validator for up to 3 epochs. A client still cannot know of epochs that passed while it was off.
 - **Tries at breaking it.** A reviewer ran a liar whose old list wins after 3 silent polls. That should cost only time, since a node with no news asks its file's validators again, but by giving out old lists one by one the liar kept it from ever asking.
   A newer list now counts as news only if f + 1 answered (`a_liar_that_gives_out_old_lists_one_by_one_*`), so a node that hears from fewer asks its seeds at each poll. A client that had lost its list of relays still sealed to an old key, which is what is left. The best lead is to bound the epoch by the device's clock.
+  The second fix was only read. The f + 1 answers need not carry the newer list, so f former validators that still answer with a stale one would let the liar go on until its old lists run out. That was not run.
+  The first case's body, now shared with the expected failure, is as strict: it waits the same 15 s, and stops early only once it has failed.

@@ -8,4 +8,4 @@
   The sizes come from a browser's hello, and rustls cannot finish that handshake, so nothing proves who answered it. Those of the finished one differ, by compression and stapling. The best idea is to decrypt the first flight by hand.
 - **Tests.** `someone_on_the_path_who_has_the_contact_cannot_turn_padding_off` passes. New: `an_impostor_can_neither_be_the_site_nor_weaken_its_key_exchange`, `off_a_test_network_a_site_that_signs_its_own_certificate_is_no_cover`, and, expected to fail, `an_impostor_that_answers_only_the_first_connection…`. Two tests with a self-signed site now set `allow_private`.
 - **Cost.** The handshake changes, by 13 bytes inside the flight. A cover site with a self-signed certificate, or without its intermediates, is refused.
-- **Tries at breaking it.** None yet. The two changed tests were read: they keep their assertions, and a new one covers the setting that they left.
+- **Tries at breaking it.** By reading only: a client refuses a chain with no scheme or another one, and an operator's own server at `cover_address` must have the site's certificate too. Nothing new was found. The two changed tests were read: they keep their assertions, and a new one covers the setting that they left.

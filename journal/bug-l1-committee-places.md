@@ -14,3 +14,4 @@
 - **Tries at breaking it.** A reviewer read the draw and the score. The draw depends only on the roster and the beacon, and a score is at most both majorities, so promise 4 holds. The test that replaced the old one is as strict where stakes are equal, and the checker and `verify` ask more than before.
   A ring of 5 least bonds was then run for 200 epochs against five honest probers, with the worse of two lies. The mean score was 96% of the truth with honest bonds of 10 each, 97% with 21, 21, 1, 1, 1, 84% with 15, 15, 13, 1, 1, and 54% with 41, 1, 1, 1, 1, where pay burned.
   There the ring is half of most committees by number. Withholding in place of halving gives no more cap. The only lead is to count a majority by places alone, which changes what promise 4 means.
+  The ring's test, whose body is now shared with the expected failure, was read again: it has the same bonds, lie, traffic, 12 epochs and assertions.

@@ -8,4 +8,4 @@
 - **Fix.** In its origin's turn and share, a batch counts for at least 16 KiB, which is one entry's part of a block. So entries run out no sooner than bytes do.
 - **Tests.** `a_liar_that_fills_each_block_with_empty_batches_crowds_out_no_receipt`, and `a_blocks_worth_of_tiny_batches_crowds_out_no_large_one` in `pool.rs`.
 - **Cost.** After failed proposals a leader takes fewer of a peer's small batches: 8 more with each proposal that succeeds. Which blocks are valid is unchanged.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. Before an honest batch's turn, each liar gets at most one entry for each 16 KiB of it, so tiny batches now do no more than full ones. Nothing was found.

@@ -8,4 +8,4 @@
 - **Fix.** Its requests are polled for 5 s, which is half of their timeout. `claims_get_a_worker_before_a_crowd_of_forged_passes_does` had the same flaw, and gets the same. No assertion, limit or workload changed.
 - **Tests.** It passed 50 runs of 50 at the same load.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer read both changed tests. They are as strict: the floods and bounds are the same, and polling only lets more forgeries reach the queue. A request that is still waiting for the lock when the 5 s end could hang one as before, but blocks would have to take that long.

@@ -7,4 +7,4 @@
 - **Fix.** A prober remembers which channels it opened for probes in this run. For the rest, not tried yet. Disclosing every channel to a first hop would take back pay that the hop has earned. The best lead is to derive hops' channels from keys of their own, which would outlast a lost disk too.
 - **Tests.** `a_prober_that_was_cut_off_discloses_a_probe_of_its_own_first_hop` failed before, and passes. `a_prober_that_restarts_discloses_a_probe_of_its_own_first_hop` is expected to fail.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. Both of a probe's channels are noted, and the one that pays a first hop is not, so no hop loses pay that it earned. Nothing new was found.

@@ -7,4 +7,4 @@
 - **Fix.** Reports are new if they name one of the last 12 settled epochs, and a channel that the ledger has and nobody has disclosed.
 - **Tests.** `replays_of_a_probers_old_reports_do_not_hold_up_its_late_disclosure` failed before, and passes.
 - **Cost.** A lookup or two for each channel of a late disclosure. One that the ledger could not take, for want of an allowance, counts as new for 12 epochs, and its replays share the prober's quota.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. The 12 epochs end with the allowance's, and a disclosure that the ledger takes makes its own replays stale. Nothing was found beyond what is said under the cost.

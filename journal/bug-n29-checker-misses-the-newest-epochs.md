@@ -7,4 +7,4 @@
 - **Fix.** The last sweep records which epoch each validator called settled. Every epoch before the highest that an honest one named must be on record.
 - **Tests.** `the_loss_of_every_epoch_after_the_first_is_noticed`, which failed before.
 - **Cost.** One more kind of entry in the record. The very last settled epoch may still be unread.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. A liar's word raises no alarm. Validators that all call too old an epoch settled, or give no status at the sweep, are not caught by this rule.

@@ -7,4 +7,4 @@
 - **Fix.** Silence is also excused if every honest relay at which an honest user has a channel was down for the whole of that time.
 - **Tests.** `users_whose_honest_relays_are_all_down_may_be_served_by_a_cheat_alone`, which failed before, and for the other side `an_honest_relay_that_comes_back_in_a_partition_must_serve`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. It cannot excuse silence for want of any honest channel, since one must have been busy before. It looks at the channels of the whole run, so one that is opened at a running relay after the partition would still bring the false alarm.

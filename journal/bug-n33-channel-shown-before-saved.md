@@ -7,4 +7,4 @@
 - **Fix.** The list is given only once the file has every channel in it.
 - **Tests.** `a_killed_client_keeps_its_wallet_and_moves_on_from_a_killed_relay`, unchanged. No test forces the order.
 - **Cost.** The first read after a new channel waits for a sync.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. The list is taken before the save, so the file has all of it. If the save fails, as on a full disk, the list is still given.

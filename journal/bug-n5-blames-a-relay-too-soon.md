@@ -7,4 +7,4 @@
 - **Fix.** No such trouble is reported until a dial has ended.
 - **Tests.** `a_client_does_not_call_its_relay_unreachable_while_its_first_dial_is_under_way`, which holds the dial back.
 - **Cost.** A client that starts offline names its trouble only when its first dial has failed.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. It is silent only while there is a hop and no session has yet failed, so a client that knows no relay, or whose dial fails, still names its trouble. Nothing was found.

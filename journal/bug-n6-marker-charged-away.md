@@ -9,4 +9,4 @@
 - **Tests.** `a_marker_outlasts_the_fee_for_a_small_account`, `a_busy_wallet_with_only_large_notes_breaks_one_for_its_marker`.
 - **Cost.** A busy wallet with under 512 MiB free has at least 4 MiB set aside, and pays 1 MiB of it, which its balance shows only once the marker comes back.
   One that never has 4 MiB free places no marker.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. The fee is charged once, so it cannot empty a marker, and a failure to get the note does not stop the rest of the wallet's upkeep. Nothing was found.

@@ -7,4 +7,4 @@
 - **Fix.** A nonce is its own once the ledger has certified its order.
 - **Tests.** `a_wallet_whose_order_was_lost_does_not_take_a_copys_order_for_it`.
 - **Cost.** Two needless queries when an order's answer is lost, or a read overtakes it.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** By reading only. A refused order is an error, and so claims no nonce. A lost or overtaken answer errs towards a search. Nothing was found.

@@ -12,3 +12,4 @@
 - **Tests.** `without_the_ledger_a_relay_behind_nat_serves_again_after_a_restart`, `…goes_back_to_a_rendezvous_that_was_silent`, `with_no_quorum_a_relay_announces_its_new_port`. For the serial, `with_no_quorum_a_relay_that_has_lost_its_disk_outranks_its_last_descriptor` and `a_killed_relay_outranks_a_descriptor…`. Expected to fail: `a_relay_that_has_lost_its_disk_outranks_a_descriptor_that_is_newer_than_the_halted_ledger`, and `with_no_quorum_a_relay_announces_an_address_in_a_prefix_that_was_never_certified`. No test restores a mapped port.
 - **Cost.** Two new files, one of them written at each announcement. While the log is slow, each try at registering makes three more requests.
 - **Tries at breaking it.** Run with real processes, a killed relay on a new port got no page in 90 s. That was the serial, which the tests' directory ignored. With the fix above a page came in 15 s, and in 3 s for a restart behind NAT. Restoring a mapped port was only read.
+  `data/serial` was only read. A serial is saved before it is announced, the directory sets no upper bound that it could pass, and a damaged file is as a lost one. Nothing new was found.

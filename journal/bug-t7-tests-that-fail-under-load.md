@@ -20,3 +20,4 @@
 - **Cost.** None.
 - **Tries at breaking it.** A reviewer read each replacement beside its original. The three flood tests are as strict or stricter, since they name each forgery where the originals counted. The rest keep their bounds, and count
   their waits in blocks or epochs. One replacement hung in 2 runs of 24: [N11](bug-n11-flood-test-hangs.md), fixed.
+  `every_page_agrees_with_the_ledger` was read after its change, and is as strict. It still requires the exact sum of the ledger's rows, now through the newest epoch that the page itself shows.

@@ -9,3 +9,4 @@
 - **Cost.** On a restarted network a phrase needs the network file. A network file, and the invitation for which a new key is made, are still trusted with that key's credit: nothing else can vouch for a restart.
 - **Tries at breaking it.** A reviewer ran two. A phrase that was put into a folder which a false invitation had set up followed the saved genesis unchecked; that genesis now passes the same check (`a_phrase_does_not_follow_the_false_invitation_*`).
   A new key that had joined by a false invitation took a real gift, which is what is left. A gift names no network, so there is nothing to refuse it by. The best lead is to ask for the network file for every restarted network, even for a new key.
+  The second fix was only read. A saved genesis with predecessors passes the same check as an invitation's, and nothing new was found.

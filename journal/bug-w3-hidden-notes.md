@@ -18,3 +18,4 @@
 - **Tries at breaking it.** Read only: `Issued` at a generation's boundary, with flushed nullifiers, and against the mint's own lookup. No fault was found. The
   snoop in `blindness.rs` is as strict as before. The liar's test was not: its liar failed at the query, or by a short list, so mispricing went unchecked. It
   now also has one that only misprices and one that only withholds, and passes.
+  Another reviewer read that change, and finds it stricter: the old liar is kept, under the same assertions.
