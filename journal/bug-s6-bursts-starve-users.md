@@ -12,4 +12,5 @@
   and the control `users_who_stage_loss_do_not_get_a_probe_held`. In 12 draws of `pull` the longest stall is 6 to 13 s, where none was under 23.
 - **Cost.** That 1.5 Mbps link scores 1.20 where it scored 1.32 by starving its users. Busy kernel links of 5, 20 and 50 Mbps score as before, 0.95 of what they carry.
   A prober whose own path loses over 4% can be held by loss that users stage. A probe that goes through a first hop loses its burst at that hop after 16 receipts.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A reviewer ran 8 draws of `pull` twice, with other changes to the scheduler that drew them anew. The longest stalls were 6 to 10 s, and the scores 1.18 to 1.23.
+  Holding sockets during bursts changed no stall in 16 draws of `crowded-hop`, so no false burst keeps that hold off. No hostile prober was tried, and no pull of a kernel link.
