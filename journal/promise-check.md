@@ -235,3 +235,30 @@ Not judged again: the simulation's excuses and its model, the full form's gentle
 
 Seeds 27101 and 27102, with 113 and 108 faults and over 10,000 transfers each, both failed, and only for known bugs: W4, W5, W15, K4, S5 and P8 to P11 between them.
 Both also raised one false alarm. Keys and phrases found about 119,000 units more than the ledger had. That is, to the unit, the change under 64 KiB of two channels that closed between the two readings, which goes to the fees.
+
+## Three seeds after the fixes
+
+A reviewer who wrote none of the code ran the outside check, unchanged, on 9db95d9. The seeds were chosen beforehand, and each ran once, on 32 cores at a load of 85 to 340.
+
+**No money was lost, doubled or made. All three seeds failed: for three new bugs, and for three kinds of false alarm.** Each caught all 37 faults that it planted in its own record.
+
+| Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
+| --- | ---: | ---: | --- | --- |
+| 27201 | 119 | 11,263, 2,073 | `STALE`: a balance too low for 2 s ([N35](bug-n35-balance-between-readings.md)) | `MONEY` |
+| 27202 | 112 | 10,704, 1,971 | None | `MONEY`, `DIED`, `P5` |
+| 27203 | 116 | 11,526, 2,008 | `SHOWN`: receipts shown twice ([N31](bug-n31-receipt-shown-twice.md)). `WAIT`: 105 s on starved validators ([N34](bug-n34-starved-validators.md)). | `DIED` |
+
+- **`MONEY`** is the alarm of the section above, which we judged again. The 119,918 and 118,900 units are exactly the two-hop wallets' change under 64 KiB, as they were in both earlier records. In 27203 those channels were still open, and there was no alarm.
+- **`DIED`.** A relay with a full disk drained, and exited with status 1 and that error, [as it should](../docs/relay.md#from-receipts-to-pay). The check stops excusing that 1.5 s after it frees the disk, and the drain alone may take 2 s.
+  One of the two could not reach the ledger either. It advised starting again to claim its receipts, though it could not write the newest.
+- **`P5`** joins two events. A download in the long halt used its exit's channel to the last byte. 45 s before it began, the client had given back a channel at another relay, which had a successor and was two certified epochs from its expiry.
+  The check counts from the last settled epoch, which is one earlier. Still, that download began on a path with 0.6 MB left, beside two with 66 MB each, and it timed out. The next was served.
+
+The seven short checks passed: the main job, validators' crashes, one download while three first hops die, cautious exits, a staker who never runs, UDP and pages. So did ten directed experiments; the one on crowded relays was not run.
+
+Two passes show less than they seem to:
+
+- The experiment on a two-hop client's lost folder passed only because the client warned. It exited through its former first hop, which is [N27](bug-n27-last-exit-saw-the-address.md). The check excused the same in 27202 and 27203.
+- The check skips a status that answers 503, as a client's now does until its wallet has caught up. So its rules for stalls do not see a client that starts during an outage.
+
+Code has changed since 9db95d9, and these runs say nothing of that.
