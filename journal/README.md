@@ -176,7 +176,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [V1](bug-v1-private-batches.md) | One validator of four stops all receipts and settlement | Fixed |
 | [V2](bug-v2-echoed-batches.md) | One validator makes the honest ones drop their answers | Fixed |
 | [V3](bug-v3-batches-kept-for-ever.md) | A lying leader fills every honest disk, for ever | Fixed |
-| [O1](bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | Fixed |
+| [O1](bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | **Partly fixed** |
 | [T1](bug-t1-reads-never-recover.md) | After a short pause, a validator that is read steadily goes on answering 503 | Fixed |
 | [V4](bug-v4-dripped-blocks.md) | A liar that drips old blocks keeps a returning validator out | Fixed |
 | [V6](bug-v6-repeated-batch.md) | A leader has one small batch executed without end | Fixed |

@@ -87,6 +87,8 @@ pub struct PendingClaims {
     answer_due: Option<Timestamp>,
     /// Whether that time has passed, or a batch has failed, since the last answer.
     is_held_up: bool,
+    /// Batches that have not been answered.
+    in_flight: usize,
 }
 
 #[derive(Debug)]
@@ -130,6 +132,7 @@ impl PendingClaims {
             swept: Timestamp(0),
             answer_due: None,
             is_held_up: false,
+            in_flight: 0,
         }
     }
 
@@ -170,6 +173,14 @@ impl PendingClaims {
         self.sweep(Sweep::All, self.swept);
     }
 
+    /// The last answer was slow, so a grace may be waiting for what has come since. That is sent only
+    /// when nothing else is on its way. If each slow answer brought a new batch, no backlog would shrink.
+    pub fn handle_slow_answer(&mut self) {
+        if self.in_flight == 0 {
+            self.flush();
+        }
+    }
+
     /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
     /// [`Self::handle_failure`].
     pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {
@@ -192,7 +203,9 @@ impl PendingClaims {
             entry.is_due = false;
             entry.sent = receipt.map(|receipt| receipt.total);
         }
-        (!claims.receipts.is_empty() || !claims.close.is_empty()).then_some(claims)
+        let is_wanted = !claims.receipts.is_empty() || !claims.close.is_empty();
+        self.in_flight += usize::from(is_wanted);
+        is_wanted.then_some(claims)
     }
 
     /// When the next sweep is, if the newest checkpoint is recent enough to tell.
@@ -202,6 +215,7 @@ impl PendingClaims {
 
     /// A quorum certified that these claims are saved, except at the `refused` places.
     pub fn handle_saved(&mut self, claims: &Claims, refused: &[(u16, Refusal)]) -> Acknowledged {
+        self.in_flight = self.in_flight.saturating_sub(1);
         let mut outcome = Acknowledged::default();
         for (place, receipt) in claims.receipts.iter().enumerate() {
             let Some(entry) = self.entries.get_mut(&receipt.channel) else { continue };
@@ -249,6 +263,7 @@ impl PendingClaims {
 
     /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
     pub fn handle_failure(&mut self, claims: &Claims) {
+        self.in_flight = self.in_flight.saturating_sub(1);
         self.is_held_up = true;
         let receipts =
             claims.receipts.iter().map(|receipt| (&receipt.channel, Some(receipt.total)));
@@ -466,6 +481,38 @@ mod tests {
             book.poll_claims(later).is_some_and(|claims| claims.receipts == [receipt(2, 7)])
         };
         assert!(!follows(500, false) && follows(500, true) && follows(EPOCH_MS / 20, false));
+    }
+
+    #[test]
+    fn slow_answers_to_many_batches_bring_one_new_batch_and_not_one_each() {
+        let mut book = book(1);
+        let mut total = 0;
+        let mut use_and_poll = |book: &mut PendingClaims, act: fn(&mut PendingClaims)| {
+            total += 1;
+            book.handle_receipt(receipt(1, total), ByteCount(1), at(0));
+            act(book);
+            book.poll_claims(at(0))
+        };
+        let sent = [(); 3].map(|()| use_and_poll(&mut book, PendingClaims::flush).unwrap());
+        let brings_another = sent.map(|claims| {
+            book.handle_saved(&claims, &[]);
+            use_and_poll(&mut book, PendingClaims::handle_slow_answer).is_some()
+        });
+        assert_eq!(brings_another, [false, false, true]);
+    }
+
+    // An open bug: journal/bug-o1-retries-keep-validators-overloaded.md.
+    #[test]
+    #[should_panic(expected = "batches for one channel wait at the validators")]
+    fn a_stall_leaves_no_pile_of_batches_for_the_validators_to_work_through() {
+        let mut book = book(1);
+        let much = PendingClaims::MUCH_AT_STAKE;
+        let mut unanswered = 0;
+        for second in 1..=EPOCH_MS / 1000 {
+            book.handle_receipt(receipt(1, second * much.0), much, at(1000 * second));
+            unanswered += usize::from(book.poll_claims(at(1000 * second)).is_some());
+        }
+        assert!(unanswered <= 2, "{unanswered} batches for one channel wait at the validators");
     }
 
     #[test]
