@@ -258,6 +258,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N34](bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
 | [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | **Open** |
 | [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | **Open** |
+| [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | **Open** |
 
 ## Old words
 

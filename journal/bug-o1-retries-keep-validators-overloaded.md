@@ -11,5 +11,6 @@
   The likely cause of the rest: every sweep adds a small batch while earlier ones wait, and each is held at every validator. The next thing to try is to hold sweeps back while a batch is slow.
 - **Tests.** `a_relay_in_use_takes_an_acknowledgement_that_is_seven_seconds_late`, `a_relay_whose_claims_are_answered_busy_backs_off`, `a_transaction_whose_sender_hung_up_while_it_queued_is_not_logged_until_it_is_sent_again`, `slow_answers_to_many_batches_bring_one_new_batch_and_not_one_each`.
   Expected to fail: `a_stall_leaves_no_pile_of_batches_for_the_validators_to_work_through`, which shows that likely cause, and not the overload itself.
-- **Cost.** After `Busy` a batch can wait up to 6 s, and so miss a grace. A sender that hangs up at once can no longer count on its transaction being logged.
+- **Cost.** After `Busy` a batch can wait up to 6 s, and so miss a grace. Receipts from after an epoch's end can be paid an epoch later than before, if a slow batch is answered while another is in flight. A sender that hangs up at once can no longer count on its transaction being logged.
 - **Tries at breaking it.** Read only. A dropped transaction leaves the grace's backlog, and a repeated one gets the first answer. One liar that says `Busy` while the rest are unreachable can bring on the 6 s pause.
+  Another read the third change, and found no way for a receipt to go unclaimed.

@@ -15,9 +15,8 @@
 - **Tests.** The two `directed_…_loses_most_of_its_link_…`, `small_writes_do_not_slip_past_a_low_limit_on_unsent_bytes`, `segments_that_the_machines_own_queue_refused_count_as_lost`, `a_replay_begins_with_a_short_record_…`,
   `a_download_begins_with_small_frames`, two on held sockets in `estimator.rs`, and `an_exit_is_redialled_through_an_overloaded_first_hop_only_after_a_long_silence`. The outside check passed 7 runs of 7, with silences of at most 24 s and about an eighth of packets dropped.
   The three seeds passed with that much, and `crowded-hop` went from 14 failures in 16 draws to about 1 in 16. `held_sockets_stop_overrunning_a_link_whose_capacity_reads_high` is for the cut.
-  `sockets_are_held_to_their_shares_…` keeps its assertions, but its loss now follows the held rate: a constant 50% would rightly cut the shares further.
 - **Cost.** Downloads' frames are at most 64 KiB, where they were 127, and start at 2 KiB. A replay is as slow as payload. A dead connection to an exit behind an overloaded hop is mended after 10 s, not 1. Only Linux's TCP sockets can be held; QUIC's are not. The cut of shares leaves about a tenth of the shrunken kernel link unused (2.44 MB carried, against 2.73).
-- **Tries at breaking it.** A reviewer broke it twice, and wrote the cut of shares, which nobody else has attacked.
+- **Tries at breaking it.** A reviewer broke it twice, and wrote the cut of shares, in which another found [N37](bug-n37-border-loss-holds-fast-sockets.md).
   1. In a traced draw, `capacity` stayed at up to 3 times the link for 10 s and loss at 35%, so the first hop's socket to the exit backed off 6 times. Holding sockets during bursts changed nothing.
      The longest stalls of `crowded-hop` were 16 to 32 s in 16 draws. With the cut they are 13 to 22 s in 32, and those of `slowed-hop` 14 to 21 s in 32.
      Without its floor of 2 kB/s the cut pinned a kernel link's sockets at 1 kB/s: it carried 30% less, and 1 run of 6 stalled for 35 s. With it the outside check passed 4 runs of 4, with silences of at most 11 s.
