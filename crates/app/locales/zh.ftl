@@ -98,6 +98,7 @@ error-link-damaged = 链接有缺失或被改动。请重新完整复制。
 error-link-version = 此链接需要另一个版本的 Tollgate。请更新程序，或索要新的链接。
 error-gift-spent = 这份额度已被别人领取。请索要新的链接。
 error-foreign = 此邀请属于另一个网络。请索要本网络的邀请。
+error-restart = 此邀请称其网络已重启，而伪造的邀请可能骗走你的额度。请向网络的运营者（而不是发来邀请的人）索取网络文件，然后用“--network”和该文件启动 Tollgate。
 error-unanswered = 邀请中的中继都没有响应。请检查网络连接后重试，或索要更新的邀请。
 error-phrase = 助记词不正确。它由 24 个英文单词组成，请检查拼写和顺序。
 error-other-wallet = 此设备上已有另一个钱包。请用“--dir”指定新文件夹来启动 Tollgate。

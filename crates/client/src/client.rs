@@ -25,7 +25,6 @@ use crate::proxy;
 use crate::relays::access::{Access, introduce};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
-use crate::relays::membership;
 use crate::status::Status;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
@@ -120,7 +119,7 @@ impl Client {
             access.bank().clone(),
         )?;
         if is_new {
-            save_new_key(&config, &key, wallet.network())?;
+            save_new_key(&config, &key)?;
         }
         let (tasks, running) = Tasks::new();
         let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
@@ -230,11 +229,10 @@ impl Client {
     }
 }
 
-fn save_new_key(config: &Config, key: &SecretKey, network: &Network) -> Result<(), FileError> {
+fn save_new_key(config: &Config, key: &SecretKey) -> Result<(), FileError> {
     if let Some(folder) = config.key.parent().filter(|folder| *folder != "") {
         files::create_folder(folder)?;
     }
-    membership::note(config, key.id(), network)?;
     files::write_key(&config.key, key)
 }
 

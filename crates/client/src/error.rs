@@ -23,7 +23,7 @@ pub enum StartError {
     ForeignInvitation { invited: NetworkId, own: NetworkId },
     #[error(
         "unproven restart: the invitation says that its network was restarted, and a false one could take \
-         this wallet's credit; get the network's file from those who run it, and give it with --network"
+         any credit that this wallet has or is given; get the network's file from those who run it, and give it with --network"
     )]
     UnprovenRestart,
     #[error("foreign invitation: its relays are not on the network that it names; ask for another")]

@@ -35,6 +35,7 @@ fn message(error: &anyhow::Error) -> &'static str {
     }
     match error.downcast_ref() {
         Some(StartError::ForeignInvitation { .. } | StartError::ForeignRelays) => "error-foreign",
+        Some(StartError::UnprovenRestart) => "error-restart",
         Some(StartError::Unanswered(_)) => "error-unanswered",
         Some(StartError::Wallet(WalletError::SpentGift)) => "error-gift-spent",
         _ if matches!(error.downcast_ref(), Some(WalletError::SpentGift)) => "error-gift-spent",

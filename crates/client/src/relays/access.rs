@@ -99,17 +99,15 @@ impl Access {
                 network
             }
             (None, Some((network, _)), _) => {
-                // The list may have come from an invitation that another key took.
-                if let Some(account) = account.filter(|_| network.genesis_hash() != network.id()) {
-                    membership::check(config, account, network)?;
+                // The list may have come from a network file that was given for another key.
+                if network.genesis_hash() != network.id() {
+                    membership::check(&config.data, account, network)?;
                 }
                 network.clone()
             }
             (None, None, Some(invitation)) => {
                 let greeted = greet(invitation, &links, spares_exits).await?;
-                if let Some(account) = account {
-                    membership::check(config, account, &greeted.network)?;
-                }
+                membership::check(&config.data, account, &greeted.network)?;
                 greeting.insert(greeted).network.clone()
             }
             (None, None, None) => return Err(StartError::NoNetwork),
