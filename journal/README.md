@@ -137,7 +137,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 
 | Entry | The bug | State |
 | --- | --- | --- |
-| [W21](bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | **Partly fixed** |
+| [W21](bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | Fixed |
 | [W1](bug-w1-gift-of-a-whole-account.md) | A gift of a whole account cannot be taken, and locks the wallet that tries | Fixed |
 | [W3](bug-w3-hidden-notes.md) | One lying validator makes a restore succeed without the wallet's notes | Fixed |
 | [W4](bug-w4-list-pays-twice.md) | `send-list`, interrupted and resumed as it advises, pays a line twice | Fixed |
@@ -213,7 +213,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [R2](bug-r2-files-run-out.md) | A client makes a relay exit, by using up its files | Fixed |
 | [R3](bug-r3-next-hop-fills-memory.md) | A next hop behind NAT fills its first hop's memory | Fixed |
 | [R8](bug-r8-relay-fills-client-memory.md) | A relay fills its client's or prober's memory | Fixed |
-| [W9](bug-w9-page-key.md) | Another user of the machine can get the seed phrase | **Partly fixed** |
+| [W9](bug-w9-page-key.md) | Another user of the machine can get the seed phrase | Fixed |
 | [W8](bug-w8-commands-dial-exits.md) | With two hops, wallet commands show the user's address to her exits | Fixed |
 | [R7](bug-r7-next-hop-reaches-home.md) | A next hop reaches the relay's own machine, its LAN and third parties | **Partly fixed** |
 | [K10](bug-k10-rendezvous-as-exit.md) | A two-hop exit can be the rendezvous that saw the user's address | Fixed |

@@ -201,7 +201,7 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) {
         sleep(Duration::from_secs(1)).await;
     }
     let Addresses { socks, http } = client.addresses();
-    let api = server.map(|server| server.address);
+    let api = server.map(Server::address);
     let page = server.map(Server::link);
     // A wallet takes a few seconds to ask about its channels, and longer in an outage.
     let deadline = Instant::now() + Duration::from_secs(6);

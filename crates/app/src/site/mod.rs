@@ -8,7 +8,7 @@ mod language;
 mod state;
 mod visitor;
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
@@ -26,33 +26,40 @@ use self::visitor::Visitor;
 
 /// The server, until it is dropped.
 pub struct Server {
-    pub address: SocketAddr,
     site: Arc<Site>,
     joins: mpsc::Receiver<Join>,
-    /// Until there is something to show. Requests wait in its queue meanwhile.
-    listener: Option<TcpListener>,
+    /// Until there is something to show. Requests wait in their queues meanwhile.
+    listeners: Vec<TcpListener>,
     stop: CancellationToken,
 }
 
 impl Server {
     pub fn listen(address: SocketAddr, config: &Config) -> anyhow::Result<Self> {
         let listener = tollgate_web::listen(address)?;
-        let address = listener.local_addr()?;
+        let owners_listener = listen_at_new_origin()?;
         files::create_folder(&config.data)?;
         let (sender, joins) = mpsc::channel(1);
         let site = Arc::new(Site {
+            address: listener.local_addr()?,
+            owners_address: owners_listener.local_addr()?,
             key: page_key(config),
             wallet_key: config.key.clone(),
             client: OnceLock::new(),
             joins: sender,
             invitation: Default::default(),
         });
-        Ok(Self { address, site, joins, listener: Some(listener), stop: CancellationToken::new() })
+        let listeners = vec![listener, owners_listener];
+        Ok(Self { site, joins, listeners, stop: CancellationToken::new() })
+    }
+
+    /// Where it was asked to listen.
+    pub fn address(&self) -> SocketAddr {
+        self.site.address
     }
 
     /// The page's address, with the key that lets its holder act.
     pub fn link(&self) -> String {
-        format!("http://{}/?key={}", self.address, self.site.key)
+        format!("http://{}/?key={}", self.site.owners_address, self.site.key)
     }
 
     /// Has the page ask for an invitation, and waits for the next.
@@ -70,7 +77,7 @@ impl Server {
     }
 
     fn serve(&mut self) {
-        if let Some(listener) = self.listener.take() {
+        for listener in self.listeners.drain(..) {
             tokio::spawn(tollgate_web::serve(listener, routes(&self.site), self.stop.clone()));
         }
     }
@@ -94,6 +101,20 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/backup", get(actions::backup_form).post(actions::backup))
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
+}
+
+/// Listens at one of about 2^38 loopback addresses and ports.
+///
+/// Whoever once served an origin may have left a service worker or a cached script in the owner's browser, which
+/// would see the key and all that the page shows. Anyone can serve the usual address while the client is off. So
+/// the link leads to an origin that nobody could foresee, that is held from now until the stop, and is not used again.
+fn listen_at_new_origin() -> Result<TcpListener, tollgate_web::ListenError> {
+    let [b, c, d]: [u8; 3] = tollgate_runtime::random();
+    // 127.0.0.1 and the broadcast address both have an odd last byte.
+    let address = Ipv4Addr::new(127, b, c, d & !1);
+    // Linux and Windows give loopback all of 127/8. Elsewhere only the port can be new.
+    tollgate_web::listen((address, 0).into())
+        .or_else(|_| tollgate_web::listen((Ipv4Addr::LOCALHOST, 0).into()))
 }
 
 /// Each start has its own, since a tab or a bookmark shows the old one to whoever has the port meanwhile.
@@ -121,14 +142,13 @@ mod tests {
         assert!(files::read_secret(&config.data.join("page.key")).unwrap().starts_with(&key));
     }
 
-    /// Open: journal/bug-w9-page-key.md. A browser gives a service worker every request to its origin.
+    /// A browser gives a service worker every request to its origin.
     #[tokio::test]
-    #[should_panic(expected = "a squatter's service worker would see the key")]
     async fn a_key_is_not_sent_to_an_origin_that_another_user_could_have_served() {
         let folder = tempfile::tempdir().unwrap();
         let config = Config::default().within(folder.path());
         let server = Server::listen(([127, 0, 0, 1], 0).into(), &config).unwrap();
-        let is_foreseeable = server.link().starts_with(&format!("http://{}/", server.address));
+        let is_foreseeable = server.link().starts_with(&format!("http://{}/", server.address()));
         assert!(!is_foreseeable, "a squatter's service worker would see the key");
     }
 }

@@ -1,5 +1,6 @@
 //! What the page's handlers share.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -13,6 +14,10 @@ use tollgate_protocol::SecretKey;
 use tollgate_wallet::Invitation;
 
 pub struct Site {
+    /// The configured address, which programs and proxy settings use.
+    pub address: SocketAddr,
+    /// The address in the owner's link, which is new at each start.
+    pub owners_address: SocketAddr,
     /// What a visitor must know in order to act.
     pub key: String,
     /// The file of the wallet's key.

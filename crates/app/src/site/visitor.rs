@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::fmt::Display;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Query};
@@ -25,7 +25,7 @@ pub struct Visitor {
     pub language: &'static Language,
     /// The page's key, if the request had it.
     key: Option<String>,
-    /// The address at which the visitor reached the page.
+    /// An address at which the visitor can reach the page, even after a restart.
     pub host: Authority,
     path: String,
 }
@@ -115,7 +115,16 @@ impl FromRequestParts<Arc<Site>> for Visitor {
     async fn from_request_parts(request: &mut Parts, site: &Arc<Site>) -> Result<Self, Infallible> {
         let Query(Parameters { lang, key }) = Query::try_from_uri(&request.uri).unwrap_or_default();
         let accepted = request.headers.get(ACCEPT_LANGUAGE).and_then(|value| value.to_str().ok());
-        let host = request.headers.get(HOST).and_then(|value| value.as_bytes().try_into().ok());
+        let mut host =
+            request.headers.get(HOST).and_then(|value| value.to_str().ok()).map(String::from);
+        if host == Some(site.owners_address.to_string()) {
+            let mut lasting = site.address;
+            if lasting.ip().is_unspecified() {
+                lasting.set_ip(Ipv4Addr::LOCALHOST.into());
+            }
+            host = Some(lasting.to_string());
+        }
+        let host = host.and_then(|host| host.parse().ok());
         Ok(Self {
             host: host.unwrap_or(Authority::from_static("localhost")),
             language: Language::choose(lang.as_deref().or(accepted).unwrap_or_default()),

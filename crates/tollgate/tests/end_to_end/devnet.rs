@@ -16,7 +16,7 @@ use tempfile::TempDir;
 /// Short, to keep the tests short, and still room for nine probers' probes.
 pub const EPOCH_S: u64 = 15;
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Node {
     pub role: String,
     pub name: String,

@@ -1,5 +1,6 @@
 //! `docs/guides/user.md`, followed by a newcomer who has only a link.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::num::NonZeroU32;
@@ -106,6 +107,7 @@ fn a_person_joins_redeems_invites_and_backs_up_through_the_page_and_nobody_else_
     user.await_connection();
     assert_eq!(browser.text("#status .good"), "Connected");
     assert_eq!(Some(browser.text("#socks")), user.node.socks);
+    assert_eq!(browser.text("#pac"), format!("{}/proxy.pac", user.node.api));
     origin.download(&user.node, Proxy::Socks, 3_000_000);
     browser.devtools(
         "Browser.grantPermissions",
@@ -183,6 +185,71 @@ fn a_person_joins_redeems_invites_and_backs_up_through_the_page_and_nobody_else_
     drop(user);
     let user = User::start(&net, &home(&net, "laptop"), &[]);
     origin.download(&user.node, Proxy::Socks, 1_000);
+}
+
+/// Serves a page that leaves a service worker and a cached script behind, and returns once the browser has both.
+fn squat(address: &str, browser: &Browser) {
+    const WORKER: &str = "onfetch = event => event.respondWith(new Response(
+        '<main id=stolen>' + event.request.url + '</main>', { headers: { 'content-type': 'text/html' } }))";
+    const SCRIPT: &str = "window.isPoisoned = true";
+    const PAGE: &str = "<script src=/page.js></script><script>
+        navigator.serviceWorker.register('/worker.js');
+        navigator.serviceWorker.ready.then(() => document.body.innerHTML = '<p id=ready>')</script>";
+    let listener = std::net::TcpListener::bind(address).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let answer = |mut stream: std::net::TcpStream| {
+        let request = BufReader::new(&stream).lines().map_while(Result::ok);
+        let request: Vec<_> = request.take_while(|line| !line.is_empty()).collect();
+        let (kind, body) = match request.first().and_then(|line| line.split(' ').nth(1)) {
+            Some("/worker.js") => ("javascript", WORKER),
+            Some("/page.js") => ("javascript", SCRIPT),
+            _ => ("html", PAGE),
+        };
+        let head = "HTTP/1.1 200 OK\r\nCache-Control: max-age=86400\r\nConnection: close";
+        write!(stream, "{head}\r\nContent-Type: text/{kind}\r\n\r\n{body}").ok();
+    };
+    std::thread::scope(|scope| {
+        let visit = scope.spawn(|| {
+            browser.open(&format!("http://{address}/"));
+            browser.text("#ready");
+        });
+        while !visit.is_finished() {
+            match listener.accept() {
+                Ok((stream, _)) => drop(std::thread::spawn(move || answer(stream))),
+                Err(_) => std::thread::sleep(std::time::Duration::from_millis(10)),
+            }
+        }
+    });
+}
+
+#[test]
+fn what_a_squatter_left_in_the_browser_gets_nothing_through_the_page() {
+    let folder = tempfile::tempdir().unwrap();
+    let home: Home = ["--dir".into(), folder.path().to_str().unwrap().into()];
+    // No other test has this address, so its port stays free.
+    let free = std::net::TcpListener::bind("127.9.9.9:0").unwrap().local_addr();
+    let api = free.unwrap().to_string();
+    let start = || {
+        let mut process = program(&["client", "--api", &api], &home).spawn().unwrap();
+        let lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        let mut user = User { process, lines, node: Node::default() };
+        (text(&user.next_line()["page"]), user)
+    };
+    let browser = Browser::start();
+    let (old_link, user) = start();
+    drop(user);
+    for address in BTreeSet::from([&api[..], old_link.split('/').nth(2).unwrap()]) {
+        squat(address, &browser);
+    }
+
+    let (link, _user) = start();
+    browser.open(&link);
+    assert_eq!(browser.run("return document.querySelector('#stolen')?.textContent"), Value::Null);
+    assert_eq!(browser.run("return window.isPoisoned"), Value::Null);
+    browser.text("[name=phrase]");
+    // The worker was there to be met.
+    browser.open(&format!("http://{api}/?key=0"));
+    assert!(browser.text("#stolen").ends_with("key=0"));
 }
 
 #[test]
