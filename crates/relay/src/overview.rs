@@ -95,8 +95,7 @@ impl Overview {
         let status = *relay.status.borrow();
         let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
-            let (unsaved, doubtful) = sessions.claims.unsaved_bytes();
-            let statement = accounts.statement(unsaved, doubtful);
+            let statement = accounts.statement(&sessions.claims);
             let latest = accounts.epochs().back().cloned();
             (statement, latest, accounts.carried_this_month(), sessions.claims.unsaved().len())
         });

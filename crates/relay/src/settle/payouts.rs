@@ -102,7 +102,9 @@ impl Payouts {
                     .ok();
             }
             let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
-            self.earnings.accounts.lock().handle_settled(record);
+            self.sessions.with(|sessions| {
+                self.earnings.accounts.lock().handle_settled(record, &sessions.claims)
+            });
             self.update_limits();
             self.earnings.archive_soon();
         }

@@ -212,9 +212,7 @@ impl Route for LosesAcknowledgements {
     }
 }
 
-// An open bug: journal/bug-n31-receipt-shown-twice.md.
 #[tokio::test]
-#[should_panic(expected = "a receipt is shown twice")]
 async fn a_receipt_whose_payout_overtakes_its_acknowledgement_is_shown_once() {
     let world = World::new().await;
     let validator = Arc::new(LosesAcknowledgements(world.chain.clone()));

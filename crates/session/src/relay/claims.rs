@@ -63,6 +63,8 @@ pub struct Unsaved {
 pub struct Acknowledged {
     /// Newly saved.
     pub saved: ByteCount,
+    /// The part of that which an earlier run may have had saved.
+    pub doubtful: ByteCount,
     /// Signed for, and turned down for good.
     pub refused: ByteCount,
     /// Turned down too, but an earlier claim may have saved it.
@@ -234,6 +236,7 @@ impl PendingClaims {
             let beyond = newest.total.saturating_sub(receipt.total);
             let saved = unsaved.bytes.saturating_sub(beyond);
             outcome.saved += saved;
+            outcome.doubtful += entry.doubtful.min(saved);
             entry.doubtful = entry.doubtful.saturating_sub(saved);
             outcome.since =
                 Some(outcome.since.map_or(unsaved.since, |since| since.min(unsaved.since)));
