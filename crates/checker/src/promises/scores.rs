@@ -19,7 +19,7 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
         let draw = settlement.draws.first().and_then(|draw| draw.clone().verify(network).ok());
         for row in settlement.measurements.iter().flatten() {
             if let Some(draw) = &draw {
-                check_committee(epoch, row, draw, violations);
+                check_committee(epoch, row, draw, network.params(), violations);
             }
             check_majority(epoch, row, settlement, network.params(), violations);
             let pulls = found.entry(row.relay).or_default();
@@ -54,7 +54,13 @@ fn drawn(row: &Measurement, draw: &Draw) -> Vec<ProberId> {
     draw.group_of(row.relay).into_iter().flat_map(|group| draw.committee(group)).collect()
 }
 
-fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mut Violations) {
+fn check_committee(
+    epoch: Epoch,
+    row: &Measurement,
+    draw: &Draw,
+    params: &Params,
+    violations: &mut Violations,
+) {
     let relay = row.relay;
     let mut drawn = drawn(row, draw);
     let mut shown = row.committee.clone();
@@ -64,7 +70,15 @@ fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mu
         let detail = format_args!("epoch {epoch}: {relay:.12}'s committee is not the one drawn");
         violations.add(Breach::ScoreWithoutMajority, detail);
     }
-    if row.capacity_bps.is_some() && !follows_stake(&row.committee, &draw.roster().probers) {
+    // Narrowing takes places from a contested prefix's committee, and gives none to those who stay.
+    let probers = &draw.roster().probers;
+    let mut prefix = draw.group_of(relay).into_iter().flat_map(|group| draw.members(group));
+    let places = if prefix.any(|relay| relay.contested) {
+        probers.len().min(params.committee_size as usize)
+    } else {
+        row.committee.len()
+    };
+    if row.capacity_bps.is_some() && !follows_stake(&row.committee, places, probers) {
         let detail = format_args!("epoch {epoch}: a prober holds too many of {relay:.12}'s places");
         violations.add(Breach::ScoreWithoutMajority, detail);
     }
@@ -72,17 +86,17 @@ fn check_committee(epoch: Epoch, row: &Measurement, draw: &Draw, violations: &mu
 
 /// Whether nobody holds more places than its share of the eligible stake, rounded up. The draw is replayed
 /// by the code under test, so this is what keeps a few probers from passing for a whole committee.
-fn follows_stake(committee: &[ProberId], probers: &[RosterProber]) -> bool {
+fn follows_stake(committee: &[ProberId], places: usize, probers: &[RosterProber]) -> bool {
     let mut stakes = Vec::from_iter(probers.iter().map(|prober| u128::from(prober.stake.0)));
     stakes.sort_unstable();
     // Two thirds of the stake are always eligible, and as many probers as there are places.
-    let smallest: u128 = stakes.iter().take(committee.len()).sum();
+    let smallest: u128 = stakes.iter().take(places).sum();
     let least_eligible = smallest.max(stakes.iter().sum::<u128>() * 2 / 3);
     committee.iter().all(|&holder| {
         let held = committee.iter().filter(|&&other| other == holder).count() as u128;
         let prober = probers.iter().find(|prober| prober.id == holder);
         let stake = prober.map_or(0, |prober| u128::from(prober.stake.0));
-        (held - 1) * least_eligible < stake * committee.len() as u128
+        (held - 1) * least_eligible < stake * places as u128
     })
 }
 
@@ -171,6 +185,7 @@ mod tests {
             let prober = |id| RosterProber::new(ProberId([id; 32]), stake(id), Rate::mbps(100));
             follows_stake(
                 &holders.map(|id| ProberId([id; 32])),
+                9,
                 &Vec::from_iter((0..9).map(prober)),
             )
         };

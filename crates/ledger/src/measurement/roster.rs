@@ -10,6 +10,7 @@ use tollgate_protocol::{
 };
 
 use super::pulls::{self, Budgets, Wanted};
+use super::score;
 
 /// Below this a short probe is too few packets to time. Only a relay's own claim takes it lower.
 const SLOWEST: Rate = Rate::mbps(2);
@@ -18,6 +19,10 @@ const FASTEST_NEWCOMER: Rate = Rate::mbps(50);
 
 /// No claim counts for more, and so no score.
 const FASTEST: Rate = Rate::mbps(10_000);
+
+/// For how long a prefix's committees are narrowed once a minority of places has held a score down. A ring
+/// gets one epoch in a day that way, and elsewhere small probers keep their places and their pay.
+const CONTESTED_EPOCHS: u8 = 144;
 
 /// A relay between two epochs.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -30,6 +35,8 @@ pub(super) struct RelayRecord {
     upper_bound: Option<Rate>,
     /// For how many epochs running too few probers have reported on it.
     left_out: u8,
+    /// For how many more epochs it is [contested](RosterRelay::contested).
+    contested: u8,
     /// Whether the last committee with a quorum got anything through it, if there has been one.
     answered: Option<bool>,
     /// The IP prefix in which a committee last got anything through it.
@@ -68,12 +75,18 @@ impl RelayRecord {
             has_answered.then_some(tag).or(before.and_then(|record| record.answered_in));
         let was_pulled = !is_barred && row.reports.iter().any(|report| report.pull_bps.is_some());
         let pulled_in = was_pulled.then_some(tag).or(before.and_then(|record| record.pulled_in));
+        let contested = if score::is_held_down_by_number(row) {
+            CONTESTED_EPOCHS
+        } else {
+            before.map_or(0, |record| record.contested).saturating_sub(1)
+        };
         Self {
             history,
             earned: ByteCount::ZERO,
             carried: Rate::ZERO,
             upper_bound,
             left_out,
+            contested,
             answered,
             answered_in,
             pulled_in,
@@ -133,6 +146,7 @@ pub(super) fn fill_in(
         }
         let expected = if found == Rate::ZERO { FASTEST_NEWCOMER } else { found };
         relay.expected = expected.max(SLOWEST).min(relay.claim);
+        relay.contested = record.contested > 0;
         relay.priority = priority(record);
         relay
     })

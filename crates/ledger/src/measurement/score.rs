@@ -6,6 +6,7 @@
 //!    epoch's committee reached in short probes, a missing report being zero. Zero is withheld.
 //!    That takes a majority of its places, and one of its probers. The first follows stake. The second
 //!    can be had by splitting stake, so it may halve a score, and beyond that only withholds it.
+//!    Either has the prefix's next committees narrowed, so that it does not happen again.
 //! 3. A short probe that read under half of that has *failed*. Of the last three epochs' failures two
 //!    are forgiven, and each further one takes its share of the probes, a 27th, off the score.
 //! 4. The scores in one IP prefix add up to no more than long pulls got from all its relays at once.
@@ -195,7 +196,7 @@ fn score(
         row.reason = why_withheld(&row, &history);
         return (row, history);
     }
-    let of_probers = majority(row.reports.iter().map(|report| report.bps), row.probers());
+    let of_probers = majority_by_number(&row);
     if of_probers.0 < figure.0.div_ceil(2) {
         row.reason = Reason::NoQuorum;
         return (row, history);
@@ -221,6 +222,17 @@ fn score(
     let good = probes.saturating_sub(charged.saturating_sub(FORGIVEN_FAILURES));
     lower(&mut row, figure.part(Rate(good), Rate(probes)), Reason::Unreliable);
     (row, history)
+}
+
+fn majority_by_number(row: &Measurement) -> Rate {
+    majority(row.reports.iter().map(|report| report.bps), row.probers())
+}
+
+/// Whether most probers found over a twentieth less than most places would have scored.
+pub(super) fn is_held_down_by_number(row: &Measurement) -> bool {
+    let of_places = majority(row.reports_by_place().map(|report| report.bps), row.committee.len());
+    let figure = of_places.min(row.sustained_bps).min(row.claim_bps);
+    majority_by_number(row).0 < figure.0 - figure.0 / 20
 }
 
 fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
