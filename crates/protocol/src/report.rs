@@ -114,6 +114,9 @@ document! {
     pub struct ScoreHistory {
         /// Its last five long pulls, newest first.
         pub pulls: Vec<Pull>,
+        /// What it gave in each of its IP prefix's last five pulls since it came there, newest first. A pull
+        /// that it missed counts as zero.
+        pub in_prefix: Vec<Rate>,
         /// What a majority of the last committee's short probes reached. Zero is none.
         pub majority_bps: Rate,
         /// How many short probes failed in each of the last two scored epochs, newest first.

@@ -1,8 +1,9 @@
 //! A relay's history of long pulls: the rate that it shows, and when the ledger orders more.
 //!
-//! Pulls are ordered until the newest three agree with the sustained rate. So a newcomer gets three, and
-//! one pull that disagrees, a liar's or the first after a real change, brings three more, which outvote
-//! either it or the old ones. A false rate lasts only if three colluders pull in a row: 1 time in 1,000.
+//! Pulls are ordered until its figures in the prefix's newest three agree with the sustained rate. So a
+//! newcomer gets three, and one pull that disagrees, a liar's or the first after a real change, brings three
+//! more, which outvote either it or the old ones.
+//! A false rate lasts only if three colluders pull in a row: 1 time in 1,000.
 //! Three are also ordered when short probes are much faster or slower than at the time of the pulls,
 //! and when the relay carries much more than they showed.
 
@@ -81,7 +82,12 @@ pub(super) fn record(history: &mut ScoreHistory, pulls: impl Iterator<Item = Pul
 /// A history in which this rate is settled.
 pub(super) fn settled_at(rate: Rate) -> ScoreHistory {
     let pull = Pull { bps: rate, prefix_bps: rate, probe_bps: rate };
-    ScoreHistory { pulls: vec![pull; QUORUM.into()], majority_bps: rate, ..ScoreHistory::default() }
+    ScoreHistory {
+        pulls: vec![pull; QUORUM.into()],
+        in_prefix: vec![rate; QUORUM.into()],
+        majority_bps: rate,
+        ..ScoreHistory::default()
+    }
 }
 
 /// The rate that the relay sustains, or zero.
@@ -94,9 +100,12 @@ pub(super) fn median(history: &ScoreHistory, figure: impl Fn(&Pull) -> Rate) -> 
     majority(history.pulls.iter().map(figure), history.pulls.len().max(2))
 }
 
-/// What the relay sustained in its worst pull but `n`.
+/// What the relay gave in its prefix's worst pull but `n`. One that has just come there, with a rate from
+/// before, counts as having missed pulls until it has been in three.
 pub(super) fn nth_worst(history: &ScoreHistory, n: usize) -> Option<Rate> {
-    let mut figures: Vec<_> = history.pulls.iter().map(|pull| pull.bps).collect();
+    let mut figures = history.in_prefix.clone();
+    let least = history.pulls.len().min(QUORUM.into());
+    figures.resize(figures.len().max(least), Rate::ZERO);
     figures.sort_unstable();
     figures.get(n).copied()
 }
@@ -148,7 +157,7 @@ pub(super) fn wanted(
     // Honest pulls err on the low side, so one that is higher says more.
     let agreeing = sustained.0 / 5 * 4..=sustained.0.saturating_add(sustained.0 / 8);
     let mut missing = QUORUM;
-    for _ in history.pulls.iter().take_while(|pull| agreeing.contains(&pull.bps.0)) {
+    for _ in history.in_prefix.iter().take_while(|bps| agreeing.contains(&bps.0)) {
         missing = missing.saturating_sub(1);
     }
     let is_overdue = history.epochs_unpulled / OVERDUE >= params.pull_epochs;

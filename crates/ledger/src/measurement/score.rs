@@ -167,6 +167,7 @@ fn score(
     prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, ScoreHistory) {
     let mut history = row.before.clone();
+    note_prefix_pulls(&mut history, &row, relay, prefix_pulls);
     let places = row.committee.len();
     if places == 0 || row.reason == Reason::OpenProbeChannels {
         return (row, history);
@@ -224,6 +225,33 @@ fn score(
     (row, history)
 }
 
+/// Keeps [`ScoreHistory::in_prefix`], whose figures are of the same pulls for all the relays of a prefix.
+fn note_prefix_pulls(
+    history: &mut ScoreHistory,
+    row: &Measurement,
+    relay: &RosterRelay,
+    prefix_pulls: &[(ProberId, Rate)],
+) {
+    if row.committee.is_empty() {
+        return;
+    }
+    // It may have been away while this prefix was pulled.
+    if relay.newcomer {
+        history.in_prefix.clear();
+    }
+    for (prober, _) in prefix_pulls {
+        let report = row.reports.iter().find(|report| report.prober == *prober && !relay.barred);
+        let bps = match report {
+            Some(&ProberReport { pull_bps: Some(bps), .. }) => bps.min(relay.ceiling()),
+            // It was there, but the prober's own link was too full to give a figure.
+            Some(report) if report.bps > Rate::ZERO => continue,
+            _ => Rate::ZERO,
+        };
+        history.in_prefix.insert(0, bps);
+    }
+    history.in_prefix.truncate(ScoreHistory::PULLS);
+}
+
 fn majority_by_number(row: &Measurement) -> Rate {
     majority(row.reports.iter().map(|report| report.bps), row.probers())
 }
@@ -248,14 +276,15 @@ fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
 /// Step 4. Without it, identities on one link could each be fast in different pulls, or take turns to
 /// be offline for them.
 ///
-/// The link goes first to what each relay reached in its worst pull, then in its second worst, and so on.
-/// So the excess is taken from those that were fast in turns, and not from a steady neighbour.
+/// The link goes first to what each relay gave in the worst of the prefix's last five pulls, then in its second
+/// worst, and so on. The worst figures of the same pulls always fit. So the excess is taken from those that were
+/// fast or present in turns, and not from a steady neighbour.
 fn share_link(group: &mut [(Measurement, ScoreHistory)]) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
     let link = scored.map(|(_, history)| pulls::median(history, |pull| pull.prefix_bps)).max();
     let mut left = u128::from(link.unwrap_or_default().0);
     let mut shares = vec![0; group.len()];
-    for rank in 0..ScoreHistory::PULLS {
+    for rank in 0..=ScoreHistory::PULLS {
         let mut wanted = Vec::with_capacity(group.len());
         for ((row, history), share) in group.iter().zip(&shares) {
             let score = row.capacity_bps.unwrap_or_default();

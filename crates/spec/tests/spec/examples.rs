@@ -238,6 +238,7 @@ impl Examples {
             claim_bps: Rate::mbps(50),
             before: ScoreHistory {
                 pulls: vec![pull],
+                in_prefix: vec![pull.bps],
                 majority_bps: Rate::mbps(44),
                 failures: [1, 0],
                 epochs_unpulled: 9,
