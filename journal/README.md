@@ -158,7 +158,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [W20](bug-w20-key-in-the-way.md) | A key whose gift got no answer blocks restoring a phrase on the page | Fixed |
 | [K15b](bug-k15b-empty-directory.md) | An honest, empty directory is reported as forgery | Fixed |
 | [K1](bug-k1-probe-money.md) | Any relay can keep the money of every probe, and its score | Fixed |
-| [L1](bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | **Partly fixed** |
+| [L1](bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | Fixed |
 | [R9](bug-r9-spent-channels-served-again.md) | After a long halt, spent channels are served again for nothing | Fixed |
 | [L6](bug-l6-late-routine-pull.md) | A routine pull that is disclosed late is not refunded | Fixed |
 | [P9](bug-p9-prober-loses-its-disk.md) | A relay is paid for probes when their prober loses its disk | Fixed |
@@ -244,7 +244,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N11](bug-n11-flood-test-hangs.md) | A flood's test now and then stops its own validator | Fixed |
 | [N12](bug-n12-slow-reader-loses-a-whole-answer.md) | The HTTP proxy resets a whole answer that its application reads slowly | Fixed |
 | [N13](bug-n13-junk-on-denied-streams.md) | A relay is paid for junk on streams that it denies | Fixed |
-| [N21](bug-n21-probe-of-a-first-hop.md) | A probe of a prober's own first hop is never disclosed late | **Partly fixed** |
+| [N21](bug-n21-probe-of-a-first-hop.md) | A probe of a prober's own first hop is never disclosed late | Fixed |
 | [N23](bug-n23-replays-hold-up-a-disclosure.md) | Replays of a prober's old reports hold up its late disclosures | Fixed |
 | [N25](bug-n25-flood-holds-up-newcomers.md) | A flood from 3 addresses holds up a slow relay's newcomers and probers | Fixed |
 | [N26](bug-n26-locked-out-beside-prepaid-exits.md) | A two-hop user who can reach only her prepaid exits is locked out for good | **Open** |
@@ -252,13 +252,14 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N28](bug-n28-checker-counts-any-pull.md) | The lab's checker counts a stranger's long pull, and one pull twice | Fixed |
 | [N29](bug-n29-checker-misses-the-newest-epochs.md) | The lab's checker misses the loss of the newest epochs | Fixed |
 | [N30](bug-n30-false-alarm-with-honest-relays-down.md) | A false alarm when only cheats are up in a partition | Fixed |
-| [N31](bug-n31-receipt-shown-twice.md) | A statement counts a receipt twice while its acknowledgement is lost or late | **Open** |
+| [N31](bug-n31-receipt-shown-twice.md) | A statement counts a receipt twice while its acknowledgement is lost or late | Fixed |
 | [N32](bug-n32-survivors-never-agree.md) | A validator that missed an epoch cannot get its certificate without a quorum | Fixed |
 | [N33](bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
 | [N34](bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
 | [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | **Open** |
 | [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | **Open** |
 | [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | **Open** |
+| [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
 
 ## Old words
 

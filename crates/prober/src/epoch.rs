@@ -19,7 +19,7 @@ use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChangeTo, ChannelSize};
 
 use crate::round::ProbeRound;
-use crate::state::ProberState;
+use crate::state::{ChannelUse, ProberState};
 use crate::{Disclosures, Plan, UndisclosedChannels, probe};
 
 /// Does a prober's part in the epoch of this draw, which may be the first since the prober started.
@@ -171,13 +171,10 @@ impl ProberState {
 
     /// The wallet's channels that are still to be disclosed, closed ones too, by the epoch of their opening.
     fn undisclosed_before(&self, now: Epoch) -> BTreeMap<Epoch, UndisclosedChannels> {
-        // It is locked first, so that the wallet has every channel that is in it.
-        let mut probes = self.probe_channels.lock();
         let channels = self.wallet.channels();
         let known: BTreeSet<_> = channels.iter().map(|channel| channel.id).collect();
         let mut disclosed = self.disclosed.lock();
         disclosed.retain(|id| known.contains(id));
-        probes.retain(|id| known.contains(id));
         let mut left = BTreeMap::<_, UndisclosedChannels>::new();
         for channel in channels {
             let opened = self.uplink.network().params().opening(channel.expires);
@@ -185,8 +182,9 @@ impl ProberState {
                 continue;
             }
             // A channel to a first hop has paid for a service, unless that hop was itself being probed.
-            let is_to_hop = self.first_hops.iter().any(|hop| hop.relay == channel.relay)
-                && !probes.contains(&channel.id);
+            let is_to_hop = self
+                .parity_for(channel.relay, ChannelUse::FirstHop)
+                .is_some_and(|parity| self.wallet.parity_of(channel.id) == Some(parity));
             if is_to_hop || opened.plus(Reports::LATE_EPOCHS) < now {
                 self.wallet.give_back(channel.id, ChangeTo::Notes);
                 disclosed.insert(channel.id);

@@ -72,7 +72,6 @@ pub fn start(
         uplink,
         wallet,
         disclosed: Default::default(),
-        probe_channels: Default::default(),
         pool,
         first_hops,
         conduct,

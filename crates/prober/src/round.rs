@@ -15,7 +15,7 @@ use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, WalletError};
 
-use crate::state::ProberState;
+use crate::state::{ChannelUse, ProberState};
 use crate::{Plan, PullKind, UndisclosedChannels};
 
 /// One pass over a prober's assignments. An epoch that an outage stretches gets another, for what is left.
@@ -108,11 +108,17 @@ impl ProbeRound {
     }
 
     /// Opens a channel, trying for as long as the epoch lasts.
-    pub async fn open_channel(&self, relay: RelayId, size: ChannelSize) -> Option<Funding> {
+    pub async fn open_channel(
+        &self,
+        relay: RelayId,
+        size: ChannelSize,
+        used_for: ChannelUse,
+    ) -> Option<Funding> {
+        let parity = self.prober.parity_for(relay, used_for);
         let mut backoff = Backoff::default();
         loop {
-            let opened =
-                timeout_at(self.ends, self.prober.wallet.open_channel(relay, size)).await.ok()?;
+            let opening = self.prober.wallet.open_channel_with(relay, size, parity);
+            let opened = timeout_at(self.ends, opening).await.ok()?;
             self.prober.status.set_problem(opened.as_ref().err().map(ToString::to_string));
             match opened {
                 Err(WalletError::Ledger(CallError::Refused(_))) => return None,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{ChannelId, Contact, ProberId, SecretKey};
+use tollgate_protocol::{ChannelId, Contact, ProberId, RelayId, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::Wallet;
+use tollgate_wallet::{Parity, Wallet};
 
 use crate::Conduct;
 use crate::pool::MeasurerPool;
@@ -22,8 +22,6 @@ pub(crate) struct ProberState {
     /// Those of the wallet's channels that need no disclosing: the ledger has acknowledged them in this
     /// run, or they are too old.
     pub disclosed: Mutex<BTreeSet<ChannelId>>,
-    /// Those that this run opened for probes. No other channel to a first hop is known to be one.
-    pub probe_channels: Mutex<BTreeSet<ChannelId>>,
     pub pool: MeasurerPool,
     pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,
@@ -31,7 +29,24 @@ pub(crate) struct ProberState {
     pub stop: CancellationToken,
 }
 
+/// What a channel pays for.
+#[derive(Clone, Copy)]
+pub(crate) enum ChannelUse {
+    /// A probe of its relay, which earns that relay nothing.
+    Probe,
+    /// The way to another relay, which is paid for like any user's.
+    FirstHop,
+}
+
 impl ProberState {
+    /// A first hop gets channels of both uses. Their parity tells them apart, even after a lost disk.
+    pub fn parity_for(&self, relay: RelayId, used_for: ChannelUse) -> Option<Parity> {
+        self.first_hops.iter().any(|hop| hop.relay == relay).then_some(match used_for {
+            ChannelUse::Probe => Parity::Even,
+            ChannelUse::FirstHop => Parity::Odd,
+        })
+    }
+
     /// Runs a task until the prober stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));

@@ -18,6 +18,7 @@ use crate::measurer::{
 use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
+use crate::state::ChannelUse;
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace};
 
@@ -84,14 +85,14 @@ impl<'a> ProbeTarget<'a> {
             share(relay.allowance(round.params(), with_pull), machine.link, selection_link)
         };
         // The first channel is the same with a pull as without, so it tells the relay nothing.
-        let (payment, funds) = pay(round, &descriptor.contact, need(false)).await?;
+        let (payment, funds) =
+            pay(round, &descriptor.contact, need(false), ChannelUse::Probe).await?;
         let channel = ChannelUsage::new(payment.key.clone());
-        prober.probe_channels.lock().insert(channel.key.id());
         let hops = prober.first_hops.iter().filter(|hop| hop.relay != relay.id);
         let mut first_hop = None;
         if let Some(hop) = hops.choose(&mut tollgate_runtime::rng()) {
-            first_hop =
-                pay(round, hop, need(probe.pull.is_some())).await.map(|(payment, _)| payment);
+            let paid = pay(round, hop, need(probe.pull.is_some()), ChannelUse::FirstHop).await;
+            first_hop = paid.map(|(payment, _)| payment);
         }
         let hop_channel = first_hop.as_ref().map(|payment| payment.key.id());
         prober.conduct.before_probe(&ProbeNotice {
@@ -131,13 +132,14 @@ impl<'a> ProbeTarget<'a> {
             if missing == ByteCount::ZERO {
                 continue;
             }
-            let Some((payment, funds)) = pay(round, &paid.contact, missing).await else {
+            let Some((payment, funds)) =
+                pay(round, &paid.contact, missing, ChannelUse::Probe).await
+            else {
                 self.lacks_money = true;
                 return;
             };
             let epoch = round.epoch();
             let channel = payment.key.id();
-            round.prober.probe_channels.lock().insert(channel);
             round.prober.conduct.before_probe(&ProbeNotice {
                 epoch,
                 relay: self.relay.id,
@@ -358,10 +360,11 @@ async fn pay(
     round: &ProbeRound,
     contact: &Contact,
     bytes: ByteCount,
+    used_for: ChannelUse,
 ) -> Option<(RelayChannel, ByteCount)> {
     let Params { open_fee, .. } = *round.params();
     let size = ChannelSize::covering(bytes + open_fee.buys()).max(ChannelSize::FIRST);
-    let Funding { key, proof, .. } = round.open_channel(contact.relay, size).await?;
+    let Funding { key, proof, .. } = round.open_channel(contact.relay, size, used_for).await?;
     Some((
         RelayChannel { contact: contact.clone(), key, proof },
         size.value().saturating_sub(open_fee).buys(),

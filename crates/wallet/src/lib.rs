@@ -45,6 +45,6 @@ pub use self::invitation::{Introduction, Invitation, Link};
 pub use self::link::BadLink;
 pub use self::pass::Pass;
 pub use self::phrase::{BadPhrase, key_of, phrase_of};
-pub use self::record::{Balance, ChangeTo};
+pub use self::record::{Balance, ChangeTo, Parity};
 pub use self::size::ChannelSize;
 pub use self::wallet::{ChannelRecord, Wallet};

@@ -71,7 +71,7 @@ impl Core {
                 let request = self.discover(slot, proof);
                 return Ok(Pass { request, bought: proved, proved, purchase });
             }
-            let intent = self.spend(size, Purpose::Pass).await?;
+            let intent = self.spend(size, Purpose::Pass, None).await?;
             purchase = Some((intent.first(), self.sign_spend(&intent)));
         }
     }

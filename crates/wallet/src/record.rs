@@ -25,6 +25,16 @@ pub enum ChangeTo {
     Account,
 }
 
+/// One bit that an owner can attach to a channel. It is the parity of the channel key's place in the wallet's
+/// sequence, so nobody else can see it, and a lost disk does not lose it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parity {
+    /// The first place, the third, and so on.
+    Even,
+    /// The others.
+    Odd,
+}
+
 /// Where a wallet's money is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Balance {
@@ -63,6 +73,10 @@ impl KeySlot {
     /// How far a recovery searches a void generation that has no [marker](crate::park).
     const UNMARKED_REACH: u32 = 1024;
     const MARKERS: u32 = 16;
+
+    pub fn parity(self) -> Parity {
+        if self.index.is_multiple_of(2) { Parity::Even } else { Parity::Odd }
+    }
 
     /// A generation's markers, at the far end of its change chain. Each says to search twice as far as the last.
     pub fn markers(generation: Generation) -> impl Iterator<Item = Self> {

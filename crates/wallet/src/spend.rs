@@ -6,7 +6,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Answer, CallError};
 
 use crate::error::WalletError;
-use crate::record::{ChangeTo, Intent, KeySlot, PayingAccount};
+use crate::record::{ChangeTo, Intent, KeySlot, Parity, PayingAccount};
 use crate::size::ChannelSize;
 use crate::state::{Core, Reading, Reservation, State};
 use crate::stock;
@@ -15,14 +15,16 @@ use crate::stock;
 pub(crate) const ATTEMPTS: usize = 6;
 
 impl Core {
-    /// Buys something with notes of this size, and returns the notes that paid.
+    /// Buys something with notes of this size, and returns the notes that paid, the first of which has any
+    /// `parity` that is asked for.
     pub(crate) async fn spend(
         &self,
         size: ChannelSize,
         purpose: Purpose,
+        parity: Option<Parity>,
     ) -> Result<Intent, WalletError> {
         for _ in 0..ATTEMPTS {
-            match self.try_spend(size, purpose).await {
+            match self.try_spend(size, purpose, parity).await {
                 Ok(Some(intent)) => return Ok(intent),
                 Ok(None) => {}
                 Err(WalletError::Ledger(CallError::Refused(refusal)))
@@ -41,14 +43,21 @@ impl Core {
         &self,
         size: ChannelSize,
         purpose: Purpose,
+        parity: Option<Parity>,
     ) -> Result<Option<Intent>, WalletError> {
-        let mut ready = self.set_aside(size, purpose);
+        let mut ready = self.set_aside(size, purpose, parity);
         if ready.is_none() {
             let _guard = self.account_lock.lock().await;
             self.obtain(size).await?;
-            ready = self.set_aside(size, purpose);
+            ready = self.set_aside(size, purpose, parity);
         }
-        let Some((_reservation, intent)) = ready else { return Ok(None) };
+        let Some((_reservation, intent)) = ready else {
+            if let Some(parity) = parity {
+                // New notes are of each parity in turn.
+                self.exchange(|state| unfit_lead(state, size, parity), Some(size)).await?;
+            }
+            return Ok(None);
+        };
         self.wake_maintenance.notify_one();
         self.conclude(&intent).await?;
         Ok(Some(intent))
@@ -159,17 +168,27 @@ impl Core {
         outcome
     }
 
-    fn set_aside(&self, size: ChannelSize, purpose: Purpose) -> Option<(Reservation<'_>, Intent)> {
+    fn set_aside(
+        &self,
+        size: ChannelSize,
+        purpose: Purpose,
+        parity: Option<Parity>,
+    ) -> Option<(Reservation<'_>, Intent)> {
         let mut state = self.state.lock();
         let same = |intent: &&Intent| {
             intent.purpose == purpose
                 && intent.value() == size.value()
+                && parity.is_none_or(|parity| intent.first().parity() == parity)
                 && !state.busy.contains(&intent.first())
         };
         let intent = match state.record.intents.values().find(same) {
             Some(intent) => intent.clone(),
             None => {
-                let slots = stock::pick(&state.held(), size)?;
+                let held = state.held();
+                let mut slots = stock::pick(&held, size)?;
+                if let Some(parity) = parity {
+                    slots = stock::lead_with(parity, &held, slots)?;
+                }
                 state.record.intend(&slots, purpose)
             }
         };
@@ -300,6 +319,14 @@ enum Source {
     Unusable,
     Change,
     Large,
+}
+
+/// The note that would come first in a spend of this size, if none of this parity can take its place.
+fn unfit_lead(state: &State, size: ChannelSize, parity: Parity) -> Vec<KeySlot> {
+    let held = state.held();
+    let unfit = stock::pick(&held, size)
+        .filter(|chosen| stock::lead_with(parity, &held, chosen.clone()).is_none());
+    unfit.into_iter().flatten().take(1).collect()
 }
 
 /// The notes whose exchange would make up a size: one that is too large, or else many too small.

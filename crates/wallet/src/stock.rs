@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{Amount, Denomination, Note, Spend};
 
-use crate::record::{KeySlot, MAX_NOTES};
+use crate::record::{KeySlot, MAX_NOTES, Parity};
 use crate::size::ChannelSize;
 
 /// The fewest notes that add up to exactly this size, oldest first within a denomination. With powers
@@ -21,6 +21,22 @@ pub(crate) fn pick(held: &[(KeySlot, Denomination)], size: ChannelSize) -> Optio
         }
     }
     (missing == Amount::ZERO).then_some(chosen)
+}
+
+/// Puts a note of this parity first among those `chosen`, if one that is as large as the first is held.
+pub(crate) fn lead_with(
+    parity: Parity,
+    held: &[(KeySlot, Denomination)],
+    mut chosen: Vec<KeySlot>,
+) -> Option<Vec<KeySlot>> {
+    let &(_, largest) = held.iter().find(|(slot, _)| *slot == chosen[0])?;
+    let &(lead, _) =
+        held.iter().find(|(slot, note)| *note == largest && slot.parity() == parity)?;
+    match chosen.iter().position(|&slot| slot == lead) {
+        Some(place) => chosen.swap(0, place),
+        None => chosen[0] = lead,
+    }
+    Some(chosen)
 }
 
 /// The notes to withdraw so that the stock covers what is expected, as far as `budget` goes.

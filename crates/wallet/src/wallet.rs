@@ -20,7 +20,7 @@ use tollgate_uplink::Uplink;
 use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::pass::Pass;
-use crate::record::{self, Balance, ChangeTo, ChannelStage};
+use crate::record::{self, Balance, ChangeTo, ChannelStage, Parity};
 use crate::size::ChannelSize;
 use crate::state::{Core, State};
 use crate::store::Store;
@@ -185,9 +185,19 @@ impl Wallet {
         relay: RelayId,
         size: ChannelSize,
     ) -> Result<Funding, WalletError> {
+        self.open_channel_with(relay, size, None).await
+    }
+
+    /// The same, with this [parity](Self::parity_of) if one is given. That may take an exchange of notes.
+    pub async fn open_channel_with(
+        &self,
+        relay: RelayId,
+        size: ChannelSize,
+        parity: Option<Parity>,
+    ) -> Result<Funding, WalletError> {
         let size = size.max(self.least_size());
         for _ in 0..spend::ATTEMPTS {
-            let slot = self.core.spend(size, Purpose::Channel(relay)).await?.first();
+            let slot = self.core.spend(size, Purpose::Channel(relay), parity).await?.first();
             let id = self.core.channel_id(slot);
             // An old backup can repeat an opening whose channel has since been closed.
             if let Some(funding) = self.funding(id) {
@@ -220,6 +230,11 @@ impl Wallet {
     pub fn channel_key(&self, id: ChannelId) -> Option<SecretKey> {
         let slot = self.core.state.lock().record.channels.get(&id)?.slot;
         Some(self.core.key_of(slot))
+    }
+
+    /// The parity of one of its [channels](Self::channels).
+    pub fn parity_of(&self, id: ChannelId) -> Option<Parity> {
+        Some(self.core.state.lock().record.channels.get(&id)?.slot.parity())
     }
 
     /// Stops using a channel, and collects its change once it closes: soon if its relay has been
