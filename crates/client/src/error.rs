@@ -50,6 +50,11 @@ pub enum ConnectError {
     RelaysUnreachable,
     #[error("no exit: none that is known allows this destination")]
     NoExit,
+    #[error(
+        "no private exit: with two hops an exit must not see this device's address, and every known one has \
+         or would; others are being looked for, and a newer invitation may help"
+    )]
+    NoPrivateExit,
     #[error(transparent)]
     Wallet(#[from] WalletError),
     #[error(transparent)]

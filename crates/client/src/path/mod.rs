@@ -221,12 +221,6 @@ impl Paths {
         self.wake();
     }
 
-    /// The directory seems to have no relays but those that are known, or may have more.
-    pub fn set_directory_exhausted(&self, is_exhausted: bool) {
-        self.state.lock().pool.set_directory_exhausted(is_exhausted);
-        self.wake();
-    }
-
     pub fn set_ledger_unreachable(&self, is_unreachable: bool) {
         self.state.lock().pool.set_ledger_unreachable(is_unreachable);
         self.wake();
@@ -238,8 +232,13 @@ impl Paths {
 
     pub fn trouble(&self, wallet: &Wallet) -> Option<ConnectError> {
         let free = wallet.balance().free();
-        let trouble = &mut self.state.lock().trouble;
+        let State { pool, trouble, .. } = &mut *self.state.lock();
         trouble.take_if(|trouble| trouble.is_cured_by(free));
+        // Without credit no other exit can be found either.
+        let is_broke = trouble.as_ref().is_some_and(ConnectError::is_empty_wallet);
+        if pool.lacks_private_exit() && !is_broke {
+            return Some(ConnectError::NoPrivateExit);
+        }
         trouble.clone()
     }
 

@@ -19,6 +19,7 @@ use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
 use super::{Command, FirstHop, Hop, Paths, State, Way};
+use crate::error::ConnectError;
 use crate::relays::FailureReason;
 use crate::relays::access::Access;
 use crate::session::Session;
@@ -37,11 +38,16 @@ impl Supervisor {
     pub async fn run(self: Arc<Self>) {
         let mut session_routes = BTreeMap::new();
         let mut saved = Instant::now();
+        let mut lacked_exit = false;
         loop {
             // Epochs pass, and abandoned spends finish, without anyone saying so.
             let latest = Instant::now() + Liveness::KEEPALIVE;
             let deadline = self.plan(&mut saved).map_or(latest, |deadline| deadline.min(latest));
             self.update_session_routes(&mut session_routes);
+            let lacks_exit = self.paths.state.lock().pool.lacks_private_exit();
+            if !std::mem::replace(&mut lacked_exit, lacks_exit) && lacks_exit {
+                tracing::warn!("{}", ConnectError::NoPrivateExit);
+            }
             self.paths.planned.send_replace(());
             let soon = async {
                 self.paths.wake_soon.notified().await;
@@ -145,14 +151,6 @@ impl Supervisor {
                 }
                 self.tasks.spawn(async move { drop(wallet.save().await) });
             }
-            Action::ForgetDial(relay) => {
-                tracing::warn!(
-                    "every exit has seen this device's address, so {relay:.8} is used anyway"
-                );
-                let log = self.paths.roster.lock().dial_log.clone();
-                log.forget(relay);
-                self.tasks.spawn(async move { drop(log.save().await) });
-            }
             Action::Close(id, closing) => {
                 let hop = hops.remove(&id)?;
                 let (command, why) = match closing {
@@ -168,7 +166,6 @@ impl Supervisor {
                         (Command::Close, Some(FailureReason::Stalling(stall)))
                     }
                     Closing::Draining => (Command::Close, Some(FailureReason::Draining)),
-                    Closing::Reassigned => (Command::Release, None),
                 };
                 hop.stop(command);
                 return Some((hop.relay, why?));
@@ -310,7 +307,10 @@ impl SessionTask {
                 let stream = first.tunnel().open_early(&Target::Relay(contact.clone())).await?;
                 tunnel.new_leg(stream, contact).await
             }
-            None => tunnel.dial_leg(contact, self.supervisor.options.source).await,
+            None => {
+                self.supervisor.access.links.record(contact).await?;
+                tunnel.dial_leg(contact, self.supervisor.options.source).await
+            }
         }
     }
 

@@ -40,13 +40,11 @@ enum Mark {
     Dialled(RelayId),
     /// A contact names its rendezvous only by this pin.
     Rendezvous(Digest),
-    /// It is an exit though it has seen the address, since the network has no other.
-    Excused(RelayId),
 }
 
 impl DialLog {
     const FILE: &str = "dialled";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
     /// A year at the rate at which a client that is always blocked buys passes, each relay with a rendezvous.
     const MAX_MARKS: usize = 2 * 8192;
 
@@ -68,12 +66,7 @@ impl DialLog {
     }
 
     pub fn contains(&self, contact: &Contact) -> bool {
-        self.has(Mark::Dialled(contact.relay))
-            || self.has(Mark::Rendezvous(contact.pin)) && !self.is_excused(contact.relay)
-    }
-
-    pub fn is_excused(&self, relay: RelayId) -> bool {
-        self.has(Mark::Excused(relay))
+        self.has(Mark::Dialled(contact.relay)) || self.has(Mark::Rendezvous(contact.pin))
     }
 
     /// Returns once all who will see a dial of this contact are on disk. With fewer than two hops, a
@@ -88,13 +81,6 @@ impl DialLog {
 
     pub fn assume_dialled(&self, relay: RelayId) {
         self.current.lock().add(Mark::Dialled(relay));
-    }
-
-    /// Lets a relay be an exit again, until it is next dialled for its own sake.
-    pub fn forget(&self, relay: RelayId) {
-        let mut current = self.current.lock();
-        current.marks.retain(|mark| *mark != Mark::Dialled(relay));
-        current.add(Mark::Excused(relay));
     }
 
     /// Writes this process's changes, and takes up those of any other.
@@ -148,8 +134,7 @@ impl Contents {
 
     /// Makes the changes that led from `before` to `after`.
     fn apply(&mut self, before: &Self, after: &Self) {
-        let [old, new] = [before, after].map(|it| BTreeSet::from_iter(it.marks.iter().copied()));
-        self.marks.retain(|mark| new.contains(mark) || !old.contains(mark));
+        let old = BTreeSet::from_iter(before.marks.iter().copied());
         for &mark in after.marks.iter().filter(|mark| !old.contains(mark)) {
             self.add(mark);
         }

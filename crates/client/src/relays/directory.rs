@@ -86,9 +86,6 @@ impl Directory {
                 }
                 is_exhausted = most().is_some_and(|(_, most)| most < Discover::RELAYS);
             }
-            if is_exhausted || policy.knows_every_relay() {
-                self.paths.set_directory_exhausted(true);
-            }
             if has_news || need < Discovery::Buy || (is_exhausted && need < Discovery::Urgent) {
                 return Ok(());
             }
@@ -238,7 +235,6 @@ impl Directory {
         shown?;
         self.paths.roster.lock().known.fruitless_passes = policy.fruitless();
         self.paths.roster_changed.notify_one();
-        self.paths.set_directory_exhausted(policy.knows_every_relay());
         Ok(())
     }
 

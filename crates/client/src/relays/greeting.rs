@@ -22,18 +22,19 @@ pub(super) struct Greeting {
     pub gateway_key: Option<Certified<GatewayKey>>,
 }
 
-/// Asks all of an invitation's relays at once, and takes the first true answer. A client that
-/// `spares_exits` asks them in turn, exits last, since one that it has dialled cannot be its exit.
+const TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
+
+/// Asks an invitation's relays, and takes the first true answer. It asks all at once, unless it
+/// `spares_exits`.
 pub(super) async fn greet(
     invitation: &Invitation,
     links: &LinkCache,
     spares_exits: bool,
 ) -> Result<Greeting, StartError> {
-    const TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
     const RETRIES: usize = 4;
-    let persist = async |contact: &Contact, rank: u32| {
-        if spares_exits && rank > 0 {
-            sleep(rank * Liveness::MAX_TIMEOUT).await;
+    let persist = async |contact: &Contact, delay: Duration| {
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
         let mut backoff = Backoff::default();
         let mut retries = 0..RETRIES;
@@ -48,15 +49,14 @@ pub(super) async fn greet(
             }
         }
     };
-    let mut asked = FuturesUnordered::new();
-    let mut relays: Vec<_> = invitation.relays.iter().collect();
-    if spares_exits {
-        let is_hidden = |relay: &Introduction| !links.has_dialled(&relay.contact);
-        spare_an_exit(&mut relays, |relay| relay.exit, |relay| is_hidden(relay));
-    }
-    for (rank, relay) in (0..).zip(relays) {
-        asked.push(persist(&relay.contact, rank));
-    }
+    let turns = if spares_exits {
+        turns_that_spare_exits(&invitation.relays, |contact| links.has_dialled(contact))
+    } else {
+        invitation.relays.iter().map(|relay| (&relay.contact, Duration::ZERO)).collect()
+    };
+    let last_turn = turns.last().map(|(_, delay)| *delay).unwrap_or_default();
+    let mut asked: FuturesUnordered<_> =
+        turns.into_iter().map(|(contact, delay)| persist(contact, delay)).collect();
     let mut failure = StartError::Unanswered("no answer in time".into());
     let first = async {
         while let Some(answer) = asked.next().await {
@@ -68,21 +68,38 @@ pub(super) async fn greet(
         }
         None
     };
-    let first = timeout(TIMEOUT, first).await;
+    let first = timeout(TIMEOUT.max(last_turn + Liveness::MAX_TIMEOUT), first).await;
     first.ok().flatten().ok_or(failure)
 }
 
-/// Puts undialled exits last, and of several exits leaves one of those out. An earlier start that
-/// failed may have dialled any of them.
-fn spare_an_exit<T>(
-    relays: &mut Vec<T>,
-    is_exit: impl Fn(&T) -> bool,
-    is_hidden: impl Fn(&T) -> bool,
-) {
-    relays.sort_by_key(|relay| (is_exit(relay), is_exit(relay) && is_hidden(relay)));
-    if relays.iter().filter(|relay| is_exit(relay)).count() > 1 {
-        relays.pop_if(|relay| is_hidden(relay));
-    }
+/// Whom to ask, and when. An exit that sees the address, if only as a rendezvous, is lost as an exit.
+///
+/// So those come last, and of several exits one is left out. An invitation's only exit is asked once
+/// the others have had all of their time, since it may be the one way in. An earlier start that failed
+/// may have dialled any of them.
+fn turns_that_spare_exits(
+    relays: &[Introduction],
+    has_dialled: impl Fn(&Contact) -> bool,
+) -> Vec<(&Contact, Duration)> {
+    let exits = || relays.iter().filter(|relay| relay.exit).map(|relay| &relay.contact);
+    let hidden: Vec<_> = exits().filter(|exit| !has_dialled(exit)).collect();
+    let sees = |exit: &Contact, relay: &Introduction| {
+        exit.relay == relay.contact.relay || relay.contact.via.is_some_and(|it| it.pin == exit.pin)
+    };
+    let seen_by = |exit: &Contact| relays.iter().filter(|relay| sees(exit, relay)).count();
+    let spare = hidden.iter().rev().min_by_key(|exit| seen_by(exit));
+    let costs_spare = |relay: &Introduction| spare.is_some_and(|spare| sees(spare, relay));
+
+    let mut order: Vec<_> = relays.iter().collect();
+    let cost = |relay: &Introduction| hidden.iter().filter(|exit| sees(exit, relay)).count();
+    order.sort_by_key(|relay| (costs_spare(relay), cost(relay), relay.exit));
+    let has_other_way = !relays.iter().all(costs_spare);
+    order.retain(|relay| !(costs_spare(relay) && has_other_way && exits().count() > 1));
+    let turn = |rank: u32, relay: &Introduction| {
+        let held_back = if costs_spare(relay) && has_other_way { TIMEOUT } else { Duration::ZERO };
+        rank * Liveness::MAX_TIMEOUT + held_back
+    };
+    (0..).zip(order).map(|(rank, relay)| (&relay.contact, turn(rank, relay))).collect()
 }
 
 async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Greeting, StartError> {
@@ -113,18 +130,48 @@ fn unanswered(why: impl ToString) -> StartError {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::{BridgeSecret, Digest, RelayId, Rendezvous};
+
     use super::*;
+
+    fn relay(number: u8, exit: bool) -> Introduction {
+        let contact = Contact {
+            relay: RelayId([number; 32]),
+            address: ([192, 0, 2, number], 443).into(),
+            pin: Digest([number; 32]),
+            bridge_secret: BridgeSecret([number; 16]),
+            disguise: Default::default(),
+            via: None,
+        };
+        Introduction { contact, exit }
+    }
+
+    /// Each relay that is asked, and after how many seconds.
+    fn turns(relays: &[Introduction], dialled: &[u8]) -> Vec<(u8, u64)> {
+        let turns = turns_that_spare_exits(relays, |contact| dialled.contains(&contact.relay.0[0]));
+        turns.into_iter().map(|(contact, delay)| (contact.relay.0[0], delay.as_secs())).collect()
+    }
 
     #[test]
     fn a_second_greeting_spares_the_exit_that_the_first_start_left_undialled() {
-        let asked = |dialled: &[u8]| {
-            // Relay 3 is not an exit.
-            let mut relays = vec![0, 1, 2, 3];
-            spare_an_exit(&mut relays, |relay| *relay < 3, |relay| !dialled.contains(relay));
-            relays
-        };
+        let relays = [0, 1, 2, 3].map(|number| relay(number, number < 3));
+        let asked = |dialled| Vec::from_iter(turns(&relays, dialled).iter().map(|turn| turn.0));
         assert_eq!(asked(&[]), [3, 0, 1]);
         assert_eq!(asked(&[0, 2]), [3, 0, 2]);
         assert_eq!(asked(&[0, 1, 2]), [3, 0, 1, 2]);
+    }
+
+    #[test]
+    fn a_greeting_spares_an_exit_that_is_not_a_rendezvous() {
+        let mut relays = [relay(0, true), relay(1, true), relay(2, false)];
+        let Contact { address, pin, bridge_secret, disguise, .. } = relays[1].contact;
+        relays[2].contact.via = Some(Rendezvous { address, pin, bridge_secret, disguise });
+        assert_eq!(turns(&relays, &[]), [(2, 0), (1, 5)]);
+    }
+
+    #[test]
+    fn a_slow_first_hop_does_not_cost_the_only_exit() {
+        assert_eq!(turns(&[relay(0, true), relay(1, false)], &[]), [(1, 0), (0, 20)]);
+        assert_eq!(turns(&[relay(0, true)], &[]), [(0, 0)]);
     }
 }

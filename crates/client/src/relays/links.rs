@@ -71,6 +71,11 @@ impl LinkCache {
             .map(|(_, relay, link)| (relay, link))
     }
 
+    /// Logs a dial that is about to be made by other means. Its relay may have a new rendezvous.
+    pub async fn record(&self, contact: &Contact) -> Result<(), TunnelError> {
+        self.dial_log.record(contact).await.map_err(unrecorded)
+    }
+
     /// Whether the log has a dial of this relay, from this run or an earlier one.
     pub fn has_dialled(&self, contact: &Contact) -> bool {
         self.dial_log.contains(contact)
@@ -92,8 +97,7 @@ impl LinkCache {
         let source = self.source;
         let dial_log = self.dial_log.clone();
         async move {
-            let recorded = dial_log.record(&contact).await;
-            recorded.map_err(|error| TunnelError::Unreachable(error.to_string()))?;
+            dial_log.record(&contact).await.map_err(unrecorded)?;
             RelayConnection::connect(&contact, source).await
         }
     }
@@ -112,4 +116,8 @@ impl LinkCache {
         });
         CachedLink { contact: contact.clone(), link, taken: false }
     }
+}
+
+fn unrecorded(error: std::io::Error) -> TunnelError {
+    TunnelError::Unreachable(error.to_string())
 }

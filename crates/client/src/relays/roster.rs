@@ -124,12 +124,10 @@ impl RelayTable {
         History { is_dialled: entry.history.is_dialled || is_logged, ..entry.history }
     }
 
-    /// The known relay that sees a dial of this one as its rendezvous, unless that is excused.
+    /// The known relay that sees a dial of this one as its rendezvous.
     pub fn rendezvous_of(&self, entry: &Entry) -> Option<&Entry> {
         let pin = entry.contact.via?.pin;
-        let mut relays = self.known.relays.values();
-        let rendezvous = relays.find(|other| other.contact.pin == pin)?;
-        (!self.dial_log.is_excused(rendezvous.contact.relay)).then_some(rendezvous)
+        self.known.relays.values().find(|other| other.contact.pin == pin)
     }
 
     /// Whether a dial of this relay would be seen by an exit that has not seen the address yet.

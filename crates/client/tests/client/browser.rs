@@ -9,18 +9,23 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tollgate_client::{Config, Hops};
-use tollgate_transport::Target;
+use tollgate_transport::{Denial, Target};
 
-use crate::world::{World, listen, signed};
+use crate::world::{Act, World, listen, signed};
 
 const SCRIPT_BYTES: usize = 2_000_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
-    let mut world = World::new(&[true]).await;
+    let mut world = World::new(&[false]).await;
     let port = site().await;
     world.add_hidden().await;
-    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    // A rendezvous sees the user's address, so the exit is a third relay. Only the hidden one leads there.
+    world.add_wired(2, true).await;
+    *world.relays[0].conduct.act.lock() = Act::Deny(Denial::Forbidden);
+    let mut config = Config { hops: Hops::Two, ..world.config() };
+    config.invite.as_mut().unwrap().relays.remove(0);
+    let client = world.client(config, 1).await;
     let addresses = client.addresses();
     for proxy in [
         format!("socks5://{}", addresses.socks.unwrap()),
@@ -54,7 +59,7 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
         );
     }
     client.stop().await.unwrap();
-    let [first, exit] = [1, 0].map(|place| signed(&client, Some(world.relays[place].id())));
+    let [first, exit] = [1, 2].map(|place| signed(&client, Some(world.relays[place].id())));
     assert!(first > exit && exit > 2 * SCRIPT_BYTES as u64, "{first} and {exit}");
     assert!(
         world.relays[1]

@@ -84,9 +84,14 @@ async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_network_of_one_exit_and_one_relay_behind_it_still_gives_two_hops() {
+async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_client_says_why() {
     let mut world = World::new(&[true]).await;
     world.add_hidden().await;
-    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
-    world.fetch(&client, 1000).await.unwrap();
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 0).await;
+    let error = world.fetch(&client, 1000).await.expect_err("her exit has seen her address");
+    assert!(error.starts_with("no private exit"), "{error}");
+    assert_eq!(client.status().trouble, Some(error));
+    world.add_wired(2, true).await;
+    while world.fetch(&client, 1000).await.is_err() {}
+    assert_eq!(world.exit_of(&client).id(), world.relays[2].id());
 }

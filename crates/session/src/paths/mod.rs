@@ -96,7 +96,6 @@ pub struct Pool {
     cut_off_since: Option<Instant>,
     /// The last opening, or request for more relays, found no validator by any relay that has been dialled.
     is_ledger_unreachable: bool,
-    is_directory_exhausted: bool,
     /// Relays that have turned out to know the address since the last plan, by no dial of the pool's.
     exposed: Vec<RelayId>,
     /// Grows while openings fail.
@@ -233,8 +232,6 @@ pub enum Action {
     /// Use none of a relay's channels again. It is changing between exit and first hop, and they
     /// would let it join the client's address to its destinations.
     AbandonChannels(RelayId),
-    /// Clear [`History::is_dialled`], since the network has no other exit.
-    ForgetDial(RelayId),
     /// Hang up. The relay's channels stay in the wallet.
     Close(SessionId, Closing),
 }
@@ -254,9 +251,6 @@ pub enum Closing {
     Failing(Stall),
     /// Likewise, since its relay is stopping or crowded.
     Draining,
-    /// It is a first hop, and the only exit that the client can find. It is to be used as an exit from
-    /// now on, so the channels that it has seen with the client's address should be closed.
-    Reassigned,
 }
 
 /// How a session or an attempt ended by itself.
@@ -362,7 +356,6 @@ impl Pool {
             next_trial: now,
             cut_off_since: Some(now),
             is_ledger_unreachable: false,
-            is_directory_exhausted: false,
             exposed: Vec::new(),
             ledger: Backoff::default(),
             overdraft: Backoff::default(),
@@ -405,11 +398,6 @@ impl Pool {
             relay.history.delivery.expire(funds.epoch);
         }
         self.funds = funds;
-    }
-
-    /// Whether the directory seems to have no relays but those that are known.
-    pub fn set_directory_exhausted(&mut self, is_exhausted: bool) {
-        self.is_directory_exhausted = is_exhausted;
     }
 
     /// Whether a request for more relays found no validator. A client with money at every hop opens

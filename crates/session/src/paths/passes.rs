@@ -53,7 +53,7 @@ impl PassPolicy {
     }
 
     /// Whether the network seems to have no relays but those that are known.
-    pub fn knows_every_relay(&self) -> bool {
+    fn knows_every_relay(&self) -> bool {
         self.fruitless >= Self::CONCLUSIVE
     }
 

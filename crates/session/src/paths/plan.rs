@@ -94,7 +94,7 @@ impl Pool {
             self.review_deferral(tally.good < self.settings.paths && tally.prompt > 0, clock);
         }
         self.close_surplus(&goals, clock);
-        self.consider_discovery(&goals[0], clock);
+        self.consider_discovery(&goals[0]);
     }
 
     /// The standing goal, and then one for each waiting destination that needs a special exit.
@@ -469,19 +469,39 @@ impl Pool {
         (self.settings.hops == Hops::Two && is_hidden).then_some(rendezvous)
     }
 
-    /// Whether a relay can be dialled without losing an exit that is in use, prepaid or the last. If
-    /// every other relay is behind that exit, there is no way but to show it the address.
-    fn can_spare_rendezvous(&self, relay: &Relay) -> bool {
-        let Some(rendezvous) = self.hidden_rendezvous(relay) else { return true };
-        let id = rendezvous.candidate.id;
-        let others = || self.relays.values().filter(|other| other.candidate.id != id);
-        let is_spare = |other: &Relay| {
-            other.candidate.id != relay.candidate.id
-                && other.serves(None)
-                && !other.history.is_dialled
+    /// Whether a relay can be dialled without showing the address to the last exit that has not seen it,
+    /// or to a rendezvous that is an exit in use or prepaid.
+    pub(super) fn may_dial(&self, relay: &Relay) -> bool {
+        if self.settings.hops != Hops::Two {
+            return true;
+        }
+        let rendezvous = self.hidden_rendezvous(relay).map(|exit| exit.candidate.id);
+        if rendezvous.is_some_and(|id| self.is_prepaid(id) || self.session_with(id).is_some()) {
+            return false;
+        }
+        let sees_dial = |exit: &Relay| {
+            exit.candidate.id == relay.candidate.id || Some(exit.candidate.id) == rendezvous
         };
-        others().all(|other| other.candidate.rendezvous == Some(id))
-            || !self.is_prepaid(id) && self.session_with(id).is_none() && others().any(is_spare)
+        !self.undialled_exits().any(sees_dial)
+            || self.undialled_exits().any(|exit| !sees_dial(exit) && exit.banned_until.is_none())
+    }
+
+    fn undialled_exits(&self) -> impl Iterator<Item = &Relay> {
+        self.relays.values().filter(|relay| relay.serves(None) && !relay.history.is_dialled)
+    }
+
+    /// Whether exits are known, and none can be used with two hops: each has seen the client's address,
+    /// or would see it as the rendezvous of every first hop.
+    pub fn lacks_private_exit(&self) -> bool {
+        let is_unusable = |exit: &Relay| {
+            let id = exit.candidate.id;
+            let mut others = self.relays.values().filter(|other| other.candidate.id != id);
+            exit.history.is_dialled
+                || self.relays.len() > 1
+                    && others.all(|other| other.candidate.rendezvous == Some(id))
+        };
+        let mut exits = self.relays.values().filter(|relay| relay.serves(None)).peekable();
+        self.settings.hops == Hops::Two && exits.peek().is_some() && exits.all(is_unusable)
     }
 
     /// Whether a relay has been kept from seeing the client's address, and has one of its channels.
@@ -502,8 +522,7 @@ impl Pool {
             && tally.is_urgent
             && tally.prompt == 0
             && (self.is_ledger_unreachable || self.direct_sessions().next().is_none());
-        let is_undialled = |relay: &&Relay| relay.serves(None) && !relay.history.is_dialled;
-        let mut exits: Vec<_> = self.relays.values().filter(is_undialled).collect();
+        let mut exits: Vec<_> = self.undialled_exits().collect();
         if !is_locked_out || exits.len() < 2 {
             return Vec::new();
         }
@@ -567,7 +586,7 @@ impl Pool {
         relay.candidate.weight > 0.0
             && relay.banned_until.is_none_or(|until| clock.has_reached(until))
             && self.is_acceptable(relay, search)
-            && (is_behind_first_hop || self.can_spare_rendezvous(relay))
+            && (is_behind_first_hop || self.may_dial(relay))
             && relay.backoff[usize::from(is_behind_first_hop)].is_over(clock, cap)
     }
 
@@ -619,7 +638,7 @@ impl Pool {
         }
     }
 
-    fn consider_discovery(&mut self, standing: &Goal, clock: &Clock) {
+    fn consider_discovery(&mut self, standing: &Goal) {
         // A client whose every known relay is blocked cannot ask for more, so it asks before then.
         let has_failed = |relay: &&Relay| {
             relay.backoff[0].last_failure().is_some() && !self.is_in_use(relay.candidate.id)
@@ -628,33 +647,6 @@ impl Pool {
         if failed > 0 && self.relays.len() - failed <= standing.wanted && self.allowance() > 0 {
             self.discovery = self.discovery.max(Discovery::Buy);
         }
-        if self.settings.hops == Hops::Two {
-            self.free_an_exit(clock);
-        }
-    }
-
-    /// With two hops, on a network whose every exit has already been dialled, the only way to carry
-    /// anything is to take one of them back as the exit.
-    fn free_an_exit(&mut self, clock: &Clock) {
-        let exits = || self.relays.values().filter(|relay| relay.serves(None));
-        if !self.is_directory_exhausted
-            || self.relays.len() < 2
-            || exits().any(|relay| !relay.history.is_dialled)
-        {
-            return;
-        }
-        let Some(exit) =
-            exits().map(|relay| relay.candidate.id).min_by_key(|&id| self.is_in_use(id))
-        else {
-            return;
-        };
-        if self.session_with(exit).is_none() {
-            self.actions.push_back(Action::AbandonChannels(exit));
-        }
-        self.close_all(exit, Closing::Reassigned, clock.now);
-        self.relay_mut(exit).history.is_dialled = false;
-        self.actions.push_back(Action::ForgetDial(exit));
-        clock.has_reached(clock.now + Liveness::MIN_TIMEOUT);
     }
 }
 

@@ -3,7 +3,7 @@
 # and the user, behind a NAT of its own, cannot reach the validator or the site.
 #
 #     user ── NAT and firewall ──┬── NAT ── volunteer
-#                                └── validator, exit relay, site
+#                                └── validator, rendezvous relay, exit relay, site
 #
 # Usage, as root: unshare --net --mount --pid --fork --mount-proc behind_nat.sh TOLLGATE FOLDER
 set -euo pipefail
@@ -12,11 +12,13 @@ tollgate=$1
 cd "$2"
 trap '[ $? = 0 ] || tail -n 20 ./*.log >&2' EXIT
 world=203.0.113.1
+rendezvous=203.0.113.9
 
 mkdir -p /run/netns && mount -t tmpfs none /run/netns
 ip link set lo up
 ip link add internet type bridge
 ip address add $world/24 dev internet
+ip address add $rendezvous/24 dev internet
 ip link set internet up
 
 # home NAME NUMBER: a machine behind its own router.
@@ -61,6 +63,7 @@ name = "nat"
 epoch_ms = 15000
 founders = [{ id = "$(id_of validator)", peers = "$world:7000", api = "$world:7001" }]
 accounts = [
+  { account = "$(id_of rendezvous)", amount = 1_000_000_000 },
   { account = "$(id_of exit)", amount = 1_000_000_000 },
   { account = "$(id_of volunteer)", amount = 1_000_000_000 },
   { account = "$(id_of wallet)", amount = 100_000_000_000 },
@@ -77,22 +80,25 @@ api = "$world:7001"
 CONFIG
 "$tollgate" validator run 2>validator.log &
 
-# relay NAME IS_EXIT [WRAPPER...]
+# relay NAME IS_EXIT API_PORT SOURCE [WRAPPER...]
 relay() {
-  local name=$1 is_exit=$2
-  shift 2
+  local name=$1 is_exit=$2 api=127.0.0.1:$3 source=$4
+  shift 4
   cat >"$name.toml" <<CONFIG
 key = "$name.key"
 data = "$name"
-api = "127.0.0.1:7402"
+api = "$api"
+source = "$source"
 claim_mbps = 50
 exit = { enabled = $is_exit, allow_private = true }
 CONFIG
   "$@" "$tollgate" relay run --config "$name.toml" 2>"$name.log" &
-  eventually "$@" curl -f --noproxy '*' 127.0.0.1:7402/health
+  eventually "$@" curl -f --noproxy '*' "$api/health"
 }
-relay exit true
-relay volunteer false ip netns exec volunteer
+# A rendezvous sees the user's address, so it cannot be the exit, which starts too late to be chosen.
+relay rendezvous false 7403 $rendezvous
+relay volunteer false 7402 192.168.2.2 ip netns exec volunteer
+relay exit true 7402 $world
 volunteer() { ip netns exec volunteer "$tollgate" relay "$@" --config volunteer.toml; }
 volunteer status | tee /dev/stderr | grep 'hole punching' >/dev/null
 
@@ -104,6 +110,15 @@ openssl s_server -accept 443 -key site.key -cert site.pem -WWW >site.log 2>&1 &
 "$tollgate" client --dir . --hops one --network network.toml >friend.log 2>&1 &
 eventually grep Connected friend.log
 invitation=$("$tollgate" wallet gift 1GB --invite --dir . --network network.toml | sed -n 1p)
+# The rendezvous relay is of no use as a first hop.
+nft -f - <<RULES
+table ip world {
+  chain out {
+    type filter hook output priority 0
+    ip saddr $rendezvous ip daddr $world tcp dport != { 7000, 7001 } ct state new reject with tcp reset
+  }
+}
+RULES
 user() { ip netns exec user "$@"; }
 if user curl -ks --noproxy '*' --max-time 1 "https://$world/index.html"; then
   echo "the firewall lets the user reach the site" >&2
@@ -117,6 +132,6 @@ user chromium --headless --no-sandbox --disable-gpu --disable-quic --no-first-ru
   --ignore-certificate-errors --proxy-server=socks5://127.0.0.1:1080 \
   --dump-dom "https://$world/index.html" 2>chromium.log | grep 'Past the firewall'
 
-# Only the exit could have been the second hop, so the first was the volunteer, and was paid.
+# Only the volunteer could have led to the exit, so it was the first hop, and was paid.
 was_paid() { volunteer statement --json | grep -E '"saved_bytes": ?[1-9]'; }
 eventually was_paid

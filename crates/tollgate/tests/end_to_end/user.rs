@@ -29,7 +29,7 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     let [phone, thief, laptop] = ["phone", "thief", "laptop"].map(|name| home(&net, name));
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
 
-    let user = User::start(&net, &phone, &["--invite", link]);
+    let user = User::start(&net, &phone, &["--invite", link, "--hops", "two"]);
     origin.download(&user.node, Proxy::Socks, 3_000_000);
     assert!(origin.try_download(&user.node, Proxy::HttpPlain, 1000).is_ok());
     wait("the gift to reach the account", || {

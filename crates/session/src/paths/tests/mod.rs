@@ -506,15 +506,6 @@ fn with_two_hops_no_exit_is_ever_dialled() {
 }
 
 #[test]
-fn with_two_hops_the_only_exit_is_taken_back_from_being_a_first_hop() {
-    let mut world = busy(Hops::Two, &[exit(20.0); 2], 0);
-    let exit = world.last_exit();
-    world.relays[exit].is_exit = false;
-    assert!(world.fetch("news.example", MB) < 30 * SECOND);
-    assert!(world.closings.contains(&(1 - exit, Closing::Reassigned)));
-}
-
-#[test]
 fn with_two_hops_a_client_whose_first_hops_are_all_blocked_dials_only_an_exit_that_is_not_prepaid()
 {
     let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
@@ -549,9 +540,7 @@ fn with_two_hops_a_client_whose_first_hops_stay_blocked_is_served_within_an_hour
     }
 }
 
-/// See `journal/bug-n27-last-exit-saw-the-address.md`.
 #[test]
-#[should_panic(expected = "her exit has seen her address")]
 fn with_two_hops_the_only_exit_carries_nothing_once_it_has_been_dialled() {
     let mut world = busy(Hops::Two, &[exit(20.0); 2], 0);
     let exit = world.last_exit();
@@ -559,6 +548,31 @@ fn with_two_hops_the_only_exit_carries_nothing_once_it_has_been_dialled() {
     world.download("news.example", MB);
     world.finish(60 * SECOND);
     assert_eq!(world.exposed_downloads, 0, "her exit has seen her address");
+    world.relays.push(world::exit(20.0));
+    assert!(world.finish(30 * SECOND).is_some() && world.last_exit() == 2, "{:?}", world.dials);
+}
+
+#[test]
+fn with_two_hops_a_relay_behind_the_only_exit_is_not_dialled() {
+    let behind = Relay { rendezvous: Some(0), ..volunteer(20.0) };
+    let mut world = World::new(Hops::Two, &[exit(20.0), behind], 0);
+    world.download("news.example", MB);
+    assert_eq!((world.finish(HOUR), world.exposed.len()), (None, 0));
+    world.relays.push(volunteer(20.0));
+    assert!(world.finish(30 * SECOND).is_some(), "{:?}", world.dials);
+    assert_eq!(world.exposed, [2].into());
+}
+
+#[test]
+fn with_two_hops_a_first_hop_that_moves_behind_the_exit_is_not_dialled_again() {
+    let mut world = busy(Hops::Two, &[exit(20.0), volunteer(20.0), volunteer(20.0)], 0);
+    world.download("video.example", 10 * MB);
+    world.run(SECOND);
+    let first = world.route()[0];
+    world.relays[first].rendezvous = Some(0);
+    world.change_address();
+    assert!(world.finish(60 * SECOND).is_some(), "{:?}", world.dials);
+    assert!(!world.exposed.contains(&0) && world.is_prepaid(0), "{:?}", world.dials);
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct Relay {
     pub state: State,
     pub is_known: bool,
     pub port: u16,
+    /// The relay that also sees each dial of this one.
+    pub rendezvous: Option<usize>,
     pub reaches_ledger: bool,
     pub reaches_relays: bool,
     pub is_overloaded: bool,
@@ -45,6 +47,7 @@ pub fn exit(mbps: f64) -> Relay {
         state: State::Up,
         is_known: true,
         port: 443,
+        rendezvous: None,
         reaches_ledger: true,
         reaches_relays: true,
         is_overloaded: false,
@@ -274,7 +277,7 @@ impl World {
                 address: ([10, 0, (number >> 8) as u8, number as u8], relay.port).into(),
                 exit: relay.is_exit.then(ExitPolicy::default),
                 is_behind_nat: false,
-                rendezvous: None,
+                rendezvous: relay.rendezvous.map(id),
                 weight: 1.0,
                 score: Some(Rate((relay.score_mbps * 1e6) as u64)),
             };
@@ -300,7 +303,6 @@ impl World {
             self.perform(action);
         }
         self.pool.set_relays(known);
-        self.pool.set_directory_exhausted(self.relays.iter().all(|relay| relay.is_known));
         self.pool.set_funds(Funds::new(&self.params, Some(epoch), Amount(1 << 34), &self.channels));
         if self.pool.discovery() > Discovery::None {
             self.pool.set_ledger_unreachable(self.opening_outcome() == OpeningOutcome::Unreachable);
@@ -330,7 +332,10 @@ impl World {
             Action::Connect { session, relay, via, .. } => {
                 let relay = number(relay);
                 self.dials.push((relay, via.is_none()));
-                self.exposed.extend(via.is_none().then_some(relay));
+                if via.is_none() {
+                    self.exposed.insert(relay);
+                    self.exposed.extend(self.relays[relay].rendezvous);
+                }
                 let link = Link {
                     relay,
                     via,
@@ -371,7 +376,7 @@ impl World {
                     channel.is_usable = false;
                 }
             }
-            Action::Ping(_) | Action::ForgetDial(_) => {}
+            Action::Ping(_) => {}
             Action::Close(session, why) => {
                 self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
             }
