@@ -105,7 +105,7 @@ impl Client {
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
         let account = key.as_ref().map(SecretKey::id);
-        let dial_log = DialLog::load(&config.data)?;
+        let dial_log = DialLog::load(&config.data, &config.key)?;
         dial_log.set_spares_exits(config.hops == Hops::Two);
         let access =
             Access::find_for(account, dial_log, &config, network, hooks.route.clone()).await?;

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
-use tollgate_protocol::{ByteCount, Contact, RelayId};
+use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{
     Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
@@ -66,7 +66,7 @@ impl Supervisor {
     fn plan(self: &Arc<Self>, saved: &mut Instant) -> Option<Instant> {
         let now = Instant::now();
         let mut departures = Vec::new();
-        self.distrust_recovered_channels();
+        self.keep_channels_in_their_roles();
         let mut state = self.paths.with_roster();
         // Actions that events have already caused come first, or the statuses would be out of date.
         while let Some(action) = state.pool.poll_action() {
@@ -94,17 +94,51 @@ impl Supervisor {
         deadline
     }
 
-    /// A channel that this folder did not know of shows that the log of dials has a gap. Its relay may have
-    /// seen the address or the destinations, so with two hops it is no exit, and is not shown that channel again.
-    fn distrust_recovered_channels(self: &Arc<Self>) {
-        for relay in self.treasury.wallet.take_recovered_relays() {
-            let log = self.paths.roster.lock().dial_log.clone();
-            log.assume_dialled(relay);
-            if log.spares_exits() {
-                self.perform(Action::AbandonChannels(relay), &mut BTreeMap::new());
+    /// Logs the channels at relays that have not seen the address. With two hops, it gives one up once
+    /// its relay has, by whatever dial.
+    ///
+    /// A recovered channel that the log lacks shows that the log has a gap. Its relay may have seen the
+    /// address or the destinations, so with two hops it is no exit, and is not shown that channel again.
+    fn keep_channels_in_their_roles(&self) {
+        let wallet = &self.treasury.wallet;
+        // These are read first, so that one which is recovered meanwhile cannot pass for this device's.
+        let channels = wallet.channels();
+        let roster = self.paths.roster.lock();
+        let log = roster.dial_log.clone();
+        let mut is_changed = false;
+        let mut spoilt = Vec::new();
+        for relay in wallet.take_recovered_relays() {
+            let found = wallet.channels().into_iter().filter(|channel| channel.relay == relay);
+            let found: Vec<_> = found.map(|channel| channel.id).collect();
+            if found.is_empty() || !found.iter().all(|&id| log.is_exit_channel(id)) {
+                log.assume_dialled(relay);
+                is_changed = true;
+                spoilt.extend(found);
             }
+        }
+        for channel in channels.iter().filter(|channel| channel.open) {
+            let Some(entry) = roster.known.relays.get(&channel.relay) else { continue };
+            if !roster.history(entry).is_dialled {
+                is_changed |= log.add_exit_channel(channel.id);
+            } else if log.is_exit_channel(channel.id) {
+                spoilt.push(channel.id);
+            }
+        }
+        drop(roster);
+        if log.spares_exits() && !spoilt.is_empty() {
+            self.give_up(spoilt);
+        }
+        if is_changed {
             self.tasks.spawn(async move { drop(log.save().await) });
         }
+    }
+
+    fn give_up(&self, channels: impl IntoIterator<Item = ChannelId>) {
+        let wallet = self.treasury.wallet.clone();
+        for channel in channels {
+            wallet.give_back(channel, ChangeTo::Notes);
+        }
+        self.tasks.spawn(async move { drop(wallet.save().await) });
     }
 
     fn funds(&self) -> Funds {
@@ -145,11 +179,8 @@ impl Supervisor {
                 drop(hops.get(&id)?.session.as_ref()?.tunnel().ping().now_or_never())
             }
             Action::AbandonChannels(relay) => {
-                let wallet = self.treasury.wallet.clone();
-                for channel in wallet.channels().iter().filter(|channel| channel.relay == relay) {
-                    wallet.give_back(channel.id, ChangeTo::Notes);
-                }
-                self.tasks.spawn(async move { drop(wallet.save().await) });
+                let channels = self.treasury.wallet.channels();
+                self.give_up(channels.iter().filter(|it| it.relay == relay).map(|it| it.id));
             }
             Action::Close(id, closing) => {
                 let hop = hops.remove(&id)?;

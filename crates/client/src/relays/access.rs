@@ -67,7 +67,7 @@ impl Access {
             Err(error) if error.is_missing() => None,
             key => Some(key?.id()),
         };
-        let dial_log = DialLog::load(&config.data)?;
+        let dial_log = DialLog::load(&config.data, &config.key)?;
         dial_log.set_spares_exits(dial_log.spares_exits() || config.hops == Hops::Two);
         Self::find_for(account, dial_log, config, given, hook).await
     }

@@ -4,6 +4,9 @@
 //! on disk before the first packet leaves for it. It is kept with any number of hops, since the user
 //! may choose two later, and the client and wallet commands all add to it. It is apart from the relay
 //! table, which forgets relays and is not saved until the network is known.
+//!
+//! Nothing else can tell of a dial that led to no channel. So the log is kept twice, in the data folder
+//! and beside the key, and whatever either copy has counts. A lost or old folder then forgets nothing.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -12,27 +15,37 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files::{self, FileError, FileLock, Problem};
-use tollgate_protocol::{Contact, Digest, RelayId};
+use tollgate_protocol::{ChannelId, Contact, Digest, RelayId};
 
 /// Clones share it.
 #[derive(Clone)]
 pub(crate) struct DialLog {
     current: Arc<Mutex<Contents>>,
-    file: Arc<tokio::sync::Mutex<LogFile>>,
+    copies: Arc<tokio::sync::Mutex<Copies>>,
+}
+
+struct Copies {
+    folder: PathBuf,
+    key: PathBuf,
+    in_folder: LogFile,
+    /// It is written only while the key is a file.
+    beside_key: LogFile,
 }
 
 struct LogFile {
-    folder: PathBuf,
+    path: PathBuf,
     /// As this process last read or wrote it.
     saved: Contents,
 }
 
+/// Its lists have their oldest items first.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Contents {
-    /// Whether the folder's client last ran with two hops.
+    /// Whether the client last ran with two hops.
     spares_exits: bool,
-    /// Oldest first.
     marks: Vec<Mark>,
+    /// The channels that this device has held at relays which had not seen its address.
+    exit_channels: Vec<ChannelId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -47,13 +60,17 @@ impl DialLog {
     const FORMAT: u32 = 3;
     /// A year at the rate at which a client that is always blocked buys passes, each relay with a rendezvous.
     const MAX_MARKS: usize = 2 * 8192;
+    /// More than a wallet remembers. One that is forgotten too soon can only cost an exit, in a recovery.
+    const MAX_EXIT_CHANNELS: usize = 1024;
 
-    pub fn load(folder: &Path) -> Result<Self, FileError> {
-        let saved = Self::read(folder)?.unwrap_or_default();
-        Ok(Self {
-            current: Arc::new(Mutex::new(saved.clone())),
-            file: Arc::new(LogFile { folder: folder.to_owned(), saved }.into()),
-        })
+    pub fn load(folder: &Path, key: &Path) -> Result<Self, FileError> {
+        let in_folder = LogFile::load(folder.join(Self::FILE))?;
+        let beside_key = LogFile::load(key.with_extension(Self::FILE))?;
+        let mut current = in_folder.saved.clone();
+        current.apply(&in_folder.saved, &beside_key.saved);
+        current.spares_exits |= in_folder.saved.spares_exits;
+        let copies = Copies { folder: folder.into(), key: key.into(), in_folder, beside_key };
+        Ok(Self { current: Arc::new(Mutex::new(current)), copies: Arc::new(copies.into()) })
     }
 
     /// Whether a relay that may become the exit must be kept from seeing the address.
@@ -74,34 +91,53 @@ impl DialLog {
     pub async fn record(&self, contact: &Contact) -> std::io::Result<()> {
         self.assume_dialled(contact.relay);
         if let Some(rendezvous) = contact.via {
-            self.current.lock().add(Mark::Rendezvous(rendezvous.pin));
+            push_new(
+                &mut self.current.lock().marks,
+                Mark::Rendezvous(rendezvous.pin),
+                Self::MAX_MARKS,
+            );
         }
         self.save().await.or_else(|error| if self.spares_exits() { Err(error) } else { Ok(()) })
     }
 
     pub fn assume_dialled(&self, relay: RelayId) {
-        self.current.lock().add(Mark::Dialled(relay));
+        push_new(&mut self.current.lock().marks, Mark::Dialled(relay), Self::MAX_MARKS);
+    }
+
+    /// Notes a channel whose relay has not seen the address, and says whether that is news.
+    pub fn add_exit_channel(&self, channel: ChannelId) -> bool {
+        push_new(&mut self.current.lock().exit_channels, channel, Self::MAX_EXIT_CHANNELS)
+    }
+
+    pub fn is_exit_channel(&self, channel: ChannelId) -> bool {
+        self.current.lock().exit_channels.contains(&channel)
     }
 
     /// Writes this process's changes, and takes up those of any other.
     pub async fn save(&self) -> std::io::Result<()> {
         // The guard goes with the write, so that dropping this call cannot let two writes overlap.
-        let mut file = self.file.clone().lock_owned().await;
+        let mut copies = self.copies.clone().lock_owned().await;
         let own = self.current.lock().clone();
         // A join that fails leaves no folder behind, unless an exit depends on it.
-        if own == file.saved || !own.spares_exits && !file.folder.exists() {
+        let is_folder_due =
+            own != copies.in_folder.saved && (own.spares_exits || copies.folder.exists());
+        let is_key_due = own != copies.beside_key.saved && copies.key.exists();
+        if !is_folder_due && !is_key_due {
             return Ok(());
         }
         let current = self.current.clone();
         let write = tollgate_runtime::spawn_blocking(move || {
-            files::create_folder(&file.folder)?;
-            let path = file.folder.join(Self::FILE);
-            let _turn = FileLock::take(&path.with_extension("lock"))?;
-            let mut merged = Self::read(&file.folder)?.unwrap_or_else(|| file.saved.clone());
-            merged.apply(&file.saved, &own);
-            files::save(&path, Self::FORMAT, &merged)?;
-            current.lock().apply(&own, &merged);
-            file.saved = merged;
+            // A key may be kept where nothing can be written, and the folder's copy is then the only one.
+            if is_key_due && let Err(error) = copies.beside_key.write(&current) {
+                tracing::warn!(
+                    "{error}, so only the data folder records who has seen this address"
+                );
+                copies.beside_key.saved = own;
+            }
+            if is_folder_due {
+                files::create_folder(&copies.folder)?;
+                copies.in_folder.write(&current)?;
+            }
             Ok::<_, FileError>(())
         });
         write.await?.map_err(std::io::Error::other)
@@ -110,33 +146,46 @@ impl DialLog {
     fn has(&self, mark: Mark) -> bool {
         self.current.lock().marks.contains(&mark)
     }
+}
 
-    fn read(folder: &Path) -> Result<Option<Contents>, FileError> {
-        match files::load(&folder.join(Self::FILE), Self::FORMAT) {
-            // The client goes on by what its relay table and its channels tell.
+impl LogFile {
+    fn load(path: PathBuf) -> Result<Self, FileError> {
+        Ok(Self { saved: Self::read(&path)?.unwrap_or_default(), path })
+    }
+
+    fn read(path: &Path) -> Result<Option<Contents>, FileError> {
+        match files::load(path, DialLog::FORMAT) {
+            // The client goes on by the other copy, its relay table and its channels.
             Err(error) if matches!(error.problem, Problem::Damaged) => {
-                tracing::warn!("{error}, so it is forgotten which relays have seen this address");
-                Ok(Some(Contents { spares_exits: true, marks: Vec::new() }))
+                tracing::warn!(
+                    "{error}, so it no longer tells which relays have seen this address"
+                );
+                Ok(Some(Contents { spares_exits: true, ..Contents::default() }))
             }
             saved => saved,
         }
     }
+
+    fn write(&mut self, current: &Mutex<Contents>) -> Result<(), FileError> {
+        let own = current.lock().clone();
+        let _turn = FileLock::take(&self.path.with_added_extension("lock"))?;
+        let mut merged = Self::read(&self.path)?.unwrap_or_else(|| self.saved.clone());
+        merged.apply(&self.saved, &own);
+        files::save(&self.path, DialLog::FORMAT, &merged)?;
+        current.lock().apply(&own, &merged);
+        self.saved = merged;
+        Ok(())
+    }
 }
 
 impl Contents {
-    fn add(&mut self, mark: Mark) {
-        if !self.marks.contains(&mark) {
-            let excess = self.marks.len().saturating_sub(DialLog::MAX_MARKS - 1);
-            self.marks.drain(..excess);
-            self.marks.push(mark);
-        }
-    }
-
     /// Makes the changes that led from `before` to `after`.
     fn apply(&mut self, before: &Self, after: &Self) {
-        let old = BTreeSet::from_iter(before.marks.iter().copied());
-        for &mark in after.marks.iter().filter(|mark| !old.contains(mark)) {
-            self.add(mark);
+        for mark in added(&before.marks, &after.marks) {
+            push_new(&mut self.marks, mark, DialLog::MAX_MARKS);
+        }
+        for channel in added(&before.exit_channels, &after.exit_channels) {
+            push_new(&mut self.exit_channels, channel, DialLog::MAX_EXIT_CHANNELS);
         }
         if before.spares_exits != after.spares_exits {
             self.spares_exits = after.spares_exits;
@@ -144,9 +193,28 @@ impl Contents {
     }
 }
 
+fn added<T: Copy + Ord>(before: &[T], after: &[T]) -> Vec<T> {
+    let old = BTreeSet::from_iter(before);
+    after.iter().filter(|item| !old.contains(item)).copied().collect()
+}
+
+/// Adds an item unless it is there, drops the oldest beyond `most`, and says whether it was new.
+fn push_new<T: PartialEq>(list: &mut Vec<T>, item: T, most: usize) -> bool {
+    let is_new = !list.contains(&item);
+    if is_new {
+        list.push(item);
+        list.drain(..list.len().saturating_sub(most));
+    }
+    is_new
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn load(folder: &Path) -> DialLog {
+        DialLog::load(folder, &folder.join("wallet.key")).unwrap()
+    }
 
     fn contact(number: u8) -> Contact {
         Contact {
@@ -163,14 +231,27 @@ mod tests {
     async fn a_damaged_log_is_started_again_and_stops_nothing() {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join(DialLog::FILE), [0xff; 64]).unwrap();
-        DialLog::load(folder.path()).unwrap().record(&contact(1)).await.unwrap();
-        assert!(DialLog::load(folder.path()).unwrap().contains(&contact(1)));
+        load(folder.path()).record(&contact(1)).await.unwrap();
+        assert!(load(folder.path()).contains(&contact(1)));
+    }
+
+    #[tokio::test]
+    async fn each_copy_mends_the_other() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("wallet.key"), "").unwrap();
+        load(folder.path()).record(&contact(1)).await.unwrap();
+        for name in ["dialled", "wallet.dialled", "dialled"] {
+            std::fs::write(folder.path().join(name), [0xff; 64]).unwrap();
+            let log = load(folder.path());
+            assert!(log.contains(&contact(1)), "{name}");
+            log.save().await.unwrap();
+        }
     }
 
     #[tokio::test]
     async fn a_client_and_a_command_keep_each_others_dials() {
         let folder = tempfile::tempdir().unwrap();
-        let load = || DialLog::load(folder.path()).unwrap();
+        let load = || load(folder.path());
         let client = load();
         let command = load();
         client.set_spares_exits(true);

@@ -278,7 +278,8 @@ mod tests {
 
     fn empty_table() -> RelayTable {
         let folder = tempfile::tempdir().unwrap();
-        RelayTable { known: Known::default(), dial_log: DialLog::load(folder.path()).unwrap() }
+        let dial_log = DialLog::load(folder.path(), &folder.path().join("wallet.key")).unwrap();
+        RelayTable { known: Known::default(), dial_log }
     }
 
     #[test]

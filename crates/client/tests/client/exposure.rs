@@ -1,17 +1,24 @@
 //! With two hops, whoever has seen the user's address must not become her exit, however they saw it.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
-use tollgate_platform::files::FolderLock;
+use tollgate_platform::files::{self, FolderLock};
 use tollgate_protocol::RelayId;
 use tollgate_transport::Target;
 
 use crate::world::{World, until};
 
+/// It is there only in the tests that write it. In the others, a lost folder takes everything with it.
+fn key_file(world: &World) -> PathBuf {
+    world.folder.path().join("wallet.key")
+}
+
 /// A configuration whose invitation names only these of the world's relays.
 fn invited_to(world: &World, relays: &[usize], data: &str, hops: Hops) -> Config {
-    let mut config = Config { data: world.folder.path().join(data), hops, ..world.config() };
+    let data = world.folder.path().join(data);
+    let mut config = Config { key: key_file(world), data, hops, ..world.config() };
     let introduction = |&number: &usize| world.relays[number].introduction.clone();
     config.invite.as_mut().unwrap().relays = relays.iter().map(introduction).collect();
     config
@@ -73,14 +80,71 @@ async fn a_relay_at_which_a_lost_folder_had_a_channel_is_not_the_exit() {
     assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "new").await, world.relays[2].id());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
+    let world = World::new(&[false, true, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    assert_a_dial_is_remembered(&world, "new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_exit() {
+    let world = World::new(&[false, true, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    Access::find(&invited_to(&world, &[0], "old", Hops::Two), None, None).await.unwrap();
+    assert_a_dial_is_remembered(&world, "old").await;
+}
+
 /// Open: see `journal/bug-p8-forgotten-dials.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it saw the address")]
-async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
-    let world = World::new(&[false, true, true]).await;
-    Access::find(&invited_to(&world, &[1], "lost", Hops::Two), None, None).await.unwrap();
-    let exit = exit_with_two_hops(&world, [0, 2, 1], "new").await;
+async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {
+    assert_a_dial_is_remembered(&World::new(&[false, true, true]).await, "new").await;
+}
+
+async fn assert_a_dial_is_remembered(world: &World, next_folder: &str) {
+    Access::find(&invited_to(world, &[1], "lost", Hops::Two), None, None).await.unwrap();
+    let exit = exit_with_two_hops(world, [0, 2, 1], next_folder).await;
     assert_eq!(exit, world.relays[2].id(), "it saw the address");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_folder_does_not_cost_a_user_her_only_exit() {
+    let world = World::new(&[false, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    for data in ["lost", "new"] {
+        let client = world.client(invited_to(&world, &[0, 1], data, Hops::Two), 1).await;
+        until("any recovery to end", || client.wallet().known_balance().is_some()).await;
+        world.fetch(&client, 1000).await.unwrap();
+        client.stop().await.unwrap();
+        assert!(
+            client
+                .wallet()
+                .channels()
+                .iter()
+                .all(|channel| { channel.open || channel.relay == world.relays[0].id() })
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exit_that_was_dialled_while_the_client_was_off_is_not_shown_its_channel_again() {
+    let mut world = World::new(&[false, true]).await;
+    let config = invited_to(&world, &[0, 1], "data", Hops::Two);
+    let client = world.client(config.clone(), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    let exit = world.relays[1].id();
+    let used = client.wallet().channels().into_iter().find(|it| it.relay == exit).unwrap().id;
+    client.stop().await.unwrap();
+    drop(client);
+    // With no list of relays, a command greets the one that its invitation names.
+    until("its tasks to end", || FolderLock::take(&config.data).is_ok()).await;
+    std::fs::remove_file(config.data.join("relays")).unwrap();
+    Access::find(&invited_to(&world, &[1], "data", Hops::Two), None, None).await.unwrap();
+    world.add_wired(2, true).await;
+    let client = world.client(invited_to(&world, &[0, 1, 2], "data", Hops::Two), 0).await;
+    let is_open = || client.wallet().channels().iter().any(|it| it.id == used && it.open);
+    until("the channel to be given up", || !is_open()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
