@@ -92,8 +92,10 @@ pub struct Pool {
     hold_down: Instant,
     /// When a working path may next be replaced by a new relay.
     next_trial: Instant,
-    /// Since when no path has been open.
+    /// Since when no path has been open, or since a prepaid exit was last given up to get one.
     cut_off_since: Option<Instant>,
+    /// Since when some connection has been waiting for a path.
+    awaited_since: Option<Instant>,
     /// The last opening, or request for more relays, found no validator by any relay that has been dialled.
     is_ledger_unreachable: bool,
     /// Relays that have turned out to know the address since the last plan, by no dial of the pool's.
@@ -355,6 +357,7 @@ impl Pool {
             hold_down: now,
             next_trial: now,
             cut_off_since: Some(now),
+            awaited_since: None,
             is_ledger_unreachable: false,
             exposed: Vec::new(),
             ledger: Backoff::default(),
@@ -514,6 +517,7 @@ impl Pool {
         }
         let is_cut_off = !self.has_path(None, &[]);
         self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(now));
+        self.awaited_since = (!self.waiters.is_empty()).then(|| self.awaited_since.unwrap_or(now));
         self.plan(&clock);
         self.deadline = clock.next_deadline();
     }
@@ -564,6 +568,7 @@ impl Pool {
             self.close_all(relay, Closing::Stale, now);
             if self.funds.prepaid.remove(&relay) {
                 self.actions.push_back(Action::AbandonChannels(relay));
+                self.cut_off_since = self.cut_off_since.and(Some(now));
             }
         }
     }

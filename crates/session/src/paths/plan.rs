@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tollgate_protocol::RelayId;
+use tollgate_runtime::Instant;
 
 use super::backoff::{Backoff, Clock};
 use super::{
@@ -23,6 +24,9 @@ const FEES_PER_PATH: usize = 2;
 const FEES_WORTH_A_SPARE: f64 = 4.0;
 /// The longest backoff, in epochs.
 const MAX_BACKOFF_EPOCHS: u32 = 3;
+/// How long a two-hop client goes without a path before it dials a prepaid exit. A tunnel, a flat
+/// battery in a router or a relay's restart is over by then.
+const PREPAID_EXIT_WAIT: Duration = Duration::from_secs(30 * 60);
 
 /// Some paths that are wanted: the standing ones, or one for a destination that those do not serve.
 struct Goal {
@@ -515,8 +519,7 @@ impl Pool {
     /// With two hops, the exits that could become a first hop for good, since another would remain.
     ///
     /// It is for a user who is cut off, and can reach the ledger through none of the relays that have
-    /// been dialled. A prepaid exit is never one, since it would lose its channels. Nothing tells a
-    /// user whose first hops are blocked from one who is offline, or in a partition, and needs them.
+    /// been dialled. A prepaid exit is one only [as a last resort](Self::may_give_up_prepaid_exit).
     fn converted_exits(&self, goal: &Goal, tally: Tally, clock: &Clock) -> Vec<Step> {
         let is_locked_out = self.settings.hops == Hops::Two
             && tally.is_urgent
@@ -527,17 +530,30 @@ impl Pool {
             return Vec::new();
         }
         let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
-        exits.retain(|exit| {
-            self.is_eligible(exit, false, search)
-                && !self.knows_client(exit)
-                && !self.is_hidden_exit(exit)
-        });
+        exits.retain(|exit| self.is_eligible(exit, false, search) && !self.knows_client(exit));
+        let has_unpaid = exits.iter().any(|exit| !self.is_hidden_exit(exit));
+        if has_unpaid || !self.may_give_up_prepaid_exit(clock) {
+            exits.retain(|exit| !self.is_hidden_exit(exit));
+        }
         let has_waited =
             self.cut_off_since.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE));
         if !has_waited && !self.is_ledger_unreachable {
             return Vec::new();
         }
         exits.into_iter().map(|exit| exit.step(None)).collect()
+    }
+
+    /// A prepaid exit loses its channels when it is dialled. Until then, nothing tells a user whose first
+    /// hops are blocked for good from one who is offline, or in a partition, and needs those channels.
+    ///
+    /// So it takes a long wait, and another prepaid exit must remain. A user who has just come back
+    /// online first gives her first hops two timeouts.
+    fn may_give_up_prepaid_exit(&self, clock: &Clock) -> bool {
+        let has_lasted =
+            |since: Option<Instant>, time| since.is_some_and(|at| clock.has_reached(at + time));
+        self.undialled_exits().filter(|exit| self.is_hidden_exit(exit)).count() > 1
+            && has_lasted(self.cut_off_since, PREPAID_EXIT_WAIT)
+            && has_lasted(self.awaited_since, 2 * Liveness::MAX_TIMEOUT)
     }
 
     /// Whether a relay has a session that it may have seen a channel on. If that ended just as the client

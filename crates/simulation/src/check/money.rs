@@ -8,6 +8,7 @@ use tollgate_ledger::{Executed, Ledger, Settlement};
 use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, Transaction, TxResult};
 use tollgate_wallet::ChannelRecord;
 
+use super::service::PREPAID_EXIT_WAIT;
 use super::{Property, Record};
 use crate::libc_overrides::now;
 
@@ -78,21 +79,34 @@ impl Record {
         }
     }
 
-    /// With two hops, the first dial to an exit makes its channels useless.
+    /// With two hops, the first dial to an exit makes it useless as one, and its channels with it. The user
+    /// is then owed no path that ends there, so the dial itself is judged.
     pub fn handle_dial(&mut self, place: usize, relay: usize) {
         if !self.users[place].dialled.insert(relay) || self.users[place].hops != Hops::Two {
             return;
         }
-        let is_lost = |channel: &Channel| {
-            (channel.relay, channel.user, channel.was_hidden) == (relay, Some(place), Some(true))
-                && !channel.is_closed
-                && self.epoch < channel.terms.expires
-                && channel.signed < channel.terms.deposit.0
+        let user = &self.users[place];
+        let is_prepaid = |exit: usize| {
+            self.channels.values().any(|channel| {
+                (channel.relay, channel.user) == (exit, Some(place))
+                    && channel.was_hidden.unwrap_or(channel.is_held)
+                    && !channel.is_closed
+                    && self.epoch < channel.terms.expires
+                    && channel.signed < channel.terms.deposit.0
+            })
         };
-        if self.channels.values().any(is_lost) {
-            let detail = format!("User({place}) dialled Relay({relay}), a prepaid exit");
-            self.violate(Property::Exposure, detail);
-        }
+        let is_left = |exit: &usize| self.relays[*exit].is_exit && !user.dialled.contains(exit);
+        let left: Vec<_> = (0..self.relays.len()).filter(is_left).collect();
+        let is_last_resort = now() >= user.last_served + PREPAID_EXIT_WAIT
+            && left.iter().any(|exit| is_prepaid(*exit));
+        let loss = if self.relays[relay].is_exit && left.is_empty() {
+            "its last exit"
+        } else if is_prepaid(relay) && !is_last_resort {
+            "a prepaid exit"
+        } else {
+            return;
+        };
+        self.violate(Property::Exposure, format!("User({place}) dialled Relay({relay}), {loss}"));
     }
 
     pub fn handle_wallet(&mut self, user: usize, channels: &[ChannelRecord]) {

@@ -19,6 +19,8 @@ use crate::plan::{LOCKOUT_BOUND, Node, UserPlan};
 const STALL_BOUND: Duration = Duration::from_secs(30);
 /// The longest that a connection may stay open and carry nothing, unless it is waiting for funds.
 const HANG_BOUND: Duration = Duration::from_secs(90);
+/// How long a two-hop user must have got nothing before it may dial a prepaid exit.
+pub(super) const PREPAID_EXIT_WAIT: Duration = Duration::from_secs(30 * 60);
 /// With less than this left at a relay, its channels count as spent.
 const LEAST_FUNDS: u64 = 256 << 10;
 /// A fault may break a connection that was made just after it ended, since resets take time to arrive.
@@ -39,6 +41,9 @@ pub struct User {
     /// Since when it has got nothing, though it had a funded path, and though it could buy one.
     stalled_since: Duration,
     locked_out_since: Duration,
+    /// The same, though it could buy one by making a first hop of a prepaid exit.
+    walled_in_since: Duration,
+    pub last_served: Duration,
     pub longest_stall: Duration,
     /// For each relay, when its channels there were last spent.
     last_unfunded: Vec<Duration>,
@@ -82,6 +87,8 @@ impl User {
             cancelled: 0,
             stalled_since: Duration::ZERO,
             locked_out_since: Duration::ZERO,
+            walled_in_since: Duration::ZERO,
+            last_served: Duration::ZERO,
             longest_stall: Duration::ZERO,
             last_unfunded: vec![Duration::ZERO; relays],
             last_out_of_reach: vec![Duration::ZERO; relays],
@@ -156,6 +163,8 @@ impl Record {
         {
             user.stalled_since = now();
             user.locked_out_since = now();
+            user.walled_in_since = now();
+            user.last_served = now();
         }
     }
 
@@ -256,6 +265,7 @@ impl Record {
         let mut buyable = Vec::new();
         let mut funds_at = Vec::new();
         let mut prepaid = Vec::new();
+        let mut known = Vec::new();
         for (relay, state) in self.relays.iter().enumerate() {
             let channels = || {
                 self.channels
@@ -279,20 +289,22 @@ impl Record {
             } else if is_located {
                 funded.push(relay);
             }
-            if is_known && is_located && self.can_talk(Node::Relay(relay), Node::Validators, now())
-            {
+            known.push(is_known);
+            if is_located && self.can_talk(Node::Relay(relay), Node::Validators, now()) {
                 buyable.push(relay);
             }
         }
         // With two hops, no relay may learn both the user's address and its destinations. So a channel
         // at an exit that it has not dialled serves only as an exit, and any other only as a first hop.
         // New channels cannot be linked to the old, so a user who can buy them is owed any path that
-        // keeps the exit undialled, and any path at all if no such exit is left. But it may not give
-        // a prepaid exit up for a first hop, since it cannot know that the ledger is there.
+        // keeps the exit undialled. Its own dials are no excuse: if it has dialled every exit that it
+        // knew, it must find another. A path whose first hop is a prepaid exit is owed only after a long
+        // wait, since the user cannot know that the ledger is there.
         let user = &self.users[place];
         let is_private = user.hops == Hops::Two;
         let is_hidden = |relay: usize| self.relays[relay].is_exit && !user.dialled.contains(&relay);
-        let has_hidden_exit = (0..self.relays.len()).any(is_hidden);
+        let knows_hidden_exit =
+            (0..self.relays.len()).any(|relay| known[relay] && is_hidden(relay));
         let keeps_roles =
             |path: &[usize]| !is_private || (!is_hidden(path[0]) && is_hidden(path[1]));
         let is_out_of_reach = |exit: &usize| {
@@ -301,11 +313,17 @@ impl Record {
         };
         let out_of_reach: Vec<_> = (0..self.relays.len()).filter(is_out_of_reach).collect();
         let funded = self.find_path(place, &funded, keeps_roles);
-        let buyable = self.find_path(place, &buyable, |path| {
-            let keeps_channels = !(is_hidden(path[0]) && prepaid[path[0]]);
-            !is_private || keeps_channels && (is_hidden(path[1]) || !has_hidden_exit)
-        });
-        let buyable = buyable.filter(|_| has_quorum);
+        let may_buy = |path: &[usize]| match *path {
+            _ if !has_quorum => false,
+            [first, exit] if is_private => {
+                known[first] && is_hidden(exit) && (known[exit] || !knows_hidden_exit)
+            }
+            _ => path.iter().all(|relay| known[*relay]),
+        };
+        let costs_channels = |path: &[usize]| is_private && is_hidden(path[0]) && prepaid[path[0]];
+        let last_resort = self.find_path(place, &buyable, may_buy);
+        let buyable =
+            self.find_path(place, &buyable, |path| may_buy(path) && !costs_channels(path));
 
         let user = &mut self.users[place];
         for exit in out_of_reach {
@@ -317,11 +335,19 @@ impl Record {
         if buyable.is_none() || !user.is_active {
             user.locked_out_since = now();
         }
+        if last_resort.is_none() || !user.is_active {
+            user.walled_in_since = now();
+        }
         user.longest_stall = user.longest_stall.max(now() - user.stalled_since);
         // Each stall is reported once, and its clock runs on.
         let crosses =
             |since: Duration, bound| (self.last_checked..now()).contains(&(since + bound));
-        let is_locked_out = crosses(user.locked_out_since, LOCKOUT_BOUND);
+        let lockouts = [
+            (buyable, user.locked_out_since, LOCKOUT_BOUND),
+            (last_resort, user.walled_in_since, PREPAID_EXIT_WAIT + 2 * LOCKOUT_BOUND),
+        ];
+        let lockouts = lockouts
+            .map(|(path, since, bound)| Some(bound).zip(path.filter(|_| crosses(since, bound))));
         if let Some(path) = funded.filter(|_| crosses(user.stalled_since, STALL_BOUND)) {
             let funds: Vec<_> = path.iter().map(|relay| funds_at[*relay]).collect();
             let detail = format!(
@@ -329,9 +355,8 @@ impl Record {
             );
             self.violate(Property::Stall, detail);
         }
-        if let Some(path) = buyable.filter(|_| is_locked_out) {
-            let detail =
-                format!("User({place}) got nothing for {LOCKOUT_BOUND:?}, could buy {path:?}");
+        for (bound, path) in lockouts.into_iter().flatten() {
+            let detail = format!("User({place}) got nothing for {bound:?}, could buy {path:?}");
             self.violate(Property::Lockout, detail);
         }
     }

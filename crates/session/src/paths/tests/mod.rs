@@ -523,9 +523,7 @@ fn with_two_hops_a_client_whose_first_hops_are_all_blocked_dials_only_an_exit_th
     assert!(world.channels.iter().all(|channel| channel.is_usable));
 }
 
-/// See `journal/bug-n26-locked-out-beside-prepaid-exits.md`.
 #[test]
-#[should_panic(expected = "she is still locked out")]
 fn with_two_hops_a_client_whose_first_hops_stay_blocked_is_served_within_an_hour() {
     let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
     world.relays.push(exit(20.0));
@@ -538,6 +536,41 @@ fn with_two_hops_a_client_whose_first_hops_stay_blocked_is_served_within_an_hour
         let oldest = world.channels.iter().find(|channel| channel.relay == world::id(*first_hop));
         assert!(!oldest.unwrap().is_usable, "it must not be shown the channel it had as an exit");
     }
+}
+
+/// A client with one first hop and three prepaid exits, all of which have just gone silent.
+fn offline_with_prepaid_exits() -> World {
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+    for relay in 2..4 {
+        world.relays.push(exit(20.0));
+        world.prepay(relay);
+    }
+    world.relays.iter_mut().for_each(|relay| relay.state = State::Blocked);
+    world
+}
+
+#[test]
+fn with_two_hops_prepaid_exits_are_given_up_half_an_hour_apart_and_never_the_last() {
+    let mut world = offline_with_prepaid_exits();
+    world.is_ledger_up = false;
+    world.download("news.example", MB);
+    for (minutes, kept) in [(29, 3), (29, 2), (120, 1)] {
+        world.run(minutes * 60 * SECOND);
+        assert_eq!((1..4).filter(|&exit| world.is_prepaid(exit)).count(), kept);
+    }
+    world.relays[0].state = State::Up;
+    assert!(world.finish(30 * SECOND).is_some() && world.exposed_downloads == 0);
+}
+
+#[test]
+fn with_two_hops_a_user_who_comes_back_after_hours_offline_keeps_her_prepaid_exits() {
+    let mut world = offline_with_prepaid_exits();
+    world.run(2 * HOUR);
+    world.download("news.example", MB);
+    world.run(3 * SECOND);
+    world.relays.iter_mut().for_each(|relay| relay.state = State::Up);
+    assert!(world.finish(30 * SECOND).is_some());
+    assert_eq!(world.exposed, [0].into());
 }
 
 #[test]
