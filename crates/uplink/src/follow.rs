@@ -158,7 +158,8 @@ impl Follower {
         let Some(list) = newest.cloned() else { return };
         if list.epoch > self.epoch {
             // A liar may have kept many old lists, and give them out one by one.
-            if self.epoch == Epoch(0) || answers.len() > list.members.len().saturating_sub(1) / 3 {
+            let newer = answers.iter().filter(|answer| answer.list.epoch > self.epoch).count();
+            if self.epoch == Epoch(0) || newer > list.members.len().saturating_sub(1) / 3 {
                 self.polls_without_news = 0;
             }
             self.epoch = list.epoch;

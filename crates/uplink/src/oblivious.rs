@@ -2,14 +2,21 @@
 //!
 //! [`GatewayKey`] describes the encryption. The relay picks the validator, and cannot tell whether
 //! that one lies. So this route checks each answer, and has the relay skip to the next validator.
+//!
+//! A validator that has left still has the keys of its time, and may run the relay. Certificates never
+//! expire, so this route seals a request only while it has a recent one, which shows what key is due.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tollgate_platform::clock;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{Certified, Digest, Epoch, GatewayKey, Genesis, Network, Transaction};
+use tollgate_protocol::{
+    Certified, Checkpoint, Digest, Epoch, GatewayKey, Genesis, Network, Query, Timestamp,
+    Transaction,
+};
 
 use crate::{Route, work};
 
@@ -31,6 +38,10 @@ struct Known {
     key: Option<GatewayKey>,
     /// The latest that any certificate has named. A validator that has left may know older keys.
     epoch: Epoch,
+    /// The time of the latest checkpoint.
+    time: Timestamp,
+    /// How far the ledger's clock has been found to be ahead of this device's.
+    lead_ms: i128,
 }
 
 impl GatewayKeys {
@@ -49,7 +60,8 @@ impl GatewayKeys {
         let Ok(key) = key.verify(&self.network) else { return };
         let mut known = self.known.lock();
         if key.is_current(known.epoch) {
-            *known = Known { key: Some(key.clone()), epoch: known.epoch.max(key.from) };
+            known.key = Some(key.clone());
+            known.epoch = known.epoch.max(key.from);
         }
     }
 
@@ -57,6 +69,13 @@ impl GatewayKeys {
     pub fn observe(&self, epoch: Epoch) {
         let mut known = self.known.lock();
         known.epoch = known.epoch.max(epoch);
+    }
+
+    /// The same for a checkpoint that the caller has verified. A recent one shows that no newer key is due.
+    pub fn observe_checkpoint(&self, checkpoint: &Checkpoint) {
+        let mut known = self.known.lock();
+        known.epoch = known.epoch.max(checkpoint.epoch);
+        known.time = known.time.max(checkpoint.time);
     }
 
     /// The latest that it knows of, for the next start.
@@ -67,6 +86,19 @@ impl GatewayKeys {
     fn current(&self) -> Option<GatewayKey> {
         let known = self.known.lock();
         known.key.clone().filter(|key| key.is_current(known.epoch))
+    }
+
+    /// Whether the latest checkpoint is within one key's life of the present.
+    fn is_up_to_date(&self) -> bool {
+        let known = self.known.lock();
+        let age_ms = i128::from(clock::now().0) + known.lead_ms - i128::from(known.time.0);
+        age_ms.unsigned_abs() <= u128::from(GatewayKey::EPOCHS * self.network.params().epoch_ms)
+    }
+
+    /// The latest checkpoint is known to be of this moment, whatever the device's clock says.
+    fn set_clock(&self) {
+        let mut known = self.known.lock();
+        known.lead_ms = i128::from(known.time.0) - i128::from(clock::now().0);
     }
 
     /// Whether a response's certificate holds, and its outcome is that of the transaction sent.
@@ -81,7 +113,7 @@ impl GatewayKeys {
             (_, transaction) => return transaction.is_none(),
         };
         let Some(checkpoint) = checkpoint else { return false };
-        self.observe(checkpoint.epoch);
+        self.observe_checkpoint(checkpoint);
         true
     }
 }
@@ -123,14 +155,48 @@ impl<Relay: Route> Oblivious<Relay> {
         send(self.fetch_key().await?).await
     }
 
-    /// Asks one validator after another, from the one `first` places on, until an answer holds.
-    async fn ask_from(&self, first: u8, request: Bytes) -> Result<Bytes, RpcError> {
-        let transaction = match rpc::decode_request(&request) {
+    /// Asks from the validator `first` places on, once the key is known not to be an old one.
+    async fn ask_from(&self, first: u8, encoded: Bytes) -> Result<Bytes, RpcError> {
+        let request = match rpc::decode_request(&encoded) {
             // The relay answers this itself, and the network's identity is the hash of the answer.
-            Ok(Request::Network) => return self.relay.exchange(request).await,
-            Ok(request) => request.transaction().map(Transaction::digest),
+            Ok(Request::Network) => return self.relay.exchange(encoded).await,
+            Ok(request) => request,
             Err(error) => return Err(RpcError::Malformed(error.to_string())),
         };
+        if !self.keys.is_up_to_date() {
+            let tip = self.ask_relay(&Request::Tip).await?;
+            if !matches!(tip, Response::Tip(_)) || !self.keys.check(&tip, None) {
+                return Err(RpcError::Unreachable);
+            }
+            match request {
+                Request::Tip => return Ok(rpc::encode(&Reply::Ok(tip)).into()),
+                // A halted ledger has no recent checkpoint, and a relay that has moved must still be found.
+                Request::Discover(_) => {}
+                _ if self.keys.is_up_to_date() => {}
+                _ => self.challenge(first).await?,
+            }
+        }
+        self.ask_in_turn(first, encoded, request.transaction().map(Transaction::digest)).await
+    }
+
+    /// The relay's checkpoint may be old, or the device's clock wrong. An empty query tells nothing to
+    /// whoever opens it, and the proof of its random nonce cannot be old.
+    async fn challenge(&self, first: u8) -> Result<(), RpcError> {
+        let query = Transaction::query(Query::Notes(Vec::new()));
+        let digest = query.digest();
+        let request = rpc::encode(&Request::Submit(query)).into();
+        self.ask_in_turn(first, request, Some(digest)).await?;
+        self.keys.set_clock();
+        Ok(())
+    }
+
+    /// Asks one validator after another until an answer holds.
+    async fn ask_in_turn(
+        &self,
+        first: u8,
+        request: Bytes,
+        transaction: Option<Digest>,
+    ) -> Result<Bytes, RpcError> {
         let mut denial = None;
         for skip in first..Genesis::MAX_VALIDATORS as u8 {
             let send = |request| self.ask_validator(request, skip);

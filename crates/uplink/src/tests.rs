@@ -11,8 +11,8 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, BlindSignature, BlindedNote, Certified, Challenge, Checkpoint, Denomination,
-    Digest, Endpoint, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome,
-    Params, Query, Refusal, SecretKey, Timestamp, Transaction, TxResult, Version,
+    Digest, Discover, Endpoint, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest,
+    Outcome, Params, Query, Refusal, SecretKey, Signed, Timestamp, Transaction, TxResult, Version,
 };
 
 use crate::{CallError, Direct, GatewayKeys, Route, Uplink};
@@ -110,6 +110,7 @@ impl Route for Relay {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let reply = match rpc::decode_request(&request).unwrap() {
             Request::GatewayKey => Ok(Response::GatewayKey(self.1.clone())),
+            Request::Tip => Ok(Response::Tip(Authority::default().certify(checkpoint(1, 5_000)))),
             Request::Sealed(sealed) => self.0.forward(sealed).await.or(Err(RpcError::Unreachable)),
             readable => panic!("the relay was sent {readable:?}"),
         };
@@ -159,8 +160,57 @@ async fn nothing_is_sealed_to_a_key_that_is_not_certified_or_is_known_to_be_old(
         }
     }
     keys.learn(&new);
+    keys.observe_checkpoint(&checkpoint(1, tollgate_platform::clock::now().0));
     let reply = keys.through(Stale(old)).exchange(rpc::encode(&Request::Tip).into()).await;
     assert_eq!(reply, Err(RpcError::StaleKey));
+}
+
+/// A relay run by a validator of epoch 0, which has that epoch's key and replays its last checkpoint.
+struct FormerValidator(Arc<parking_lot::Mutex<Vec<Request>>>);
+
+#[async_trait]
+impl Route for FormerValidator {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let authority = Authority::default();
+        let read = |request| {
+            self.0.lock().push(request);
+            std::future::ready(Err(RpcError::Busy))
+        };
+        let reply = match rpc::decode_request(&request).unwrap() {
+            Request::Tip => Ok(Response::Tip(authority.certify(checkpoint(1, 5_000)))),
+            request => authority.gateway(Epoch(0), request, read).await,
+        };
+        Ok(rpc::encode(&reply).into())
+    }
+}
+
+async fn read_by_a_former_validator(request: &Request) -> Vec<Request> {
+    let read = Arc::default();
+    let keys = GatewayKeys::new(Authority::default().network().clone());
+    let route = keys.through(FormerValidator(Arc::clone(&read)));
+    route.exchange(rpc::encode(request).into()).await.unwrap_err();
+    read.lock().clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_validator_that_replays_an_old_checkpoint_reads_only_an_empty_query() {
+    let account = SecretKey::generate().id();
+    let request = Request::Submit(Transaction::query(Query::Accounts(vec![account])));
+    let read = read_by_a_former_validator(&request).await;
+    let [Request::Submit(Transaction::Query { query, .. })] = &read[..] else { panic!("{read:?}") };
+    assert_eq!(*query, Query::Notes(Vec::new()));
+}
+
+/// Open: journal/bug-k16-old-keys-and-lists.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it read the pass")]
+async fn a_former_validator_that_replays_an_old_checkpoint_reads_no_pass() {
+    let authority = Authority::default();
+    let outcome = Outcome { transaction: Digest::ZERO, result: TxResult::Notes(Vec::new()) };
+    let pass = authority.prove(outcome, checkpoint(1, 5_000));
+    let shown = Signed::new(authority.network().id(), &SecretKey::generate(), Discover { pass });
+    let request = Request::Discover(shown);
+    assert!(!read_by_a_former_validator(&request).await.contains(&request), "it read the pass");
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,6 +225,7 @@ async fn a_relay_cannot_pass_off_a_refusal_as_a_validators() {
     }
     let keys = GatewayKeys::new(Authority::default().network().clone());
     keys.learn(&gateway_key(0));
+    keys.observe_checkpoint(&checkpoint(1, tollgate_platform::clock::now().0));
     let reply = keys.through(Refusing).exchange(rpc::encode(&Request::Tip).into()).await;
     assert_eq!(reply, Err(RpcError::Unreachable));
 }

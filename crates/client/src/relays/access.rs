@@ -130,8 +130,7 @@ impl Access {
         let roster = Arc::new(Mutex::new(roster));
         let uplink = Uplink::new(network, Vec::new());
         greeting.iter().flat_map(|greeting| greeting.tip).for_each(|tip| uplink.observe(tip));
-
-        gateway_keys.observe(uplink.latest().map(|tip| tip.epoch).unwrap_or_default());
+        uplink.latest().inspect(|tip| gateway_keys.observe_checkpoint(tip));
         if let Some(key) = greeting.and_then(|greeting| greeting.gateway_key) {
             gateway_keys.learn(&key);
         }
