@@ -1,10 +1,16 @@
 # P8: A two-hop client that lost its `data` exits through relays that saw its address
 
-**Partly fixed.** After a lost or old data folder, a two-hop user can still be given an exit that she once dialled, if the ledger shows no channel of hers there.
+**Partly fixed.** A two-hop user who restores her phrase on a new device, or her key's folder from a backup, can be given an exit that she once dialled, if the ledger shows no channel of hers there.
 
 - **How it showed.** After its folder was wiped, a client used its earlier first hop as its exit.
 - **Cause.** The dials were only in `data/dialled`, and a missing file was read as none.
-- **Fix.** A relay at which a recovery finds an unknown channel counts as dialled, its sessions as an exit end, and the channel is given up, since it is not known in which role it was shown. A dial that led to no channel leaves no trace outside the folder, so nothing can bring it back. To count every relay as dialled only forces the exception for a network with no other exit. The best lead is to fix each relay's role by a keyed hash of its id, which needs no record, and rules out half of an invitation's relays.
-- **Tests.** `a_relay_at_which_a_lost_folder_had_a_channel_is_not_the_exit` passes, and so does the outside check `forgotten_dials`. `a_relay_that_a_lost_folder_only_dialled_is_not_the_exit` shows what is left, and is expected to fail.
-- **Cost.** After a recovery, or a restart of the network, a two-hop client opens new channels, and needs an exit that it has not used. The wallet's file has a new format.
-- **Tries at breaking it.** A reviewer read the change, and found nothing more. No new attack was run.
+- **Fix.** The log is also written beside the key, and whatever either copy has counts. So a lost, old or damaged data folder forgets nothing.
+  The log names the channels that were held at undialled relays. A recovered channel that it lacks shows a gap, so its relay counts as dialled and the channel is given up. So is an exit's channel once anything has dialled that exit, even while the client was off.
+- **What is left, and why.** With both copies lost, a dial that led to no channel has left no trace. A client must dial whichever relay an invitation names, so afterwards any relay may have been dialled, and to assume so would end two hops for that key for good.
+  To fix each relay's role by a keyed hash needs no record. But it makes one invitation of 3 relays in 8 useless, and leaves a user of a network of 3 relays no path in 1 case of 4. Neither was built.
+- **Tests.** `a_relay_that_a_lost_folder_only_dialled_is_not_the_exit`, whose user now has a key file; `…_was_only_dialled_since_a_backup_of_the_folder_…`; `…_at_which_a_lost_folder_had_a_channel_…`; `a_lost_folder_does_not_cost_a_user_her_only_exit`; and the outside check `forgotten_dials`.
+  Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit`.
+- **Cost.** One more file, `wallet.dialled`, which outlasts the data folder on a seized device, and one more write before a first dial. `dialled` has a new format.
+  A key that is not a file, or is where nothing can be written, has no second copy. With both copies lost, a client needs an exit at which it has no channel. A network of 3 or 4 relays may have none, and she then has no path until one joins or she turns two hops off.
+  A channel's [parity](bug-n21-probe-of-a-first-hop.md) could carry its role to a new device, but only if every client chose it at every opening, which often takes an exchange of notes. That was not built.
+- **Tries at breaking it.** A reviewer read the first change, and found nothing more. None yet on the second copy.
