@@ -1,15 +1,15 @@
 # S2: With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached
 
-**Partly fixed.** A relay that moves to an IP prefix (/24 or /48) that the validators have never certified cannot be reached until they have a quorum again, though its users have prepaid. One that moves during a halt and also loses its disk is found only after as long again as the halt had lasted.
+**Fixed.**
 
-- **How it showed.** With 132 MB prepaid, no page came in 90 s after a relay behind NAT or its rendezvous had restarted, or after a relay had changed its port.
-- **Cause.** Standing by and announcing were the last steps of registering, which waits for the log. No rendezvous was kept on disk.
-- **Fix.** The mapped port or the rendezvous is kept in `data/ingress`. A task that never asks the ledger opens it at a start, and again whenever it is lost. A registration that takes over 2 s no longer holds up the announcement.
-  A restarted relay also keeps renewing its mapped port, which it used to take for a forwarded one.
-  A descriptor's serial is the ledger's time, which a killed relay did not know, so validators dropped its announcements as old. It now asks for the tip first, and keeps its last serial in `data/serial`.
-  Without that file it would have to learn the serial from the directory, whose answer does not carry it.
-  The new prefix has not been tried: a descriptor needs its prefix's certificate, and that takes a quorum's signature. One way is to let a client that holds a channel take an uncertified public address from its relay.
-- **Tests.** `without_the_ledger_a_relay_behind_nat_serves_again_after_a_restart`, `…goes_back_to_a_rendezvous_that_was_silent`, `with_no_quorum_a_relay_announces_its_new_port`. For the serial, `with_no_quorum_a_relay_that_has_lost_its_disk_outranks_its_last_descriptor` and `a_killed_relay_outranks_a_descriptor…`. Expected to fail: `a_relay_that_has_lost_its_disk_outranks_a_descriptor_that_is_newer_than_the_halted_ledger`, and `with_no_quorum_a_relay_announces_an_address_in_a_prefix_that_was_never_certified`. No test restores a mapped port.
-- **Cost.** Two new files, one of them written at each announcement. While the log is slow, each try at registering makes three more requests.
-- **Tries at breaking it.** Run with real processes, a killed relay on a new port got no page in 90 s. That was the serial, which the tests' directory ignored. With the fix above a page came in 15 s, and in 3 s for a restart behind NAT. Restoring a mapped port was only read.
-  `data/serial` was only read. A serial is saved before it is announced, the directory sets no upper bound that it could pass, and a damaged file is as a lost one. Nothing new was found.
+- **How it showed.** With 132 MB prepaid, no page came in 90 s after a relay behind NAT or its rendezvous had restarted, or after a relay had changed its port or its address.
+- **Cause.** Standing by and announcing were the last steps of registering, which waits for the log, and no rendezvous was kept on disk. A relay learnt its address only with the prefix's certificate, which takes a quorum, and a descriptor had to carry that. Its serial was the ledger's time, which stands still in a halt, so after a lost disk it was below the last.
+- **Fix.** The mapped port or the rendezvous is kept in `data/ingress`, and a task that never asks the ledger opens it again. A slow registration no longer holds up the announcement.
+  A relay learns its address from *sightings*, which each validator signs alone, and asks for a certificate only when it has none for that prefix. If none comes in 6 s, it announces without one.
+  A validator takes such a descriptor only for a listed relay, and only from the address that it names. It has no place among a pass's 4, and is added to the passes that showed it before. A client takes it only for a relay that it has prepaid, and never goes from a public address to a private one.
+  The serial follows the clock that `f + 1` validators have reached, and the last is kept in `data/serial`. Having the directory return its descriptor would have let a censor follow a relay, by replaying an old one.
+- **Tests.** In the client, `without_the_ledger_a_relay_behind_nat_serves_again_after_a_restart`, `…goes_back_to_a_rendezvous_that_was_silent` and `an_uncertified_address_is_taken_only_for_a_prepaid_relay…`. In the relay, `with_no_quorum_a_relay_announces_its_new_port`, `…an_address_in_a_prefix_that_was_never_certified`, three that outrank a descriptor, and `one_liar_can_neither_hold_back_a_move…`. Also `an_uncertified_address_is_shown_where_its_relay_was_and_takes_no_place`, and `with_no_quorum_a_validator_lists_an_uncertified_address_only_if…`. No test restores a mapped port.
+- **Cost.** A new request, a new form of the descriptor and of the validators' saved directory, and three small files at the relay. While the log is slow, each try at registering makes up to three more requests. A pass can show more than 4 relays.
+  A move still takes `f + 1` validators, or one and `public_address`: on less, [one liar could lock the relay's users out](bug-r6-one-validator-moves-a-relay.md). As with a quorum, a user learns of it only if one of her passes shows that relay.
+- **Tries at breaking it.** Run with real processes, a killed relay on a new port at first got no page, which showed the serial's part. A liar that repeats the old address with its genuine certificate would have hidden a move, so the address now comes from sightings alone.
+  With real processes and two validators of four stopped, a relay that moved to a new /24 served a page after 14 s. Nobody else has attacked the sightings.

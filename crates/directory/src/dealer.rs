@@ -125,8 +125,19 @@ impl Dealer {
     ///
     /// Some firewalls pass only port 443. If no relay that was drawn is on it, the last gives way to one.
     pub fn deal(&self, pass: PublicKey, is_fresh: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
+        self.deal_among(pass, |_| true, is_fresh)
+    }
+
+    /// The same, as if there were only the eligible relays.
+    pub(crate) fn deal_among(
+        &self,
+        pass: PublicKey,
+        is_eligible: impl Fn(RelayId) -> bool,
+        is_fresh: impl Fn(RelayId) -> bool,
+    ) -> Vec<RelayId> {
         let describe = |relay| {
-            let Weighted { is_exit, weight, exit_weight, .. } = *self.relays.get(&relay)?;
+            let Weighted { is_exit, weight, exit_weight, .. } =
+                *self.relays.get(&relay).filter(|_| is_eligible(relay))?;
             let exit_weight = is_exit.then_some(exit_weight);
             Some(Candidate { weight, exit_weight, fresh: is_fresh(relay) })
         };

@@ -48,7 +48,15 @@ pub struct SavedAnnouncements(BTreeMap<RelayId, Announcement>);
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Announcement {
     descriptor: Signed<Descriptor>,
+    /// The last certificate that the relay showed. The descriptor lacks it if the relay has moved since.
+    prefix: Certified<RoutedPrefix>,
     heard: Timestamp,
+}
+
+impl Announcement {
+    fn is_certified(&self) -> bool {
+        self.descriptor.unverified().prefix.is_some()
+    }
 }
 
 /// A descriptor that is newer than the one in the directory, and not yet verified.
@@ -133,18 +141,21 @@ impl Directory {
     /// The first step of [`Self::announce`], for a caller that verifies without holding the directory.
     /// Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
     pub fn news(&self, descriptor: Signed<Descriptor>) -> Option<News> {
-        let known = self.known_descriptor(descriptor.signer());
-        if known.is_some_and(|known| known.serial >= descriptor.unverified().serial) {
+        if self.is_outranked(&descriptor) {
             return None;
         }
+        let known = self.entries.get(&descriptor.signer());
         Some(News { descriptor, genuine: known.map(|known| known.prefix.clone()) })
     }
 
-    /// The last step. A newer descriptor may have come meanwhile, and then stays.
+    /// The last step. A newer descriptor may have come meanwhile, and then stays. A relay that is not
+    /// listed yet needs a certificate.
     pub fn accept(&mut self, VerifiedNews(descriptor): VerifiedNews, now: Timestamp) {
-        let known = self.known_descriptor(descriptor.signer());
-        if known.is_none_or(|known| known.serial < descriptor.unverified().serial) {
-            self.insert(Announcement { descriptor, heard: now });
+        let last = self.entries.get(&descriptor.signer()).map(|known| &known.prefix);
+        if let Some(prefix) = descriptor.unverified().prefix.as_ref().or(last).cloned()
+            && !self.is_outranked(&descriptor)
+        {
+            self.insert(Announcement { descriptor, prefix, heard: now });
         }
     }
 
@@ -171,6 +182,9 @@ impl Directory {
 
     /// The relays that a pass reveals. Asking again, or asking another validator, gives the same
     /// ones for as long as they stay.
+    ///
+    /// A relay at an uncertified address takes none of the places. It follows them, on the passes
+    /// that showed it before it moved.
     pub fn discover(
         &self,
         request: &Signed<Discover>,
@@ -186,7 +200,13 @@ impl Directory {
         }
         let is_fresh =
             |relay| self.entries.get(&relay).is_some_and(|entry| self.is_fresh(entry, now));
-        Ok(self.descriptors(dealer.deal(owner, is_fresh)))
+        let is_certified = |relay| self.entries.get(&relay).is_some_and(Announcement::is_certified);
+        let (mut dealt, moved): (Vec<_>, Vec<_>) =
+            dealer.deal(owner, is_fresh).into_iter().partition(|&relay| is_certified(relay));
+        if !moved.is_empty() {
+            dealt = dealer.deal_among(owner, is_certified, is_fresh);
+        }
+        Ok(self.descriptors(dealt.into_iter().chain(moved)))
     }
 
     /// A few other relays that take connections, for a relay that may not.
@@ -202,7 +222,8 @@ impl Directory {
             return Err(RpcError::Forbidden);
         }
         let picked = dealer.meeting_points(request.signer(), |relay| {
-            let entry = self.entries.get(&relay).filter(|_| relay != asker)?;
+            let entry =
+                self.entries.get(&relay).filter(|entry| relay != asker && entry.is_certified())?;
             let is_direct = entry.descriptor.unverified().contact.via.is_none();
             is_direct.then(|| self.is_fresh(entry, now))
         });
@@ -227,7 +248,7 @@ impl Directory {
 
     /// The certificates of the listed relays' IP prefixes.
     pub fn prefixes(&self) -> impl Iterator<Item = &Certified<RoutedPrefix>> {
-        self.entries.values().map(|entry| &entry.descriptor.unverified().prefix)
+        self.entries.values().map(|entry| &entry.prefix)
     }
 
     /// How many relays' addresses are known.
@@ -235,8 +256,11 @@ impl Directory {
         self.entries.len()
     }
 
-    fn known_descriptor(&self, relay: RelayId) -> Option<&Descriptor> {
-        self.entries.get(&relay).map(|entry| entry.descriptor.unverified())
+    fn is_outranked(&self, descriptor: &Signed<Descriptor>) -> bool {
+        let known = self.entries.get(&descriptor.signer());
+        known.is_some_and(|known| {
+            known.descriptor.unverified().serial >= descriptor.unverified().serial
+        })
     }
 
     fn dealer(&self) -> Result<&Dealer, RpcError> {
@@ -244,17 +268,16 @@ impl Directory {
     }
 
     fn insert(&mut self, entry: Announcement) {
-        let Descriptor { contact, exit, prefix, .. } = entry.descriptor.unverified();
+        let Descriptor { contact, exit, .. } = entry.descriptor.unverified();
         let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
         self.dealer.set_away(contact.relay, self.is_away(&entry));
-        self.dealer.insert(contact.relay, *prefix.unverified(), is_exit);
+        self.dealer.insert(contact.relay, *entry.prefix.unverified(), is_exit);
         self.dealer.set_on_https_port(contact.relay, contact.is_on_https_port());
         self.entries.insert(contact.relay, entry);
     }
 
     fn is_away(&self, entry: &Announcement) -> bool {
-        let Descriptor { contact, prefix, .. } = entry.descriptor.unverified();
-        self.measured_in.get(&contact.relay) != Some(&prefix.tag())
+        self.measured_in.get(&entry.descriptor.signer()) != Some(&entry.prefix.tag())
     }
 
     fn is_fresh(&self, entry: &Announcement, now: Timestamp) -> bool {

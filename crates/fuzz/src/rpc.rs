@@ -74,7 +74,12 @@ pub fn requests() -> Vec<Vec<u8>> {
             BlindedNote::new(key(0), Generation(0)).blind(network().id()),
         )]),
         Request::Payout(epoch, relay),
+        Request::Sighting(relay),
         Request::Announce(descriptor()),
+        Request::Announce(signed(
+            0,
+            Descriptor { prefix: None, ..descriptor().unverified().clone() },
+        )),
         Request::Discover(signed(1, Discover { pass: proof(TxResult::Pass(key(1).public())) })),
         Request::Locate(signed(1, Locate { epoch, relays: vec![relay] })),
     ];
@@ -103,6 +108,7 @@ pub fn replies() -> Vec<Vec<u8>> {
         Response::Payouts(summary.clone(), settled.payouts),
         Response::Measurements(summary, settled.measurements),
         Response::Draw(draw),
+        Response::Sighting(signed(1, crate::punch::sighting()), Timestamp(1)),
         Response::Listings(vec![Listing { descriptor: descriptor(), payout: Some(row) }]),
     ];
     let replies = responses.into_iter().map(Ok).chain([Err(RpcError::Malformed("why".into()))]);

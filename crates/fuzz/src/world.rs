@@ -94,7 +94,7 @@ pub fn contact() -> Contact {
 }
 
 pub fn descriptor() -> Signed<Descriptor> {
-    let prefix = AUTHORITY.certify(RoutedPrefix::of(contact().address.ip()));
+    let prefix = Some(AUTHORITY.certify(RoutedPrefix::of(contact().address.ip())));
     signed(0, Descriptor { contact: contact(), exit: Some(Default::default()), prefix, serial: 1 })
 }
 

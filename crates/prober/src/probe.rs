@@ -157,9 +157,10 @@ fn check(
     found: Option<Descriptor>,
 ) -> Result<Descriptor, ProbeStatus> {
     let descriptor = found.ok_or(ProbeStatus::NotListed)?;
-    let prefix = descriptor.prefix.verify(round.prober.uplink.network()).ok();
+    let certificate = descriptor.prefix.as_ref().ok_or(ProbeStatus::WrongAddress)?;
+    let prefix = certificate.verify(round.prober.uplink.network()).ok();
     let is_there = prefix == Some(&RoutedPrefix::of(descriptor.contact.address.ip()));
-    if is_there && descriptor.prefix.tag() == relay.tag {
+    if is_there && certificate.tag() == relay.tag {
         Ok(descriptor)
     } else {
         Err(ProbeStatus::WrongAddress)

@@ -4,8 +4,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
-    Certified, Digest, Disguise, Epoch, ExitPolicy, Network, Payout, Proof, RelayId, RowProof,
-    Signed, Statement, is_public,
+    Certified, Digest, Disguise, Epoch, ExitPolicy, Network, NetworkId, Payout, Proof, RelayId,
+    RowProof, Signed, Statement, ValidatorId, is_public,
 };
 
 byte_string! {
@@ -63,10 +63,20 @@ message! {
         pub contact: Contact,
         /// Where it connects to on the open internet, unless it connects only to other relays.
         pub exit: Option<ExitPolicy>,
-        /// The validators' certificate over its IP prefix, from which its tag follows.
-        pub prefix: Certified<RoutedPrefix>,
+        /// The validators' certificate over its IP prefix, from which its tag follows. A relay that has
+        /// moved has none until they have a quorum. Only users who have prepaid it then take its address.
+        pub prefix: Option<Certified<RoutedPrefix>>,
         /// A higher one replaces a lower. Each announcement raises it, to show that the relay lives.
         pub serial: u64,
+    }
+
+    /// One validator's word that a request for this relay came from this address. It takes no quorum.
+    #[derive(Copy)]
+    pub struct Sighting {
+        /// Whom the request named.
+        pub relay: RelayId,
+        /// Where it came from.
+        pub address: IpPrefix,
     }
 
     /// A relay as the directory hands it out.
@@ -149,9 +159,34 @@ impl Certified<RoutedPrefix> {
     }
 }
 
+impl Sighting {
+    /// Whether more of these validators have signed it than can be liars.
+    pub fn is_among(
+        self,
+        signed: &[Signed<Self>],
+        network: NetworkId,
+        validators: &[ValidatorId],
+    ) -> bool {
+        let has_signed = |validator: &&ValidatorId| {
+            let its = signed.iter().find(|signed| signed.signer::<ValidatorId>() == **validator);
+            its.is_some_and(|its| its.verify(network) == Ok(&self))
+        };
+        let liars = validators.len().saturating_sub(1) / 3;
+        validators.iter().filter(has_signed).nth(liars).is_some()
+    }
+}
+
+impl Descriptor {
+    /// Whether a validator may take it from this address. An address with no certificate must be
+    /// one that the validator sees for itself.
+    pub fn may_come_from(&self, from: IpPrefix) -> bool {
+        self.prefix.is_some() || IpPrefix::of(self.contact.address.ip()) == from
+    }
+}
+
 impl Signed<Descriptor> {
-    /// The descriptor, if the relay that it names signed it, its address is in its prefix, and its
-    /// rendezvous is public if it is.
+    /// The descriptor, if the relay that it names signed it, its address is in its prefix if it has one,
+    /// and its rendezvous is public if it is.
     pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
         self.verify_descriptor_given(network, None)
     }
@@ -173,9 +208,9 @@ impl Signed<Descriptor> {
         if is_public(address.ip()) && via.is_some_and(|via| !is_public(via.address.ip())) {
             return Err(BadListing::Rendezvous);
         }
-        let prefix = &descriptor.prefix;
-        if *prefix.unverified() != RoutedPrefix::of(descriptor.contact.address.ip())
-            || (genuine != Some(prefix) && prefix.verify(network).is_err())
+        if let Some(prefix) = &descriptor.prefix
+            && (*prefix.unverified() != RoutedPrefix::of(address.ip())
+                || (genuine != Some(prefix) && prefix.verify(network).is_err()))
         {
             return Err(BadListing::RoutedPrefix);
         }
@@ -218,7 +253,11 @@ impl Statement for RoutedPrefix {
 }
 
 impl Statement for Descriptor {
-    const DOMAIN: &'static str = "tollgate/descriptor/3";
+    const DOMAIN: &'static str = "tollgate/descriptor/4";
+}
+
+impl Statement for Sighting {
+    const DOMAIN: &'static str = "tollgate/sighting/1";
 }
 
 impl Discover {
@@ -241,6 +280,24 @@ impl Statement for Locate {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SecretKey;
+    use crate::testing::Authority;
+
+    #[test]
+    fn a_sighting_takes_more_validators_than_can_lie() {
+        let network = Authority::default().network().id();
+        let keys = [0, 1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
+        let validators: Vec<ValidatorId> = keys[..4].iter().map(SecretKey::id).collect();
+        let sighting =
+            Sighting { relay: RelayId([9; 32]), address: IpPrefix::of([81, 2, 3, 4].into()) };
+        let neighbour = Sighting { address: IpPrefix::of([81, 2, 3, 5].into()), ..sighting };
+        let sign = |signer: usize, sighting| Signed::new(network, &keys[signer], sighting);
+        let holds = |second| sighting.is_among(&[sign(0, sighting), second], network, &validators);
+        assert!(holds(sign(3, sighting)));
+        assert!(
+            !holds(sign(0, sighting)) && !holds(sign(4, sighting)) && !holds(sign(1, neighbour))
+        );
+    }
 
     #[test]
     fn a_prefix_is_a_slash_24_or_a_slash_48() {

@@ -11,7 +11,7 @@ use crate::{
     BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Discover,
     DrawProof, Endpoint, Epoch, EpochSummary, FindRendezvous, GatewayKey, Generation, IpPrefix,
     Listing, Locate, Measurement, NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId,
-    RoutedPrefix, RowProof, Sealed, Signed, Transaction, ValidatorList,
+    RoutedPrefix, RowProof, Sealed, Sighting, Signed, Timestamp, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -68,6 +68,8 @@ message! {
         Sealed(Sealed),
         /// The newest certified list of validators, and where this validator believes them to be.
         Validators,
+        /// The address that this request comes from, signed for this relay, and the validator's clock.
+        Sighting(RelayId),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -92,6 +94,7 @@ message! {
         /// A [`Reply`] that only the user can open.
         Sealed(Vec<u8>),
         Validators(Box<Certified<ValidatorList>>, Vec<Endpoint>),
+        Sighting(Signed<Sighting>, Timestamp),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.

@@ -1,6 +1,7 @@
 //! A network whose keys are all in one hand, for tests that need certificates and no validators.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use commonware_cryptography::bls12381::primitives::group::{Private, Scalar};
@@ -12,8 +13,8 @@ use crate::rpc::{Reply, Request, Response};
 use crate::{
     Allocation, Amount, BlindSignature, BlindedMessage, BlindedNote, ByteCount, Certified,
     Checkpoint, Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis,
-    Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey,
-    Statement, ValidatorId,
+    IpPrefix, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey,
+    Sighting, Signed, Statement, Timestamp, ValidatorId,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -52,6 +53,17 @@ impl Authority {
         let message = statement.message(self.network.id());
         let signature = ops::sign_message::<MinSig>(&key, T::DOMAIN.as_bytes(), &message);
         Certified::new(statement, signature.into())
+    }
+
+    /// The key of a test's one validator, for what a validator signs alone.
+    pub fn validator_key() -> SecretKey {
+        SecretKey::from_seed([0xee; 32])
+    }
+
+    /// What that validator answers to [`Request::Sighting`] from this address.
+    pub fn sight(&self, relay: RelayId, from: impl Into<IpAddr>, now: Timestamp) -> Response {
+        let sighting = Sighting { relay, address: IpPrefix::of(from.into()) };
+        Response::Sighting(Signed::new(self.network.id(), &Self::validator_key(), sighting), now)
     }
 
     /// Proves an outcome, as the only one of this checkpoint's block.

@@ -6,9 +6,10 @@
 
 use std::path::{Path, PathBuf};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files;
-use tollgate_protocol::{Certified, Disguise, IpPrefix, RoutedPrefix, SecretKey};
+use tollgate_protocol::{Certified, Disguise, IpPrefix, RoutedPrefix, SecretKey, Sighting, Signed};
 use tollgate_transport::tls::{ServerInfo, TlsIdentity};
 
 use crate::Config;
@@ -45,31 +46,39 @@ impl RotatingIdentity {
     }
 }
 
-/// The validators' certificate for the relay's IP prefix, which it shows to first hops from behind NAT.
-/// It is kept on disk, for a start while no validator answers.
-pub(crate) struct PrefixCertificate {
+/// The validators' word for the relay's address. It is kept on disk, for a start while none answers.
+pub(crate) struct AddressProofs {
     path: PathBuf,
-    current: Mutex<Option<Certified<RoutedPrefix>>>,
+    current: Mutex<Proofs>,
 }
 
-impl PrefixCertificate {
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proofs {
+    /// The last that a quorum gave, which may be for an earlier address.
+    pub certificate: Option<Certified<RoutedPrefix>>,
+    /// At most one of each validator. A relay behind NAT shows them to first hops.
+    pub sightings: Vec<Signed<Sighting>>,
+}
+
+impl AddressProofs {
     const FORMAT: u32 = 1;
 
     pub fn load(data: &Path) -> Self {
-        let path = data.join("prefix-certificate");
-        Self { current: Mutex::new(files::load(&path, Self::FORMAT).ok().flatten()), path }
+        let path = data.join("address-proofs");
+        let saved = files::load(&path, Self::FORMAT).ok().flatten();
+        Self { current: Mutex::new(saved.unwrap_or_default()), path }
     }
 
-    pub fn get(&self) -> Option<Certified<RoutedPrefix>> {
+    pub fn get(&self) -> Proofs {
         self.current.lock().clone()
     }
 
-    pub fn set(&self, certificate: &Certified<RoutedPrefix>) {
-        let old = self.current.lock().replace(certificate.clone());
-        if old.as_ref() != Some(certificate)
-            && let Err(error) = files::save(&self.path, Self::FORMAT, certificate)
+    pub fn set(&self, proofs: Proofs) {
+        let old = std::mem::replace(&mut *self.current.lock(), proofs.clone());
+        if old != proofs
+            && let Err(error) = files::save(&self.path, Self::FORMAT, &proofs)
         {
-            tracing::warn!(%error, "the certificate for the relay's address was not saved");
+            tracing::warn!(%error, "the validators' word for the relay's address was not saved");
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Joining the network: learning the relay's address, bonding its stake, and telling the directory.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -8,15 +9,16 @@ use std::time::Duration;
 use futures::future::maybe_done;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tollgate_platform::files;
-use tollgate_protocol::rpc::RpcError;
+use tollgate_platform::{clock, files};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, IpPrefix, Rate, Role,
-    RoutedPrefix, Signed, Timestamp, TxResult,
+    RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
 };
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::Reachability;
+use crate::identity::Proofs;
 use crate::reachability::{Host, Ingress, last_prefix, observed_prefix};
 use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
@@ -24,6 +26,9 @@ use crate::status::Status;
 
 /// A registration that takes longer than this does not hold up the relay's announcement.
 const SLOW_LEDGER: Duration = Duration::from_secs(2);
+/// Nor does a certificate. This allows for the 3 s that a silent validator is waited for, since an
+/// uncertified address is not probed, and new users do not take it.
+const SLOW_CERTIFICATE: Duration = Duration::from_secs(6);
 
 /// How far a relay has got with joining.
 #[derive(Clone, Debug, Default)]
@@ -104,8 +109,8 @@ struct Listing {
 
 /// The serial of the last descriptor, which the next must exceed or be ignored.
 ///
-/// It is the ledger's time. That runs on through a halt, but falls back to the last block's at a
-/// restart, so the last serial is kept on disk.
+/// It is the time by the ledger or by the validators' clocks, which run on through a halt. The last
+/// serial is kept on disk too, in case those clocks are set back.
 struct Serial {
     path: PathBuf,
     last: u64,
@@ -114,18 +119,29 @@ struct Serial {
 impl Registrar {
     async fn renew(&mut self, claim: Rate) -> Result<(), RegistrationError> {
         let Self { host, registration, registered, listing } = self;
-        let certificate = listing.observe(host).await?;
-        let entry = (claim, certificate.tag());
-        if *registered != Some(entry) {
-            let outcome = {
+        listing.observe(host).await?;
+        let ip_prefix = listing.ip_prefix;
+        let held = held_certificate(host, ip_prefix);
+        let certificate = match held {
+            Some(held) if *registered == Some((claim, held.tag())) => held,
+            held => {
                 // The directory needs no quorum, and a relay that is bonded already must stay within reach.
+                let patience = if held.is_some() { SLOW_LEDGER } else { SLOW_CERTIFICATE };
                 let mut meanwhile = pin!(maybe_done(async {
-                    sleep(SLOW_LEDGER).await;
-                    // Nothing else has told it the ledger's time, which its serial needs.
-                    host.uplink.tip().await.ok();
-                    listing.announce(host, registration, certificate.clone()).await.ok();
+                    sleep(patience).await;
+                    let certificate = held_certificate(host, ip_prefix);
+                    listing.announce(host, registration, certificate).await.ok();
                 }));
-                let mut registering = pin!(register(host, registration, entry.0, entry.1));
+                let mut registering = pin!(async {
+                    let certificate = match held {
+                        Some(held) => held,
+                        None => certify(host, ip_prefix).await?,
+                    };
+                    if *registered != Some((claim, certificate.tag())) {
+                        register(host, registration, claim, certificate.tag()).await?;
+                    }
+                    Ok(certificate)
+                });
                 let outcome = tokio::select! {
                     outcome = &mut registering => outcome,
                     () = &mut meanwhile => registering.await,
@@ -133,16 +149,15 @@ impl Registrar {
                 if matches!(outcome, Err(RegistrationError::NoLedger(_))) {
                     meanwhile.await;
                 }
-                outcome
-            };
-            outcome?;
-            if registered.replace(entry).is_none()
-                && let Some(ingress) = &mut listing.ingress
-            {
-                ingress.retest();
+                outcome?
             }
+        };
+        if registered.replace((claim, certificate.tag())).is_none()
+            && let Some(ingress) = &mut listing.ingress
+        {
+            ingress.retest();
         }
-        match listing.announce(host, registration, certificate).await {
+        match listing.announce(host, registration, Some(certificate)).await {
             Err(error) if error == CallError::Unanswered(RpcError::Forbidden).into() => {
                 Err(self.departure().await?.unwrap_or(error))
             }
@@ -162,11 +177,14 @@ impl Registrar {
 }
 
 impl Listing {
-    /// Follows the relay's public address, and returns its certificate.
-    async fn observe(&mut self, host: &Host) -> Result<Certified<RoutedPrefix>, CallError> {
-        let Host { uplink, config, server, .. } = host;
-        let (ip_prefix, certificate) = observed_prefix(uplink, config, self.ip_prefix).await?;
-        server.certificate.set(&certificate);
+    /// Follows the relay's public address and the validators' clocks, which takes no quorum.
+    async fn observe(&mut self, host: &Host) -> Result<(), CallError> {
+        let Host { uplink, config, server, key, .. } = host;
+        let answers = uplink.sightings(key.id()).await?;
+        let ip_prefix = observed_prefix(uplink, config, &answers, self.ip_prefix).await?;
+        let (sightings, clocks) = answers.into_iter().unzip();
+        keep_sightings(host, ip_prefix, sightings);
+        self.serial.follow(clocks, uplink.max_liars());
         if std::mem::replace(&mut self.ip_prefix, ip_prefix) != ip_prefix || !self.is_recorded {
             server.identity.move_to(ip_prefix);
             let recorded = crate::carry::record_public_address(&config.data, ip_prefix);
@@ -175,7 +193,7 @@ impl Listing {
                 tracing::warn!(%error, "the relay's public address was not saved");
             }
         }
-        Ok(certificate)
+        Ok(())
     }
 
     /// Opens a way in if there is none, and tells the directory.
@@ -183,7 +201,7 @@ impl Listing {
         &mut self,
         host: &Host,
         registration: &watch::Sender<Registration>,
-        prefix: Certified<RoutedPrefix>,
+        prefix: Option<Certified<RoutedPrefix>>,
     ) -> Result<(), RegistrationError> {
         let Host { uplink, config, key, .. } = host;
         let ingress = match &self.ingress {
@@ -218,6 +236,16 @@ impl Serial {
         Self { last: files::load(&path, Self::FORMAT).ok().flatten().unwrap_or(0), path }
     }
 
+    /// Goes on from the latest time that no liar can have chosen. A serial that was too high would
+    /// outrank those of a later, empty disk.
+    fn follow(&mut self, mut clocks: Vec<Timestamp>, liars: usize) {
+        clocks.sort_unstable_by_key(|&clock| Reverse(clock));
+        let unconfirmed = clocks.first().map(|&latest| latest.min(clock::now()));
+        if let Some(now) = clocks.get(liars).copied().or(unconfirmed) {
+            self.last = self.last.max(now.0);
+        }
+    }
+
     async fn next(&mut self, now: Timestamp) -> u64 {
         let serial = now.0.max(self.last.saturating_add(1));
         self.last = serial;
@@ -228,6 +256,41 @@ impl Serial {
         }
         serial
     }
+}
+
+/// Keeps each validator's sighting at this address, including those of validators that are silent now.
+fn keep_sightings(host: &Host, address: IpPrefix, new: Vec<Signed<Sighting>>) {
+    let Host { uplink, server, key, .. } = host;
+    let old = server.proofs.get();
+    let sighting = Sighting { relay: key.id(), address };
+    let of = |validator: ValidatorId| {
+        let all = old.sightings.iter().chain(&new);
+        let mut its = all.filter(|signed| signed.signer::<ValidatorId>() == validator);
+        its.find(|signed| signed.verify(uplink.network().id()) == Ok(&sighting)).cloned()
+    };
+    let sightings = uplink.validators().into_iter().filter_map(of).collect();
+    server.proofs.set(Proofs { sightings, ..old });
+}
+
+/// The certificate for this address's prefix, if the relay has it already.
+fn held_certificate(host: &Host, address: IpPrefix) -> Option<Certified<RoutedPrefix>> {
+    let held = host.server.proofs.get().certificate;
+    held.filter(|held| held.verify(host.uplink.network()) == Ok(&address.routed()))
+}
+
+/// Gets that certificate. Each validator signs only what it sees for itself, so all are asked.
+async fn certify(host: &Host, address: IpPrefix) -> Result<Certified<RoutedPrefix>, CallError> {
+    let Host { uplink, server, .. } = host;
+    for response in uplink.ask_all(&Request::IpPrefix).await? {
+        if let Response::IpPrefix(_, certificate) = response
+            && certificate.verify(uplink.network()) == Ok(&address.routed())
+        {
+            let proofs = Proofs { certificate: Some(certificate.clone()), ..server.proofs.get() };
+            server.proofs.set(proofs);
+            return Ok(certificate);
+        }
+    }
+    Err(RpcError::Unreachable.into())
 }
 
 /// Repeating this does no harm: the transaction names the whole bond, not an addition to it.

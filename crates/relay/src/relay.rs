@@ -21,9 +21,9 @@ use crate::carry::{
     self, AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
     Priority, RendezvousService, Server, Services,
 };
-use crate::identity::{PrefixCertificate, RotatingIdentity};
+use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::overview::Sources;
-use crate::reachability::{Host, last_prefix};
+use crate::reachability::{CheckLimit, Host, last_prefix};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
@@ -136,7 +136,13 @@ pub fn start_with(
         scheduler: scheduler.clone(),
         on_paid: hooks.on_paid,
     };
-    let host = Host { config: config.clone(), key, uplink: uplink.clone(), server: server.clone() };
+    let host = Host {
+        config: config.clone(),
+        key,
+        uplink: uplink.clone(),
+        server: server.clone(),
+        checks: CheckLimit::new().into(),
+    };
 
     tasks.spawn(scheduler.clone().run());
     tasks.spawn(server.clone().listen(listener));
@@ -315,8 +321,7 @@ fn assemble_server(
         on_receipt: hooks.on_receipt.clone(),
         is_congested: hooks.is_congested.clone(),
     };
-    let dial =
-        hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config, uplink.network())));
+    let dial = hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config, uplink)));
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let guard = Arc::new(AddressGuard::new(config));
     let services = Services {
@@ -336,7 +341,7 @@ fn assemble_server(
         tickets: Default::default(),
         windows: Default::default(),
         guard,
-        certificate: PrefixCertificate::load(&config.data),
+        proofs: AddressProofs::load(&config.data),
         identity: Arc::new(RotatingIdentity::new(key, config, last_prefix(config))),
         cover: Arc::new(Cover::new(config)),
         padding: config.padding,

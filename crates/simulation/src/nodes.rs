@@ -57,15 +57,15 @@ impl Launch {
         let on_receipt = move |receipt: &Receipt| record.lock().handle_receipt(place, receipt);
         let mut hooks =
             RelayHooks { on_receipt: Some(Arc::new(on_receipt)), ..RelayHooks::default() };
+        let uplink = Uplink::direct(self.validators.network().clone(), &self.endpoints, None);
         if self.bug.is_some() || plan.throttle.is_some() {
             hooks.dial = Some(Arc::new(Tampering {
-                honest: Internet::new(&config, self.validators.network()),
+                honest: Internet::new(&config, &uplink),
                 validators: self.validators.clone(),
                 bug: self.bug,
                 throttle: plan.throttle.map(|share| Throttle::new(share * plan.access.up.mbps)),
             }));
         }
-        let uplink = Uplink::direct(self.validators.network().clone(), &self.endpoints, None);
         let relay = tollgate_relay::start_with(config, self.key, uplink, hooks);
         let relay = relay.expect("the relay's configuration and files are sound");
         if let Some(contact) = self.stop.run_until_cancelled(relay.listed()).await {

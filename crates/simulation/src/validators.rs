@@ -29,7 +29,7 @@ use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Certified, Challenge, Checkpoint, Descriptor, DrawProof, Endpoint, Epoch, EpochSummary,
     IpPrefix, Listing, Network, NetworkFile, NoteRequest, Proof, RelayId, Role, Row, RowProof,
-    SecretKey, Signed, Timestamp, Transaction,
+    SecretKey, Sighting, Signed, Timestamp, Transaction,
 };
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_uplink::tls;
@@ -271,7 +271,11 @@ impl Validators {
                 self.quorum().await;
                 Response::IpPrefix(from, self.authority.certify(from.routed()))
             }
-            Request::Announce(descriptor) => {
+            Request::Sighting(relay) => {
+                let sighting = Sighting { relay, address: from };
+                Response::Sighting(Signed::new(self.network().id(), &self.key, sighting), time())
+            }
+            Request::Announce(descriptor) if descriptor.unverified().may_come_from(from) => {
                 let State { directory, ledger, .. } = &mut *self.state.lock();
                 directory.announce(descriptor, |relay| is_bonded(ledger, relay), time())?;
                 Response::Announced

@@ -76,7 +76,7 @@ impl RelayConnection {
     pub async fn dial(
         contact: &Contact,
         source: Option<IpAddr>,
-        forwarder: Option<&Forwarder>,
+        forwarder: Option<&Forwarder<'_>>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
@@ -93,7 +93,7 @@ impl RelayConnection {
         contact: &Contact,
         rendezvous: Rendezvous,
         source: Option<IpAddr>,
-        forwarder: Option<&Forwarder>,
+        forwarder: Option<&Forwarder<'_>>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
         let unreachable =
             |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
@@ -107,13 +107,14 @@ impl RelayConnection {
         let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&request).into()).await;
         let answer = answer.map_err(|error| unreachable(&error))?;
         let answer: PunchAnswer = codec::decode(&answer, wire::MAX_MESSAGE_BYTES)?;
+        let port = answer.port;
         if let Some(forwarder) = forwarder
-            && !forwarder.may_punch(&answer, contact.address.ip()).await
+            && !forwarder.may_punch(request, answer, contact.address.ip()).await
         {
-            return Err(TunnelError::Unreachable("its IP prefix is not certified".into()));
+            return Err(TunnelError::Unreachable("validators have not seen it there".into()));
         }
-        let pool = forwarder.map(|forwarder| &forwarder.windows);
-        let transport = socket.call(&request, contact, answer.port, pool).await;
+        let pool = forwarder.map(|forwarder| forwarder.windows);
+        let transport = socket.call(&request, contact, port, pool).await;
         Ok(Box::new(transport.map_err(|error| unreachable(&error))?))
     }
 

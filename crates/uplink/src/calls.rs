@@ -9,7 +9,8 @@ use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
     Certified, ChannelId, ChannelState, Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary,
     Generation, Listing, Locate, Measurement, Note, Payout, ProberId, Proof, Query, Refusal,
-    RelayId, RoutedPrefix, Row, RowProof, SecretKey, Signed, Transaction, TxResult,
+    RelayId, RoutedPrefix, Row, RowProof, SecretKey, Sighting, Signed, Timestamp, Transaction,
+    TxResult,
 };
 
 use crate::Uplink;
@@ -259,6 +260,20 @@ impl Uplink {
                 expected.is_none_or(|expected| expected == named).then_some(prefix)
             })
             .await
+    }
+
+    /// Where each validator that answers sees this relay, and the time by its clock. Nothing is checked.
+    pub async fn sightings(
+        &self,
+        relay: RelayId,
+    ) -> Result<Vec<(Signed<Sighting>, Timestamp)>, CallError> {
+        let mut sightings = Vec::new();
+        for response in self.ask_all(&Request::Sighting(relay)).await? {
+            if let Response::Sighting(sighting, clock) = response {
+                sightings.push((sighting, clock));
+            }
+        }
+        Ok(sightings)
     }
 
     /// Tells every validator where a relay is, and returns how many said that they took note.

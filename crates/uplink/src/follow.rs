@@ -76,12 +76,13 @@ impl Uplink {
         let file = LocalNetwork::load(network_file, Some(data))?;
         let mut follower = Follower::of(&file, source);
         let epoch = Duration::from_millis(file.network.params().epoch_ms);
-        let uplink = Self::new(file.network.clone(), follower.routes());
+        let uplink = Self::new(file.network.clone(), Vec::new());
+        follower.steer(&uplink);
         let steered = uplink.clone();
         tokio::spawn(async move {
             while !steered.is_last() {
                 if follower.update(&file, source).await {
-                    steered.set_routes(follower.routes());
+                    follower.steer(&steered);
                 }
                 tokio::time::sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
             }
@@ -108,6 +109,11 @@ impl Follower {
 
     fn routes(&self) -> Vec<Arc<dyn Route>> {
         self.known.values().cloned().collect()
+    }
+
+    fn steer(&self, uplink: &Uplink) {
+        uplink.set_routes(self.routes());
+        uplink.set_validators(self.known.keys().map(|endpoint| endpoint.id));
     }
 
     fn route(&self, endpoint: &Endpoint) -> Arc<dyn Route> {

@@ -1,6 +1,7 @@
 //! Hedged requests (Dean and Barroso, "The Tail at Scale", 2013): one route is asked, and each time
 //! the hedge delay passes another is asked as well, until an answer verifies.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,7 +16,8 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    Checkpoint, Endpoint, Epoch, Network, Sealed, Timestamp, Transaction, UpgradeNotice, Version,
+    Checkpoint, Endpoint, Epoch, Network, Sealed, Timestamp, Transaction, UpgradeNotice,
+    ValidatorId, Version,
 };
 
 use crate::clock::LedgerClock;
@@ -44,6 +46,7 @@ pub struct Uplink {
 struct Inner {
     network: Network,
     routes: Mutex<Arc<[Arc<dyn Route>]>>,
+    validators: Mutex<Vec<ValidatorId>>,
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
     clock: Arc<Mutex<Option<LedgerClock>>>,
@@ -72,7 +75,9 @@ impl Uplink {
     pub fn direct(network: Network, endpoints: &[Endpoint], source: Option<IpAddr>) -> Self {
         let id = network.id();
         let route = |endpoint| Arc::new(Direct::new(id, endpoint, source)) as _;
-        Self::new(network, endpoints.iter().map(route).collect())
+        let uplink = Self::new(network, endpoints.iter().map(route).collect());
+        uplink.set_validators(endpoints.iter().map(|endpoint| endpoint.id));
+        uplink
     }
 
     /// The same uplink, giving each route this long before it asks the next as well.
@@ -94,6 +99,16 @@ impl Uplink {
     /// The network that answers are checked against.
     pub fn network(&self) -> &Network {
         &self.inner.network
+    }
+
+    /// Who sits, as far as this node knows. Until it is told, they are the founders.
+    pub fn validators(&self) -> Vec<ValidatorId> {
+        self.inner.validators.lock().clone()
+    }
+
+    /// Says who sits.
+    pub fn set_validators(&self, validators: impl IntoIterator<Item = ValidatorId>) {
+        *self.inner.validators.lock() = Vec::from_iter(BTreeSet::from_iter(validators));
     }
 
     /// How many of its routes may lie, if each leads to another validator.
@@ -312,7 +327,8 @@ impl Uplink {
     ) -> Self {
         let preferred = AtomicUsize::new(0);
         let routes = Mutex::new(shuffled(routes));
-        let inner = Inner { network, routes, preferred, clock };
+        let validators = Mutex::new(network.genesis().validators.clone());
+        let inner = Inner { network, routes, validators, preferred, clock };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY }
     }
 

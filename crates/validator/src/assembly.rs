@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Application, Engine, EngineState, Host, Inbox, Log, Watch};
-use tollgate_protocol::{Endpoint, Network, UnknownVersion, ValidatorId, Version};
+use tollgate_protocol::{Endpoint, Network, SecretKey, UnknownVersion, Version};
 
 use crate::admission::charges::Charges;
 use crate::admission::rate_limits::RateLimits;
@@ -38,8 +38,8 @@ use crate::validator::Validator;
 pub struct Setup {
     /// The network that it serves.
     pub network: Network,
-    /// Its name.
-    pub id: ValidatorId,
+    /// Its identity key.
+    pub key: SecretKey,
     /// Where validators were last known to be.
     pub endpoints: Vec<Endpoint>,
     /// Its clock and threads.
@@ -67,8 +67,9 @@ impl Validator {
             Option<EngineState>,
         ) -> Result<(Engine, Log, Inbox), E>,
     ) -> Result<Arc<Self>, E> {
-        let Setup { network, id, endpoints, host, disk, workers, rate_limits, history, versions } =
+        let Setup { network, key, endpoints, host, disk, workers, rate_limits, history, versions } =
             setup;
+        let id = key.id();
         let (kept, loaded) = newest_sound(&network, &*disk, versions.known)?;
         let (resume, InitialState { ledger, carried }) = resume_from(loaded, genesis)?;
         let Carried { draw, catalogue, uncertified } = carried;
@@ -92,6 +93,7 @@ impl Validator {
             metrics: Metrics::default(),
             stop: CancellationToken::new(),
             me: id,
+            key,
             versions,
             outdated: Watch::default(),
             network,

@@ -197,7 +197,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let engine_folder = disk.path(ENGINE);
     let setup = Setup {
         network: network.clone(),
-        id: identity.id(),
+        key: identity.clone(),
         endpoints: endpoints.clone(),
         host: host.clone(),
         disk: Arc::new(disk),

@@ -8,7 +8,8 @@ use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{
-    Checkpoint, Network, UnknownVersion, UpgradeNotice, ValidatorId, ValidatorList, Version,
+    Checkpoint, Network, SecretKey, UnknownVersion, UpgradeNotice, ValidatorId, ValidatorList,
+    Version,
 };
 
 use crate::metrics::Metrics;
@@ -18,6 +19,7 @@ use crate::wire::message::PeerMessage;
 pub struct Context {
     pub network: Network,
     pub me: ValidatorId,
+    pub key: SecretKey,
     pub versions: Versions,
     /// Set when the network has switched to rules that this validator does not know.
     pub outdated: Watch<Option<UnknownVersion>>,

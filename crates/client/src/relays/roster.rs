@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Contact, Descriptor, Discover, Epoch, ExitPolicy, Rate, RelayId, Timestamp,
+    Contact, Descriptor, Discover, Epoch, ExitPolicy, Rate, RelayId, Timestamp, is_public,
 };
 use tollgate_session::paths::History;
 use tollgate_wallet::{Introduction, Pass};
@@ -174,6 +174,16 @@ impl RelayTable {
         if old.is_some_and(|old| old.serial > Some(descriptor.serial)) {
             return false;
         }
+        // An uncertified address is only for reaching credit that is there already, and never leads from
+        // the internet into the user's own network.
+        let may_follow = |old: &Entry| {
+            let [from, to] =
+                [&old.contact, &descriptor.contact].map(|it| is_public(it.address.ip()));
+            old.is_prepaid && (to || !from)
+        };
+        if descriptor.prefix.is_none() && !old.is_some_and(may_follow) {
+            return false;
+        }
         // A descriptor that was known already is no reason to drop an invitation's address.
         let same = old.filter(|old| old.serial == Some(descriptor.serial) && old.other.is_some());
         let contacts = same.map(|old| (old.contact.clone(), old.other.clone(), old.is_swapped));
@@ -291,6 +301,26 @@ mod tests {
         (100..200).for_each(|number| table.introduce(introduction(number, true)));
         assert!(table.known.relays.contains_key(&RelayId([0; 32])));
         assert_eq!(table.known.relays.keys().filter(|id| id.0[0] < 100).count(), 24);
+    }
+
+    #[test]
+    fn an_uncertified_address_is_taken_only_for_a_prepaid_relay_and_does_not_lead_home() {
+        let mut table = empty_table();
+        let at = |address: [u8; 4]| Contact {
+            address: (address, 443).into(),
+            ..introduction(1, true).contact
+        };
+        let follows = |table: &mut RelayTable, address| {
+            let moved = Descriptor { contact: at(address), exit: None, prefix: None, serial: 1 };
+            table.learn(&moved, None, Timestamp(1));
+            table.known.relays.values().any(|entry| entry.contact == moved.contact)
+        };
+        assert!(!follows(&mut table, [81, 9, 0, 1]));
+        table.insert(at([81, 2, 3, 4]), None);
+        assert!(!follows(&mut table, [81, 9, 0, 1]));
+        table.insert(at([81, 2, 3, 4]), None).is_prepaid = true;
+        assert!(!follows(&mut table, [192, 168, 1, 1]) && !follows(&mut table, [127, 0, 0, 1]));
+        assert!(follows(&mut table, [81, 9, 0, 1]));
     }
 
     #[test]

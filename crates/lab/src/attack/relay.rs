@@ -60,8 +60,8 @@ impl Operator {
         let relay = self.shared.relay;
         let life = self.life();
         let key: SecretKey = setup.later_key(self.context.member, life);
-        let honest =
-            hooks.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config, &setup.network)));
+        let uplink = Uplink::new(setup.network.clone(), Vec::new());
+        let honest = hooks.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config, &uplink)));
         hooks.dial = Some(Arc::new(Exit { honest, shared: self.shared.clone() }));
         if let Some(adversary) = self.context.adversary() {
             config.drain_seconds = 1;
@@ -84,7 +84,7 @@ impl Operator {
             config.data = config.data.join(format!("life-{life}"));
             identity_cycling::rejoin(&self.context, life).await;
         }
-        let uplink = Uplink::new(setup.network.clone(), routes);
+        uplink.set_routes(routes);
         Ok(tollgate_relay::start_with(config, key, uplink, hooks)?)
     }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{ChannelId, Contact, Digest, Network};
+use tollgate_protocol::{ChannelId, Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_transport::punch::Forwarder;
+use tollgate_transport::punch::{Forwarder, WindowPool};
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
+use tollgate_uplink::Uplink;
 
 use super::datagram::UdpFlow;
 use super::own_network::AddressGuard;
@@ -32,7 +33,6 @@ pub trait Dial: Send + Sync + 'static {
 }
 
 /// The [`Dial`] of an honest relay: wherever its [`ExitConfig`] allows.
-#[derive(Debug)]
 pub struct Internet {
     policy: ExitConfig,
     guard: AddressGuard,
@@ -40,7 +40,8 @@ pub struct Internet {
     sources: SourceAddresses,
     unsent_bytes: u32,
     resolver: Resolver,
-    forwarder: Forwarder,
+    uplink: Uplink,
+    windows: WindowPool,
     /// When each address and key was last seen to be a relay's.
     relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
 }
@@ -49,8 +50,8 @@ impl Internet {
     const RELAY_TRUSTED_FOR: Duration = Duration::from_secs(600);
     const MAX_RELAYS: usize = 4096;
 
-    /// Dials as this configuration says, for a relay of this network.
-    pub fn new(config: &Config, network: &Network) -> Self {
+    /// Dials as this configuration says, for the relay that has this uplink.
+    pub fn new(config: &Config, uplink: &Uplink) -> Self {
         Self {
             policy: config.exit.clone(),
             guard: AddressGuard::new(config),
@@ -58,7 +59,8 @@ impl Internet {
             sources: SourceAddresses::default(),
             unsent_bytes: queue_bytes(config.limit()),
             resolver: Resolver::default(),
-            forwarder: Forwarder::new(network),
+            uplink: uplink.clone(),
+            windows: WindowPool::default(),
             relays: Mutex::default(),
         }
     }
@@ -127,7 +129,12 @@ impl Internet {
         let first_stop = next.via.map_or(next.address, |rendezvous| rendezvous.address);
         self.guard.check(first_stop.ip()).await?;
         self.guard.check(next.address.ip()).await?;
-        let dial = || RelayConnection::dial(next, self.source, Some(&self.forwarder));
+        let forwarder = Forwarder {
+            network: self.uplink.network().id(),
+            validators: self.uplink.validators(),
+            windows: &self.windows,
+        };
+        let dial = || RelayConnection::dial(next, self.source, Some(&forwarder));
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
             let handshake = async { tls::connect(dial().await?, next.into()).await };

@@ -40,7 +40,7 @@ use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
     RendezvousService, Tickets,
 };
-use crate::identity::{PrefixCertificate, RotatingIdentity};
+use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
@@ -81,7 +81,7 @@ pub(crate) struct Server {
     /// For connections that come by punched holes.
     pub windows: WindowPool,
     pub guard: Arc<AddressGuard>,
-    pub certificate: PrefixCertificate,
+    pub proofs: AddressProofs,
     pub tasks: Tasks,
     pub services: Services,
 }

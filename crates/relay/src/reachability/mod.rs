@@ -19,12 +19,12 @@ use futures::{FutureExt, StreamExt};
 use holder::Holder;
 use mapping::Mapping;
 use serde::{Deserialize, Serialize};
+pub(crate) use standby::CheckLimit;
 use tokio::time::{Instant, timeout};
 use tollgate_platform::files;
-use tollgate_protocol::rpc::{Request, Response, RpcError};
+use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    Certified, Contact, FindRendezvous, IpPrefix, Rendezvous, RoutedPrefix, SecretKey, Signed,
-    codec,
+    Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Sighting, Signed, Timestamp, codec,
 };
 use tollgate_transport::punch::{self, Callback, stun};
 use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
@@ -87,7 +87,8 @@ pub async fn check_reachability(
     key: &SecretKey,
     uplink: &Uplink,
 ) -> Result<Reachability, CallError> {
-    let (ip_prefix, _) = observed_prefix(uplink, config, last_prefix(config)).await?;
+    let sightings = uplink.sightings(key.id()).await?;
+    let ip_prefix = observed_prefix(uplink, config, &sightings, last_prefix(config)).await?;
     if config.public_address.is_some() || own_address(config, config.listen, ip_prefix).is_some() {
         return Ok(Reachability::Direct);
     }
@@ -97,33 +98,30 @@ pub async fn check_reachability(
     Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
 }
 
-/// The IP prefix that validators see this machine on.
+/// The IP prefix that validators see this machine on, given one sighting from each that answered.
 ///
 /// A move changes the relay's secret, and so locks out whoever has the old one. It takes the word of `f + 1`
 /// validators or of the operator, and is not made while `f + 1` still see the `current` prefix.
 pub(crate) async fn observed_prefix(
     uplink: &Uplink,
     config: &Config,
+    sightings: &[(Signed<Sighting>, Timestamp)],
     current: IpPrefix,
-) -> Result<(IpPrefix, Certified<RoutedPrefix>), CallError> {
+) -> Result<IpPrefix, CallError> {
     let mut counts = BTreeMap::new();
-    for response in uplink.ask_all(&Request::IpPrefix).await? {
-        let Response::IpPrefix(ip_prefix, certificate) = response else { continue };
-        if certificate.verify(uplink.network()) == Ok(&ip_prefix.routed()) {
-            counts.entry(ip_prefix).or_insert((0, certificate)).0 += 1;
-        }
+    for (sighting, _) in sightings {
+        *counts.entry(sighting.unverified().address).or_insert(0) += 1;
     }
     let stated = config.public_addresses().await;
     let is_stated = |prefix| stated.iter().any(|address| IpPrefix::of(address.ip()) == prefix);
     let liars = uplink.max_liars();
-    counts.retain(|&prefix, &mut (count, _)| {
+    counts.retain(|&prefix, &mut count| {
         count > liars || prefix == current || (is_stated(prefix) && !is_stated(current))
     });
-    let best = counts.into_iter().max_by_key(|&(prefix, (count, _))| {
+    let best = counts.into_iter().max_by_key(|&(prefix, count)| {
         (is_stated(prefix), prefix == current && count > liars, count)
     });
-    let (ip_prefix, (_, certificate)) = best.ok_or(RpcError::Unreachable)?;
-    Ok((ip_prefix, certificate))
+    Ok(best.ok_or(RpcError::Unreachable)?.0)
 }
 
 /// Where validators last saw this machine, or else the best guess.
@@ -140,6 +138,7 @@ pub(crate) struct Host {
     pub uplink: Uplink,
     /// Takes the connections that come by punched holes.
     pub server: Arc<Server>,
+    pub checks: Arc<CheckLimit>,
 }
 
 /// How users reach the relay. It is kept on disk, since their contacts name it.
@@ -306,9 +305,10 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
     let listings = relay.uplink.listings(&request).await.unwrap_or_default();
     let mut helpers = Vec::new();
     for listing in &listings {
-        let Contact { address, pin, bridge_secret, disguise, via, .. } =
-            listing.descriptor.unverified().contact;
+        let descriptor = listing.descriptor.unverified();
+        let Contact { address, pin, bridge_secret, disguise, via, .. } = descriptor.contact;
         if helpers.len() < 8
+            && descriptor.prefix.is_some()
             && via.is_none()
             && relay.server.guard.check(address.ip()).await.is_ok()
         {

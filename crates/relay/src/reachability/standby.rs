@@ -7,9 +7,10 @@ use h2::RecvStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
-use tollgate_protocol::Rendezvous;
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::{Rendezvous, RoutedPrefix};
 use tollgate_transport::punch::{
-    FromRendezvous, PunchAnswer, PunchRequest, PunchSocket, Registration, ToRendezvous,
+    Acceptance, FromRendezvous, PunchAnswer, PunchRequest, PunchSocket, Registration, ToRendezvous,
 };
 use tollgate_transport::wire::{self, Deframer};
 use tollgate_transport::{MessageSender, RelayConnection, TunnelError};
@@ -20,6 +21,26 @@ use crate::budget::Budget;
 /// Often enough for any NAT, and to notice a dead rendezvous relay before a whole committee has.
 const PING_EVERY: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(6);
+
+/// A rate limit on datagrams to callers, for whose addresses there is only the rendezvous's word.
+pub(crate) struct CheckLimit {
+    limit: Limit<RoutedPrefix>,
+    began: Instant,
+}
+
+impl CheckLimit {
+    /// A call that succeeds takes a few datagrams, and one that fails 14.
+    const PER_PREFIX_PER_S: u32 = 10;
+    const ALL_PER_S: u32 = 1000;
+
+    pub fn new() -> Self {
+        Self { limit: Limit::new(Self::PER_PREFIX_PER_S, Self::ALL_PER_S), began: Instant::now() }
+    }
+
+    fn allows(&self, caller: IpAddr) -> bool {
+        self.limit.allows(RoutedPrefix::of(caller), 1, self.began.elapsed())
+    }
+}
 
 /// Stands by. The future that it returns answers calls until the rendezvous relay is lost.
 pub(super) async fn start(
@@ -104,9 +125,12 @@ async fn answer(
 ) -> Option<()> {
     relay.server.guard.check(caller).await.ok()?;
     let hole = PunchSocket::open(rendezvous, relay.config.source).await.ok()?;
-    pick_up(PunchAnswer { port: hole.port, prefix: relay.server.certificate.get() })?;
+    let signature = relay.key.sign(relay.uplink.network().id(), &Acceptance(call, hole.port));
+    let sightings = relay.server.proofs.get().sightings;
+    pick_up(PunchAnswer { port: hole.port, signature, sightings })?;
     let identity = relay.server.identity.current();
-    let answered = hole.answer(&call, caller, &identity, &relay.server.windows).await;
+    let may_check = || relay.checks.allows(caller);
+    let answered = hole.answer(&call, caller, &identity, &relay.server.windows, &may_check).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;
     relay.server.admit(transport, caller);
     Some(())

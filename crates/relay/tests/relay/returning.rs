@@ -1,6 +1,6 @@
 //! A relay that comes back with an old or empty disk, or at another address, while the ledger is away.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::{self, Request, RpcError};
-use tollgate_protocol::{ByteCount, Epoch, Params, Query, Transaction};
+use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::{ByteCount, Descriptor, Epoch, Params, Query, Timestamp, Transaction};
 use tollgate_relay::{Config, RelayHooks};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
@@ -20,8 +20,9 @@ use crate::world::*;
 /// A validator that has lost its quorum. It logs nothing, and certifies no prefix that it had not before.
 struct NoQuorum {
     chain: Arc<Chain>,
+    sees: IpAddr,
     knows_prefix: bool,
-    announced: watch::Sender<Option<SocketAddr>>,
+    announced: watch::Sender<Option<Descriptor>>,
 }
 
 #[async_trait]
@@ -30,8 +31,11 @@ impl Route for NoQuorum {
         match rpc::decode_request(&request).unwrap() {
             Request::Submit(_) => std::future::pending().await,
             Request::IpPrefix if !self.knows_prefix => std::future::pending().await,
+            Request::Sighting(relay) => {
+                return Ok(rpc::encode(&Reply::Ok(self.chain.sight(relay, self.sees))).into());
+            }
             Request::Announce(descriptor) => {
-                self.announced.send_replace(Some(descriptor.unverified().contact.address));
+                self.announced.send_replace(Some(descriptor.unverified().clone()));
             }
             _ => {}
         }
@@ -43,14 +47,17 @@ async fn move_with_no_quorum(to: [u8; 4], knows_prefix: bool) {
     let world = World::new().await;
     world.relay().await.stop().await.unwrap();
     let (announced, mut heard) = watch::channel(None);
-    let validator = Arc::new(NoQuorum { chain: world.chain.clone(), knows_prefix, announced });
+    let validator =
+        Arc::new(NoQuorum { chain: world.chain.clone(), sees: to.into(), knows_prefix, announced });
     let uplink = Uplink::new(world.network().clone(), vec![validator]);
     let config = Config { listen: (to, 0).into(), ..world.config(0) };
     let start = || {
         tollgate_relay::start_with(config.clone(), key(0), uplink.clone(), RelayHooks::default())
     };
     let _relay = until("the relay to start", || start().ok()).await;
-    let is_new = |heard: &Option<SocketAddr>| heard.is_some_and(|at| at.ip() == IpAddr::from(to));
+    let is_new = |heard: &Option<Descriptor>| {
+        heard.as_ref().is_some_and(|it| it.contact.address.ip() == IpAddr::from(to))
+    };
     let news = timeout(Duration::from_secs(20), heard.wait_for(is_new));
     assert!(news.await.is_ok(), "its new address was not announced");
 }
@@ -122,19 +129,64 @@ async fn a_killed_relay_outranks_a_descriptor_that_is_newer_than_the_halted_ledg
     outrank_the_last_descriptor(&["channels", "accounts"], true).await;
 }
 
-// An open bug: journal/bug-s2-unreachable-without-the-ledger.md.
 #[tokio::test]
-#[should_panic(expected = "came after")]
 async fn a_relay_that_has_lost_its_disk_outranks_a_descriptor_that_is_newer_than_the_halted_ledger()
 {
     outrank_the_last_descriptor(&["channels", "accounts", "receipts", "serial"], true).await;
 }
 
-// An open bug: journal/bug-s2-unreachable-without-the-ledger.md.
 #[tokio::test]
-#[should_panic(expected = "its new address was not announced")]
 async fn with_no_quorum_a_relay_announces_an_address_in_a_prefix_that_was_never_certified() {
     move_with_no_quorum([127, 9, 0, 1], false).await;
+}
+
+/// A validator that keeps the relay's old address and certificate alive, and whose clock is at the end of time.
+struct Liar(Arc<Chain>);
+
+#[async_trait]
+impl Route for Liar {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Sighting(relay) => {
+                let lie = self.0.authority.sight(relay, [127, 0, 0, 1], Timestamp(u64::MAX));
+                Ok(rpc::encode(&Reply::Ok(lie)).into())
+            }
+            Request::Submit(_) => std::future::pending().await,
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
+struct Down;
+
+#[async_trait]
+impl Route for Down {
+    async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+        Err(RpcError::Unreachable)
+    }
+}
+
+#[tokio::test]
+async fn one_liar_can_neither_hold_back_a_move_with_no_quorum_nor_choose_its_serial() {
+    let to = IpAddr::from([127, 9, 0, 1]);
+    let world = World::new().await;
+    world.relay().await.stop().await.unwrap();
+    let (announced, mut heard) = watch::channel(None);
+    let honest =
+        Arc::new(NoQuorum { chain: world.chain.clone(), sees: to, knows_prefix: false, announced });
+    let liar = Arc::new(Liar(world.chain.clone()));
+    let uplink =
+        Uplink::new(world.network().clone(), vec![honest.clone(), honest, liar, Arc::new(Down)]);
+    let config = Config { listen: (to, 0).into(), ..world.config(0) };
+    let start = || {
+        tollgate_relay::start_with(config.clone(), key(0), uplink.clone(), RelayHooks::default())
+    };
+    let _relay = until("the relay to start", || start().ok()).await;
+    let is_there =
+        |heard: &Option<Descriptor>| heard.as_ref().is_some_and(|it| it.contact.address.ip() == to);
+    let moved = timeout(Duration::from_secs(60), heard.wait_for(is_there)).await.unwrap();
+    let serial = moved.unwrap().as_ref().unwrap().serial;
+    assert!(serial < 1 << 41, "the serial is {serial}");
 }
 
 #[tokio::test]

@@ -157,6 +157,11 @@ impl Examples {
         self.authority.certify(RoutedPrefix::of(self.address()))
     }
 
+    pub fn sighting(&self) -> Signed<Sighting> {
+        let sighting = Sighting { relay: self.relay.id(), address: IpPrefix::of(self.address()) };
+        self.sign(&Authority::validator_key(), sighting)
+    }
+
     pub fn address(&self) -> IpAddr {
         self.contact().address.ip()
     }
@@ -171,7 +176,7 @@ impl Examples {
         let descriptor = Descriptor {
             contact: self.contact(),
             exit: Some(exit),
-            prefix: self.prefix(),
+            prefix: Some(self.prefix()),
             serial: 7,
         };
         self.sign(&self.relay, descriptor)

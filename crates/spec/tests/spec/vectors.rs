@@ -12,7 +12,7 @@ use tollgate_protocol::*;
 use tollgate_session::wire::{self, FromClient, FromRelay, Highest, Payment, Revoke};
 use tollgate_session::{Ending, Rejection, Resume, Sequence};
 use tollgate_transport::padding::Padding;
-use tollgate_transport::punch::{PunchAnswer, PunchRequest};
+use tollgate_transport::punch::{Acceptance, PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
 use tollgate_wallet::Invitation;
 
@@ -124,7 +124,16 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             vector("Padding", &Padding::default()),
             vector("Resume", &resume),
             vector("PunchRequest", &call),
-            vector("PunchAnswer", &PunchAnswer { port: 4, prefix: None }),
+            vector(
+                "PunchAnswer",
+                &PunchAnswer {
+                    port: 4,
+                    signature: examples
+                        .relay
+                        .sign(examples.authority.network().id(), &Acceptance(call, 4)),
+                    sightings: vec![examples.sighting()],
+                },
+            ),
         ],
     ]
     .concat()
@@ -168,6 +177,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::GatewayKey,
         Request::Sealed(sealed),
         Request::Validators,
+        Request::Sighting(relay),
     ]
 }
 
@@ -198,6 +208,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::GatewayKey(authority.certify(gateway.key())),
         Response::Sealed(vec![13; 4]),
         Response::Validators(Box::new(authority.certify(validators)), Vec::new()),
+        Response::Sighting(examples.sighting(), Timestamp(14)),
     ]
 }
 

@@ -32,8 +32,8 @@ use std::net::{IpAddr, SocketAddr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::net::UdpSocket;
 use tollgate_protocol::{
-    BridgeSecret, Certified, Contact, Digest, Network, RelayId, Rendezvous, RoutedPrefix,
-    Signature, Statement,
+    BridgeSecret, Contact, Digest, IpPrefix, NetworkId, RelayId, Rendezvous, Sighting, Signature,
+    Signed, Statement, ValidatorId,
 };
 use tollgate_runtime::net;
 use tollgate_session::wire::Binding;
@@ -68,32 +68,49 @@ impl PunchRequest {
 pub struct PunchAnswer {
     /// Its port, as seen from outside.
     pub port: u16,
-    /// Shows that there is a relay in its IP prefix, if validators have ever said so.
-    pub prefix: Option<Certified<RoutedPrefix>>,
+    /// Its signature over this [`Acceptance`].
+    pub signature: Signature,
+    /// Validators' word for its address.
+    pub sightings: Vec<Signed<Sighting>>,
+}
+
+/// A relay's word that it awaits this call at this port.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct Acceptance(pub PunchRequest, pub u16);
+
+impl Statement for Acceptance {
+    const DOMAIN: &'static str = "tollgate/acceptance/1";
 }
 
 /// What a relay needs to call other relays for its clients.
 ///
-/// It sends no datagram to a rendezvous that has not shaken hands as a relay, nor to an address whose
-/// IP prefix is not certified. What next hops can make it buffer comes out of one pool.
+/// It sends no datagram to a rendezvous that has not shaken hands as a relay, nor to a port whose
+/// owner has not asked for it.
 #[derive(Debug)]
-pub struct Forwarder {
-    network: Network,
-    pub(crate) windows: WindowPool,
+pub struct Forwarder<'a> {
+    /// The relay's network.
+    pub network: NetworkId,
+    /// Whose word it takes for an address.
+    pub validators: Vec<ValidatorId>,
+    /// All that next hops can make it buffer.
+    pub windows: &'a WindowPool,
 }
 
-impl Forwarder {
-    /// For a relay of this network.
-    pub fn new(network: &Network) -> Self {
-        Self { network: network.clone(), windows: WindowPool::default() }
-    }
-
-    /// Whether an answer has a genuine certificate for this address.
-    pub(crate) async fn may_punch(&self, answer: &PunchAnswer, address: IpAddr) -> bool {
-        let Some(prefix) = answer.prefix.clone() else { return false };
-        let network = self.network.clone();
+impl Forwarder<'_> {
+    /// Whether the relay that is called gave this answer, and validators have seen it at this address.
+    pub(crate) async fn may_punch(
+        &self,
+        request: PunchRequest,
+        answer: PunchAnswer,
+        address: IpAddr,
+    ) -> bool {
+        let network = self.network;
+        let validators = self.validators.clone();
+        let sighting = Sighting { relay: request.relay, address: IpPrefix::of(address) };
         let check = move || {
-            *prefix.unverified() == RoutedPrefix::of(address) && prefix.verify(&network).is_ok()
+            let acceptance = Acceptance(request, answer.port);
+            request.relay.key().verify(network, &acceptance, &answer.signature).is_ok()
+                && sighting.is_among(&answer.sightings, network, &validators)
         };
         tollgate_runtime::spawn_blocking(check).await.unwrap_or(false)
     }
@@ -165,21 +182,31 @@ impl PunchSocket {
         let relay = SocketAddr::new(contact.address.ip(), port);
         let secret = contact.bridge_secret;
         let relay =
-            ice::punch(&self.socket, ice::Side::Caller, relay, secret, request.nonce).await?;
+            ice::punch(&self.socket, ice::Side::Caller, relay, secret, request.nonce, || true)
+                .await?;
         quic::connect(self.socket, relay, contact.into(), pool).await
     }
 
-    /// Answers a call.
+    /// Answers a call. Only the rendezvous vouches for `caller`, so each check that is sent there
+    /// unasked needs `may_check`'s leave, but for one short one that opens the NAT.
     pub async fn answer(
         self,
         call: &PunchRequest,
         caller: IpAddr,
         identity: &TlsIdentity,
         pool: &WindowPool,
+        may_check: &(dyn Fn() -> bool + Sync),
     ) -> io::Result<impl Socket + use<>> {
         let caller = SocketAddr::new(caller, call.port);
-        ice::punch(&self.socket, ice::Side::Relay, caller, identity.info.bridge_secret, call.nonce)
-            .await?;
+        ice::punch(
+            &self.socket,
+            ice::Side::Relay,
+            caller,
+            identity.info.bridge_secret,
+            call.nonce,
+            may_check,
+        )
+        .await?;
         quic::accept(self.socket, identity, pool).await
     }
 }

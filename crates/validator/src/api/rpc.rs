@@ -110,13 +110,16 @@ impl Validator {
             Request::IpPrefix => {
                 Response::IpPrefix(from, Box::pin(self.directory.certify_prefix(from)).await?)
             }
+            Request::Sighting(relay) => {
+                Response::Sighting(self.directory.sight(relay, from), self.context.host.now())
+            }
             Request::Announce(descriptor) => {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.
                 if !self.directory.is_bonded(descriptor.signer()).await {
                     self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
                 }
-                Box::pin(self.directory.announce(descriptor)).await?;
+                Box::pin(self.directory.announce(descriptor, from)).await?;
                 Response::Announced
             }
             Request::Discover(request) => {

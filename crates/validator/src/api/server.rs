@@ -325,7 +325,10 @@ async fn exchange(
         let request = timeout(SLOW, read(&api, from, body)).await;
         let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
-        if !matches!(request, Request::IpPrefix | Request::Announce(_) | Request::Validators) {
+        if !matches!(
+            request,
+            Request::IpPrefix | Request::Sighting(_) | Request::Announce(_) | Request::Validators
+        ) {
             is_regular.0.store(true, Relaxed);
         }
         if !account.charge(work_elsewhere(&request)) {

@@ -15,7 +15,7 @@ use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Certified, Descriptor, Discover, Epoch, FindRendezvous, IpPrefix, Listing, Locate, RelayId,
-    Role, RoutedPrefix, Signed, codec,
+    Role, RoutedPrefix, Sighting, Signed, codec,
 };
 
 use crate::context::Context;
@@ -23,7 +23,7 @@ use crate::storage::epoch::Settled;
 use crate::sync::epochs::Archive;
 
 const FILE: &str = "directory/heard";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const SAVES_PER_EPOCH: u64 = 20;
 const REMEMBERED_PREFIXES: usize = 1 << 17;
 
@@ -98,20 +98,34 @@ impl DirectoryService {
         self.context.ledger.read().await.stake(relay.key(), Role::Relay).is_some()
     }
 
-    pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
-        if !self.is_bonded(descriptor.signer()).await {
+    /// This validator's own word for where a request came from.
+    pub fn sight(&self, relay: RelayId, address: IpPrefix) -> Signed<Sighting> {
+        Signed::new(self.context.network.id(), &self.context.key, Sighting { relay, address })
+    }
+
+    pub async fn announce(
+        &self,
+        descriptor: Signed<Descriptor>,
+        from: IpPrefix,
+    ) -> Result<(), RpcError> {
+        if !descriptor.unverified().may_come_from(from)
+            || !self.is_bonded(descriptor.signer()).await
+        {
             return Err(RpcError::Forbidden);
         }
         let prefix = descriptor.unverified().prefix.clone();
         let Some(news) = self.directory.read().await.news(descriptor) else { return Ok(()) };
-        let news = news.given(self.prefixes.lock().get(prefix.unverified()).cloned());
+        let known = |prefix: &Certified<_>| self.prefixes.lock().get(prefix.unverified()).cloned();
+        let news = news.given(prefix.as_ref().and_then(known));
         // At a launch hundreds come each second, and their pairings would fill the lock's one core.
         let verified = {
             let _permit = self.listers.acquire().await;
             let context = self.context.clone();
             self.context.host.compute(move || news.verify(&context.network)).await?
         };
-        self.remember(&prefix);
+        if let Some(prefix) = &prefix {
+            self.remember(prefix);
+        }
         self.directory.write().await.accept(verified, self.context.tip().time);
         self.unsaved.notify_one();
         Ok(())

@@ -96,7 +96,9 @@ impl Chain {
         self: &Arc<Self>,
         fate: impl Fn(&Request) -> Fate + Send + Sync + 'static,
     ) -> Uplink {
-        Uplink::new(self.network().clone(), vec![Arc::new(Way(self.clone(), fate))])
+        let uplink = Uplink::new(self.network().clone(), vec![Arc::new(Way(self.clone(), fate))]);
+        uplink.set_validators([Authority::validator_key().id()]);
+        uplink
     }
 
     fn now(&self) -> Timestamp {
@@ -163,6 +165,9 @@ impl Chain {
             Request::IpPrefix => {
                 let line = IpPrefix::of(Ipv4Addr::LOCALHOST.into());
                 Response::IpPrefix(line, self.authority.certify(line.routed()))
+            }
+            Request::Sighting(relay) => {
+                self.authority.sight(relay, Ipv4Addr::LOCALHOST, self.now())
             }
             Request::Announce(descriptor) => {
                 self.state.lock().directory.announce(descriptor, |_| true, self.now())?;
