@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tokio::io::AsyncWriteExt;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{Connect, TlsConnector};
-use tollgate_protocol::{BridgeSecret, Digest, Disguise, codec};
+use tollgate_protocol::codec;
 use tollgate_session::wire::Binding;
 
 use super::flight::FlightKey;
@@ -36,13 +36,6 @@ pub async fn connect<T: Transport>(
 pub(crate) fn seed_keys() {
     // A failure shows when a key is made.
     let _ = rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
-}
-
-/// A hello like any other in this disguise, whose proof no server accepts.
-pub(super) fn sample_hello(disguise: Disguise) -> io::Result<Vec<u8>> {
-    let bridge_secret = BridgeSecret(tollgate_runtime::random());
-    let nobody = ServerInfo { pin: Digest::ZERO, bridge_secret, disguise };
-    Ok(begin(tokio::io::empty(), nobody)?.1.encode())
 }
 
 async fn handshake<T: Transport>(

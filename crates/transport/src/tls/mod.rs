@@ -26,6 +26,7 @@ mod hello;
 mod identity;
 mod inner;
 mod records;
+mod sample;
 mod server;
 mod shape;
 

@@ -12,12 +12,16 @@ use tokio::time::{Instant, timeout};
 use tollgate_protocol::{BridgeSecret, Digest, Disguise};
 use tollgate_tls::CertificateCheck;
 
-use super::client::sample_hello;
 use super::flight::{MOST_BYTES, SHORTEST_RECORD};
 use super::hello::{ServerHello, X25519_MLKEM768};
 use super::inner;
 use super::records::{APPLICATION_DATA, CHANGE_CIPHER_SPEC, HEADER_BYTES, read_record};
+use super::sample::SampleHello;
 use crate::io::Transport;
+
+/// HTTP/2's connection preface (RFC 9113, section 3.4). A `SETTINGS` frame after it would be
+/// acknowledged in a record of 26 bytes, where a browser gets that together with its first response.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// One handshake of a server, as seen on the wire.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,15 +78,17 @@ impl Shape {
     /// Measures a site on two connections. The first sends the disguise's own hello, which decides how
     /// the site compresses and staples its certificate. The second completes a plain handshake,
     /// whose certificate must be good for the site's `name` under these roots, unless there are none.
+    /// A record counts only if it opens under a key that this certificate has signed for.
     pub async fn measure<T: Transport, Connecting: Future<Output = io::Result<T>>>(
         connect: impl Fn() -> Connecting,
         disguise: Disguise,
         name: &str,
         roots: Option<Arc<RootCertStore>>,
     ) -> Result<Self, UnfitSite> {
+        let sample = SampleHello::new(disguise)?;
         let began = Instant::now();
         let mut site = connect().await?;
-        site.write_all(&sample_hello(disguise)?).await?;
+        site.write_all(&sample.record).await?;
         let hello = read_record(&mut site).await?;
         let delay = began.elapsed();
         let ServerHello { suite, share: (group, _), has_version_first, .. } =
@@ -91,20 +97,24 @@ impl Shape {
         if read_record(&mut site).await? != CHANGE_CIPHER_SPEC {
             return Err(UnfitSite::Handshake);
         }
-        let flight = Self::read_sizes(&mut site).await?;
+        let flight = read_flight(&mut site).await?;
         if flight.is_empty() {
             return Err(UnfitSite::Handshake);
         }
         let mut site = connect().await?;
-        let (preface, proven_group) = finish_plain_handshake(&mut site, name, roots, suite).await?;
-        // Nothing proves who answered the first connection, so its word is not taken for a weaker exchange.
-        if proven_group == X25519_MLKEM768 && group != proven_group {
-            return Err(UnfitSite::Impostor);
-        }
-        let mut afterwards = Self::read_sizes(&mut site).await?;
+        let mut tls = finish_plain_handshake(&mut site, name, roots, suite).await?;
+        let certificate = tls.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.ok_or(UnfitSite::Handshake)?;
+        sample.verify_answer(&hello, &flight, certificate).ok_or(UnfitSite::Impostor)?;
+
+        let mut afterwards = read_genuine_flight(&mut site, &mut tls).await?;
         // A browser sends its preface a moment later, so the site answers it in a record of its own.
-        site.write_all(&preface).await?;
-        afterwards.extend(Self::read_sizes(&mut site).await?);
+        tls.writer().write_all(PREFACE)?;
+        site.write_all(&take_outgoing(&mut tls)?).await?;
+        afterwards.extend(read_genuine_flight(&mut site, &mut tls).await?);
+        let [flight, afterwards] = [flight, afterwards].map(|records| {
+            records.iter().map(|record| (record.len() - HEADER_BYTES) as u16).collect()
+        });
         Ok(Self { suite, group, has_version_first, flight, afterwards, delay })
     }
 
@@ -115,46 +125,75 @@ impl Shape {
         longest: Duration,
     ) -> io::Result<Duration> {
         let began = Instant::now();
-        site.write_all(&sample_hello(disguise)?).await?;
+        site.write_all(&SampleHello::new(disguise)?.record).await?;
         // A reset ends the wait as well as a close does.
         let _ = timeout(longest, copy(&mut site, &mut sink())).await;
         Ok(began.elapsed())
     }
-
-    async fn read_sizes(site: &mut impl Transport) -> Result<Vec<u16>, UnfitSite> {
-        let mut sizes = Vec::new();
-        let mut total = 0;
-        while let Ok(record) = timeout(Self::QUIET, read_record(site)).await {
-            let record = record?;
-            let size = record.len() - HEADER_BYTES;
-            total += size;
-            if !record.starts_with(&APPLICATION_DATA)
-                || size < SHORTEST_RECORD
-                || total > MOST_BYTES
-            {
-                return Err(UnfitSite::Handshake);
-            }
-            sizes.push(size as u16);
-        }
-        Ok(sizes)
-    }
 }
 
-/// Sends our `Finished`, after reading whatever the site sent without waiting for it. It returns the
-/// record that holds HTTP/2's preface, and the key exchange that the site chose.
+/// The encrypted records that come before the next pause.
+async fn read_flight(site: &mut impl Transport) -> Result<Vec<Vec<u8>>, UnfitSite> {
+    let mut records = Vec::new();
+    let mut total = 0;
+    while let Ok(record) = timeout(Shape::QUIET, read_record(site)).await {
+        let record = record?;
+        let size = record.len() - HEADER_BYTES;
+        total += size;
+        if !record.starts_with(&APPLICATION_DATA) || size < SHORTEST_RECORD || total > MOST_BYTES {
+            return Err(UnfitSite::Handshake);
+        }
+        records.push(record);
+    }
+    Ok(records)
+}
+
+/// The same, where each must belong to this connection.
+async fn read_genuine_flight(
+    site: &mut impl Transport,
+    tls: &mut ClientConnection,
+) -> Result<Vec<Vec<u8>>, UnfitSite> {
+    let records = read_flight(site).await?;
+    for record in &records {
+        receive(tls, record)?;
+    }
+    Ok(records)
+}
+
+fn receive(tls: &mut ClientConnection, mut record: &[u8]) -> Result<(), UnfitSite> {
+    while !record.is_empty() {
+        // Rustls takes nothing after the site's `close_notify`.
+        if tls.read_tls(&mut record)? == 0 {
+            return Err(UnfitSite::Impostor);
+        }
+        tls.process_new_packets().map_err(|error| match error {
+            rustls::Error::InvalidCertificate(_) | rustls::Error::DecryptError => {
+                UnfitSite::Impostor
+            }
+            _ => UnfitSite::Handshake,
+        })?;
+    }
+    Ok(())
+}
+
+fn take_outgoing(tls: &mut ClientConnection) -> io::Result<Vec<u8>> {
+    let mut outgoing = Vec::new();
+    while tls.wants_write() {
+        tls.write_tls(&mut outgoing)?;
+    }
+    Ok(outgoing)
+}
+
+/// Sends our `Finished`, after reading whatever the site sent without waiting for it.
 async fn finish_plain_handshake(
     site: &mut impl Transport,
     name: &str,
     roots: Option<Arc<RootCertStore>>,
     suite: u16,
-) -> Result<(Vec<u8>, u16), UnfitSite> {
-    /// HTTP/2's connection preface (RFC 9113, section 3.4). A `SETTINGS` frame after it would be
-    /// acknowledged in a record of 26 bytes, where a browser gets that together with its first response.
-    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+) -> Result<ClientConnection, UnfitSite> {
     // A ticket's length depends on the suite's hash.
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|known| u16::from(known.suite()) != suite);
-    provider.kx_groups.sort_by_key(|known| u16::from(known.name()) != X25519_MLKEM768);
     let mut config = match roots {
         None => tollgate_tls::client_config(provider.into(), AnySite),
         Some(roots) => ClientConfig::builder_with_provider(provider.into())
@@ -166,35 +205,16 @@ async fn finish_plain_handshake(
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let name = ServerName::try_from(name.to_owned()).or(Err(UnfitSite::Handshake))?;
     let mut tls = ClientConnection::new(Arc::new(config), name).or(Err(UnfitSite::Handshake))?;
-    loop {
-        let mut outgoing = Vec::new();
-        while tls.wants_write() {
-            tls.write_tls(&mut outgoing)?;
-        }
-        if !tls.is_handshaking() {
-            Shape::read_sizes(site).await?;
-            site.write_all(&outgoing).await?;
-            break;
-        }
-        site.write_all(&outgoing).await?;
-        let record = read_record(site).await?;
-        let mut unread = &record[..];
-        while !unread.is_empty() {
-            tls.read_tls(&mut unread)?;
-            tls.process_new_packets().map_err(|error| match error {
-                rustls::Error::InvalidCertificate(_) => UnfitSite::Impostor,
-                _ => UnfitSite::Handshake,
-            })?;
-        }
+    while tls.is_handshaking() {
+        site.write_all(&take_outgoing(&mut tls)?).await?;
+        receive(&mut tls, &read_record(site).await?)?;
     }
+    read_genuine_flight(site, &mut tls).await?;
+    site.write_all(&take_outgoing(&mut tls)?).await?;
     if tls.alpn_protocol() != Some(b"h2") {
         return Err(UnfitSite::NoHttp2);
     }
-    let mut preface = Vec::new();
-    tls.writer().write_all(PREFACE)?;
-    tls.write_tls(&mut preface)?;
-    let group = tls.negotiated_key_exchange_group().ok_or(UnfitSite::Handshake)?;
-    Ok((preface, group.name().into()))
+    Ok(tls)
 }
 
 /// For test networks, whose sites sign their own certificates.
@@ -214,9 +234,10 @@ mod tests {
     use rustls::ServerConfig;
     use rustls::crypto::SupportedKxGroup;
     use rustls::crypto::aws_lc_rs::kx_group::{X25519, X25519MLKEM768};
-    use tokio::io::{AsyncReadExt, duplex};
+    use tokio::io::{AsyncReadExt, duplex, split};
     use tokio_rustls::TlsAcceptor;
 
+    use super::super::records::counted;
     use super::*;
 
     const NAME: &str = "www.example.org";
@@ -269,13 +290,69 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-k19-padding-and-cover-site.md`.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the impostor chose the sizes")]
     async fn an_impostor_that_answers_only_the_first_connection_cannot_choose_the_flights_sizes() {
         let (real, roots) = site(&[NAME], X25519MLKEM768);
         let (impostor, _) = site(&[NAME; 200], X25519MLKEM768);
         let Ok(Shape { flight, .. }) = measure([&impostor, &real], &roots).await else { return };
         assert!(flight.iter().sum::<u16>() < 2000, "the impostor chose the sizes: {flight:?}");
+    }
+
+    /// Measures the real site through someone who may rewrite each of its records, given the number of
+    /// the connection and of the record.
+    async fn measure_through(
+        tamper: impl Fn(usize, usize, Vec<u8>) -> Vec<u8> + Copy + Send + 'static,
+    ) -> Result<Shape, UnfitSite> {
+        let (real, roots) = site(&[NAME], X25519MLKEM768);
+        let count = Cell::new(0);
+        let connect = async || {
+            let connection = count.replace(1);
+            let (near, middle) = duplex(1 << 16);
+            let (onward, far) = duplex(1 << 16);
+            let handshake = real.accept(far);
+            tokio::spawn(async { handshake.await?.read_to_end(&mut Vec::new()).await });
+            let (mut from_relay, mut to_relay) = split(middle);
+            let (mut from_site, mut to_site) = split(onward);
+            tokio::spawn(async move { copy(&mut from_relay, &mut to_site).await });
+            tokio::spawn(async move {
+                for number in 0.. {
+                    let record = read_record(&mut from_site).await?;
+                    to_relay.write_all(&tamper(connection, number, record)).await?;
+                }
+                io::Result::Ok(())
+            });
+            Ok(near)
+        };
+        Shape::measure(connect, Disguise::default(), NAME, Some(roots.into())).await
+    }
+
+    /// Rustls sends its hello, a `ChangeCipherSpec`, the rest of its handshake, and later its tickets.
+    const HANDSHAKE_RECORD: usize = 2;
+    const TICKETS_RECORD: usize = 3;
+
+    #[tokio::test(start_paused = true)]
+    async fn someone_on_the_way_to_the_site_cannot_add_records_of_his_own() {
+        measure_through(|_, _, record| record).await.unwrap();
+        for place in [(0, HANDSHAKE_RECORD), (1, HANDSHAKE_RECORD), (1, TICKETS_RECORD)] {
+            let measured = measure_through(move |connection, number, mut record| {
+                if (connection, number) == place {
+                    record.extend([&APPLICATION_DATA[..], &counted(&[7; 777])].concat());
+                }
+                record
+            });
+            assert!(matches!(measured.await, Err(UnfitSite::Impostor)), "{place:?}");
+        }
+    }
+
+    /// Open: see `journal/bug-k19-padding-and-cover-site.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "he hid the tickets")]
+    async fn someone_on_the_way_to_the_site_cannot_hide_its_tickets() {
+        let measured = measure_through(|_, number, record| match number {
+            TICKETS_RECORD.. => Vec::new(),
+            _ => record,
+        });
+        let Ok(Shape { afterwards, .. }) = measured.await else { return };
+        assert!(!afterwards.is_empty(), "he hid the tickets");
     }
 }
