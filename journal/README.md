@@ -195,7 +195,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [K13](bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
 | [S1](bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
 | [K3](bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
-| [S2](bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | **Partly fixed** |
+| [S2](bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |
 | [K4](bug-k4-long-halt.md) | 12 to 36 hours into a halt, relays close funded channels | Fixed |
 | [S4](bug-s4-hiccup-ends-session.md) | A hiccup during a page load ends the whole session | Fixed |
 | [S5](bug-s5-shrinking-link.md) | When a crowded link shrinks, users get nothing for up to 75 s | **Partly fixed** |
@@ -247,8 +247,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N21](bug-n21-probe-of-a-first-hop.md) | A probe of a prober's own first hop is never disclosed late | Fixed |
 | [N23](bug-n23-replays-hold-up-a-disclosure.md) | Replays of a prober's old reports hold up its late disclosures | Fixed |
 | [N25](bug-n25-flood-holds-up-newcomers.md) | A flood from 3 addresses holds up a slow relay's newcomers and probers | Fixed |
-| [N26](bug-n26-locked-out-beside-prepaid-exits.md) | A two-hop user who can reach only her prepaid exits is locked out for good | **Open** |
-| [N27](bug-n27-last-exit-saw-the-address.md) | When every exit has been dialled, one is used that has seen the user's address | **Open** |
+| [N26](bug-n26-locked-out-beside-prepaid-exits.md) | A two-hop user who can reach only her prepaid exits is locked out for good | Fixed |
+| [N27](bug-n27-last-exit-saw-the-address.md) | When every exit has been dialled, one is used that has seen the user's address | Fixed |
 | [N28](bug-n28-checker-counts-any-pull.md) | The lab's checker counts a stranger's long pull, and one pull twice | Fixed |
 | [N29](bug-n29-checker-misses-the-newest-epochs.md) | The lab's checker misses the loss of the newest epochs | Fixed |
 | [N30](bug-n30-false-alarm-with-honest-relays-down.md) | A false alarm when only cheats are up in a partition | Fixed |
@@ -260,6 +260,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | **Open** |
 | [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | **Open** |
 | [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
+| [N73](bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
 
 ## Old words
 

@@ -33,6 +33,11 @@ impl Backoff {
         self.delay = self.delay.max(delay);
     }
 
+    /// Whether it has failed 3 times or more.
+    pub fn keeps_failing(&self) -> bool {
+        self.delay >= Liveness::MIN_TIMEOUT / 2 * Self::GROWTH.pow(2)
+    }
+
     pub fn last_failure(&self) -> Option<Instant> {
         self.failed
     }

@@ -345,9 +345,17 @@ impl Pool {
                     || !self.is_overdue(exit, search.tally.is_urgent, search.clock)
             };
             let is_path = self.is_exit(first) && self.relay_of(first).serves(None);
-            !is_path && !self.exits_behind(first).any(is_promising)
+            !is_path
+                && !self.is_dead_end(first, search)
+                && !self.exits_behind(first).any(is_promising)
         };
         self.extensions_of(is_idle, search)
+    }
+
+    /// An exit that fails backs off, whoever was at fault. So while no path works, a first hop that
+    /// keeps failing is only a last resort, or it would take each of the exit's tries.
+    fn is_dead_end(&self, first: SessionId, search: Search) -> bool {
+        search.tally.working == 0 && self.sessions[&first].extension.keeps_failing()
     }
 
     /// Exits behind any direct session, even one that is an exit or leads to one.
@@ -407,6 +415,7 @@ impl Pool {
                 && session.via.is_none()
                 && !self.is_exit(id)
                 && !self.leads_to_exit(id)
+                && !self.is_dead_end(id, search)
         };
         self.sessions.iter().filter(is_coming).count()
     }

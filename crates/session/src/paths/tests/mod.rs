@@ -636,6 +636,18 @@ fn with_two_hops_an_exit_that_waits_for_its_first_channel_may_be_dialled_to_reac
 }
 
 #[test]
+fn with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_another() {
+    let dead_end = Relay { refuses_relays: true, ..volunteer(20.0) };
+    for (seed, exits) in (0..20).zip([1, 2].into_iter().cycle()) {
+        let relays = [dead_end, volunteer(20.0), exit(20.0), exit(20.0)];
+        let mut world = World::new(Hops::Two, &relays[..2 + exits], seed);
+        world.download("news.example", MB);
+        assert!(world.finish(55 * SECOND).is_some(), "seed {seed}: {:?}", world.dials);
+        assert!(world.exposed.iter().all(|&relay| relay < 2), "seed {seed}");
+    }
+}
+
+#[test]
 fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_no_prepaid_one() {
     for reaches_ledger in [false, true] {
         let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);

@@ -34,6 +34,8 @@ pub struct Relay {
     pub rendezvous: Option<usize>,
     pub reaches_ledger: bool,
     pub reaches_relays: bool,
+    /// As a first hop, it says at once that no next hop answers.
+    pub refuses_relays: bool,
     pub is_overloaded: bool,
     pub is_draining: bool,
     pub is_credit_blocked: bool,
@@ -50,6 +52,7 @@ pub fn exit(mbps: f64) -> Relay {
         rendezvous: None,
         reaches_ledger: true,
         reaches_relays: true,
+        refuses_relays: false,
         is_overloaded: false,
         is_draining: false,
         is_credit_blocked: false,
@@ -415,6 +418,7 @@ impl World {
         let outcome = self.opening_outcome();
         let first_hop = self.links.get(&session).and_then(|link| self.links.get(&link.via?));
         let is_crawling = first_hop.is_some_and(|first| self.relays[first.relay].mbps < 0.1);
+        let is_refused = first_hop.is_some_and(|first| self.relays[first.relay].refuses_relays);
         let is_stranded = first_hop.is_some_and(|first| !first.is_funded)
             && self.downloads.iter().all(|download| download.place.is_none());
         let Some(link) = self.links.get_mut(&session) else { return };
@@ -422,7 +426,8 @@ impl World {
         link.heard = if passes { now } else { link.heard };
         let timeout =
             if link.is_connected || link.is_cut { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
-        if self.relays[link.relay].state == State::Down || now >= link.heard + timeout {
+        if self.relays[link.relay].state == State::Down || is_refused || now >= link.heard + timeout
+        {
             self.failed.insert(link.relay);
             self.links.remove(&session);
             self.pool.handle_ended(session, EndCause::Failed, now);
