@@ -261,6 +261,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | **Open** |
 | [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
 | [N73](bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
+| [N76](bug-n76-retired-secret-returns.md) | A relay that is restored from its key answers to a secret that it had retired | Fixed |
 
 ## Old words
 

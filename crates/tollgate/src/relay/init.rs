@@ -60,6 +60,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         listen: arguments.listen.unwrap_or(Config::default().listen),
         cover: arguments.cover,
         cover_address: arguments.cover_address,
+        secret_generation: super::new_secret_generation(),
         api: Some(arguments.api),
         claim_mbps: arguments.mbps,
         monthly_quota_gb: arguments.monthly_quota_gb,

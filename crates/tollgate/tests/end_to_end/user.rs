@@ -272,6 +272,29 @@ fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free
 }
 
 #[test]
+fn a_relay_that_is_restored_from_its_key_takes_back_no_secret_that_it_has_given_up() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let path = net.path("volunteer").join("relay.toml");
+    let config = ["--config".into(), path.to_str().unwrap().into()];
+    let network = net.path("network.toml");
+    let init = ["relay", "init", "--mbps", "10", "--network", network.to_str().unwrap()];
+    let init = [&init[..], &["--listen", "127.0.0.1:0"]].concat();
+    let mut used = BTreeSet::new();
+    let mut assert_new_secret = |command: &[&str]| {
+        let done = program(command, &config).stdin(Stdio::null()).output().unwrap();
+        assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+        let settings: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        let generation = settings.get("secret_generation").and_then(toml::Value::as_integer);
+        assert!(used.insert(generation.unwrap_or(0)), "{command:?} went back to an old secret");
+    };
+    for _ in 0..2 {
+        assert_new_secret(&init);
+        assert_new_secret(&["relay", "rotate"]);
+        fs::remove_file(&path).unwrap();
+    }
+}
+
+#[test]
 fn stake_is_bonded_and_set_to_return() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);
