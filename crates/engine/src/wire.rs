@@ -1,7 +1,9 @@
 //! What passes between validators, for whoever shapes, records or tests it.
 
-use commonware_codec::{Copying, Decode, DecodeExt};
+use bytes::Bytes;
+use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::Certificate;
+use commonware_consensus::types::Height;
 use commonware_cryptography::blake3::Digest;
 use tollgate_protocol::codec;
 
@@ -15,6 +17,12 @@ use crate::{MAX_VALIDATORS, consensus, keys, signing};
 /// Whether a caller's first bytes on the validators' port have the form of a password.
 pub fn is_password(bytes: &[u8]) -> bool {
     Password::decode(bytes).is_some()
+}
+
+/// A request on [`Topic::Backfill`] for the final block at this height, as Commonware encodes one: a
+/// serial number, the tag of a request, and that of a height.
+pub fn block_request(height: u64) -> Bytes {
+    (0_u64, 0_u8, 1_u8, Height::new(height)).encode()
 }
 
 /// Whether a message is well formed for its topic, by the decoders that an engine uses. Messages are

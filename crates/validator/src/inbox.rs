@@ -6,26 +6,69 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tollgate_engine::Inbox;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::ValidatorId;
 
+use crate::context::Context;
 use crate::sync::batches::ANSWER_BYTES;
 use crate::validator::Validator;
 use crate::wire::message::{CHUNK_BYTES, Fetch, PeerMessage};
 
 const TICK: Duration = Duration::from_millis(100);
-/// Disk reads under way for one peer. An honest one's downloads all fit; the rest are dropped.
-const READS_PER_PEER: usize = 48;
+/// Disk reads under way for one [`Reader`]. An honest one's downloads all fit; the rest are dropped.
+const READS_AT_ONCE: usize = 48;
+/// For one [`Reader`]. Three peers together fill most of 1 Gbit/s.
+const SERVED_BYTES_PER_S: u32 = 32 << 20;
+/// What the shortest answer counts for, since it is still a read of the disk.
+const LEAST_SERVED_BYTES: usize = 16 << 10;
+/// Twice a block's worth of digests.
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+const OVER_LIMIT_PAUSE: Duration = Duration::from_millis(20);
+
+/// A peer, and what it reads. Votes wait for batches, so a peer's own downloads must not hold those up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reader {
+    Batches(ValidatorId),
+    Files(ValidatorId),
+}
+
+/// Bounds what peers have read from this disk, at a time and in a second.
+struct Reads {
+    context: Arc<Context>,
+    /// The engine admits only so many peers, so this is bounded.
+    slots: BTreeMap<Reader, Arc<Semaphore>>,
+    served: Arc<Limit<Reader>>,
+}
+
+impl Reads {
+    fn new(context: Arc<Context>) -> Self {
+        let served = Arc::new(Limit::new(SERVED_BYTES_PER_S, u32::MAX));
+        Self { context, slots: BTreeMap::new(), served }
+    }
+
+    /// Runs `read`, which returns the bytes that it sent, as soon as its reader is within its limit.
+    fn start(&mut self, reader: Reader, read: impl Future<Output = usize> + Send + 'static) {
+        let slots =
+            self.slots.entry(reader).or_insert_with(|| Semaphore::new(READS_AT_ONCE).into());
+        let Ok(slot) = slots.clone().try_acquire_owned() else { return };
+        let context = self.context.clone();
+        let served = self.served.clone();
+        self.context.spawn(async move {
+            while !served.is_open(reader, context.now()) {
+                context.host.sleep(OVER_LIMIT_PAUSE).await;
+            }
+            let bytes = read.await;
+            served.charge(reader, bytes.max(LEAST_SERVED_BYTES), context.now());
+            drop(slot);
+        });
+    }
+}
 
 pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
     let Validator { context, mempool, admission, peers, snapshots, .. } = &*validator;
-    // The engine admits only so many peers, so this is bounded.
-    let mut reads = BTreeMap::<ValidatorId, Arc<Semaphore>>::new();
+    let mut reads = Reads::new(context.clone());
     loop {
         let tollgate_engine::PeerMessage { from, body } = inbox.next().await;
-        let mut start_read = || {
-            let slots = reads.entry(from).or_insert_with(|| Semaphore::new(READS_PER_PEER).into());
-            Some((slots.clone().try_acquire_owned().ok()?, validator.clone()))
-        };
         match PeerMessage::decode(&body) {
             Ok(PeerMessage::Batch { .. } | PeerMessage::Offer(_) | PeerMessage::Needs(_))
                 if !context.is_admitted(from) => {}
@@ -40,19 +83,27 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
                     admission.backlog(|backlog| backlog.hear(from, epoch, behind, context.now()));
                 }
             }
+            // These two are kept while they wait.
+            Ok(PeerMessage::Missing(_) | PeerMessage::Ask(..))
+                if body.len() > MAX_REQUEST_BYTES => {}
             Ok(PeerMessage::Missing(digests)) => {
-                let Some((slot, validator)) = start_read() else { continue };
-                context.spawn(async move {
-                    validator.mempool.resend(from, digests).await;
-                    drop(slot);
-                });
+                let mempool = mempool.clone();
+                reads.start(
+                    Reader::Batches(from),
+                    async move { mempool.resend(from, digests).await },
+                );
             }
             Ok(PeerMessage::Ask(serial, want)) => {
-                let Some((slot, validator)) = start_read() else { continue };
-                context.spawn(async move {
+                let reader = match want {
+                    Fetch::Batches(_) | Fetch::Backlog(_) => Reader::Batches(from),
+                    _ => Reader::Files(from),
+                };
+                let validator = validator.clone();
+                reads.start(reader, async move {
                     let answer = serve(&validator, want).await;
+                    let bytes = answer.as_ref().map_or(0, Vec::len);
                     validator.context.send(&[from], &PeerMessage::Answer(serial, answer));
-                    drop(slot);
+                    bytes
                 });
             }
             Err(error) => tracing::debug!(%from, %error, "a bad letter"),

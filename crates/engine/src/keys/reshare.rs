@@ -1,5 +1,6 @@
 //! Plays this validator's parts in whichever round of dealing the log has under way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
     let mut dealer = start_dealing(shared, round).await;
     let started = host.uptime();
     let mut next_repeat = host.uptime();
+    // When each dealer may next have an offer checked.
+    let mut next_check =
+        BTreeMap::from_iter(round.dealers().members().iter().map(|&dealer| (dealer, started)));
     loop {
         let now = host.uptime();
         let may_miss = if now - started < TIMEOUT { 0 } else { round.players().max_faults() };
@@ -67,12 +71,19 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
                 if !round.dealers().contains(shared.me) && !is_ready {
                     continue;
                 }
+                let began = host.uptime();
+                if next_check.get(&from).is_none_or(|&next| began < next) {
+                    continue;
+                }
                 let terms = round.clone();
                 let identity = shared.identity.clone();
                 let answer = host.compute(move || terms.accept(&identity, from, &offer));
                 if let Some(acceptance) = answer.await {
                     send(shared, round, from, Message::Acceptance(acceptance));
                 }
+                // Offers are checked one at a time, so no dealer gets more than its share of that time.
+                let share = (host.uptime() - began) * next_check.len() as u32;
+                next_check.insert(from, began + share.clamp(REPEAT_EVERY / 2, TIMEOUT / 3));
             }
             Some((number, Message::Acceptance(acceptance))) if number == round.number() => {
                 if let Some(dealer) = &mut dealer {

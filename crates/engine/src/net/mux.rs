@@ -10,6 +10,7 @@ use commonware_p2p::{PeerSetSubscription, PeerSetUpdate, TrackedPeers};
 use commonware_utils::channel::mpsc;
 use commonware_utils::ordered::Set;
 use parking_lot::Mutex;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Endpoint, ValidatorId};
 
 use super::tcp::Addresses;
@@ -22,6 +23,8 @@ use crate::{Config, Host, Watch};
 const SILENCE: Duration = Duration::from_secs(2);
 /// Short, because a validator that is banned by mistake counts as a faulty one meanwhile.
 const BAN_FOR: Duration = Duration::from_secs(10);
+/// Of old blocks, to one peer: 400 a second of the fullest that a validator makes.
+const BACKFILL_BYTES_PER_S: u32 = 16 << 20;
 
 pub(crate) struct Mux {
     me: ValidatorId,
@@ -29,6 +32,8 @@ pub(crate) struct Mux {
     interceptor: Option<Arc<dyn Interceptor>>,
     queues: [Arc<Queue>; Topic::ALL.len()],
     state: Mutex<State>,
+    /// Commonware serves blocks on the task that votes also wait for, and has no limit of its own.
+    backfilled: Limit<ValidatorId>,
     pub addresses: Watch<Addresses>,
     pub vote_cache: Mutex<VoteCache>,
 }
@@ -62,6 +67,7 @@ impl Mux {
             interceptor: config.interceptor.clone(),
             queues: Topic::ALL.map(|topic| Arc::new(Queue::new(topic.budget_bytes()))),
             state: Mutex::new(State { configured: config.endpoints.clone(), ..State::default() }),
+            backfilled: Limit::new(BACKFILL_BYTES_PER_S, u32::MAX),
             addresses: Watch::default(),
             vote_cache: Mutex::default(),
         }
@@ -98,6 +104,10 @@ impl Mux {
         }
         let Some(wire) = self.state.lock().transport.clone() else { return };
         let to: Vec<_> = to.iter().copied().filter(|&peer| peer != self.me).collect();
+        if topic == Topic::Backfill {
+            to.iter()
+                .for_each(|&peer| self.backfilled.charge(peer, body.len(), self.host.uptime()));
+        }
         match &self.interceptor {
             Some(interceptor) => interceptor.outgoing(topic, &to, body, &wire),
             None => wire.send(topic, &to, body),
@@ -115,6 +125,9 @@ impl Mux {
         let Some(peer) = state.peers.get_mut(&from) else { return };
         peer.heard = Some(now);
         if now < peer.banned_until && topic <= Topic::Backfill {
+            return;
+        }
+        if topic == Topic::Backfill && !self.backfilled.is_open(from, now) {
             return;
         }
         // Proposals are held in memory unasked, so mere candidates may not send them.

@@ -277,14 +277,11 @@ impl Signer {
         let kind = self.kind(&subject);
         let turns = self.turns(asker, kind);
         let endorsed = async {
-            // A statement may have to be read from disk and checked, but notes are only looked up.
-            let turn = if kind == Kind::Notes { None } else { turns.acquire().await.ok() };
+            // Statements and notes alike may have to be looked for on disk.
+            let turn = turns.acquire().await.ok()?;
             (agreed.is_some() || self.application.endorse(&subject, evidence).await).then_some(turn)
         };
-        let _turn = match self.host.within(ENDORSE_WITHIN, endorsed).await?? {
-            Some(turn) => turn,
-            None => turns.acquire().await.ok()?,
-        };
+        let _turn = self.host.within(ENDORSE_WITHIN, endorsed).await??;
         let ring = self.ring.get()?;
         if let Some(part) = self.parts.recall(&subject, &ring) {
             return Some(part);

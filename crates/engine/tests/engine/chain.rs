@@ -20,6 +20,8 @@ use tollgate_protocol::{
 const SNAPSHOT_EVERY: u64 = 40;
 /// The evidence for which every validator signs anything.
 pub const PAID: &[u8] = b"paid";
+/// Evidence that takes for ever to look up. With a byte `n` after it, it is noted as link `1_000 + n`.
+pub const ON_DISK: &[u8] = b"on disk";
 
 /// The state after one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -236,6 +238,10 @@ impl Application for Chain {
             Some(link) => {
                 self.asked.lock().insert(link.height);
                 self.executed.find(|all| all.get(&link.height).copied()).await == link
+            }
+            None if evidence.starts_with(ON_DISK) => {
+                self.asked.lock().insert(1_000 + u64::from(evidence[ON_DISK.len()]));
+                std::future::pending().await
             }
             None => evidence == PAID,
         }

@@ -24,7 +24,7 @@ use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, cod
 
 use crate::context::Context;
 use crate::mempool::pool::{Pool, Step};
-use crate::mempool::unordered::{self, Unordered};
+use crate::mempool::unordered::Unordered;
 use crate::mempool::validity;
 use crate::mempool::vouching::{self, VOUCHED_WITHIN, Vouchers};
 use crate::storage::batches::BatchStore;
@@ -46,8 +46,10 @@ const MAX_UNSOLICITED: usize = 64;
 const REPEATED_BYTES: usize = 1 << 20;
 /// 300 receipts, or a millisecond of checking.
 const LEAST_VOUCHED_BYTES: usize = 32 << 10;
-/// From one origin: more than all of Driftway's receipts.
-const BUFFERED_BYTES_PER_S: u32 = 8 << 20;
+/// From one origin, and not yet executed: 3 minutes of a quarter of Driftway's receipts.
+const BUFFERED_BYTES: u32 = 256 << 20;
+/// Over twice what the pool holds from one origin.
+const UNORDERED_BYTES: u32 = 128 << 20;
 /// From one origin: four times its window. An offer's answer goes to every validator.
 const OFFERED_PER_S: u32 = 2048;
 
@@ -76,7 +78,8 @@ pub struct Mempool {
     /// The engine admits only so many peers, so this is bounded.
     origins: Mutex<BTreeMap<ValidatorId, Author>>,
     threads_per_origin: usize,
-    buffered: Limit<ValidatorId>,
+    /// Apart from `unordered`, which an honest origin needs whole once this validator has caught up.
+    buffered: Mutex<Unordered>,
     offers: Limit<ValidatorId>,
     unordered: Mutex<Unordered>,
     /// Woken when this validator's window may have opened.
@@ -115,9 +118,9 @@ impl Mempool {
             unsolicited: Mutex::default(),
             origins: Mutex::default(),
             threads_per_origin: context.workers.available_permits().div_ceil(2),
-            buffered: Limit::new(BUFFERED_BYTES_PER_S, u32::MAX),
+            buffered: Mutex::new(Unordered::new(BUFFERED_BYTES)),
             offers: Limit::new(OFFERED_PER_S, u32::MAX),
-            unordered: Mutex::new(Unordered::new()),
+            unordered: Mutex::new(Unordered::new(UNORDERED_BYTES)),
             room: Notify::new(),
             unwritten: Watch::default(),
             context,
@@ -290,8 +293,9 @@ impl Mempool {
         }
     }
 
-    /// Sends again some of the waiting batches that a peer lacks. The next offer brings up the rest.
-    pub async fn resend(&self, to: ValidatorId, digests: Vec<Digest>) {
+    /// Sends again some of the waiting batches that a peer lacks, and returns their length. The next offer
+    /// brings up the rest.
+    pub async fn resend(&self, to: ValidatorId, digests: Vec<Digest>) -> usize {
         let mut sent = 0;
         for digest in digests.into_iter().take(Payload::MAX_BATCHES) {
             let pooled = self.pool.lock().companion(digest).is_some();
@@ -304,6 +308,7 @@ impl Mempool {
                     .send(&[to], &PeerMessage::Batch { eager: true, bytes: batch.bytes.into() });
             }
         }
+        sent
     }
 
     /// As many of these batches as fit in an answer, and those after the last up to so many bytes.
@@ -378,15 +383,18 @@ impl Mempool {
         let expired = {
             let mut pool = self.pool.lock();
             let mut unordered = self.unordered.lock();
+            let mut buffered = self.buffered.lock();
             for entry in named {
                 self.store.mark_executed(entry.digest);
                 if let Some(stored) = self.store.get(entry.digest) {
                     unordered.refund(entry.digest, stored.expires);
+                    buffered.refund(entry.digest, stored.expires);
                 }
                 pool.remove(entry.digest);
                 self.unsolicited.lock().remove(&entry.digest);
             }
             unordered.expire(height);
+            buffered.expire(height);
             pool.retain_peers(&committee);
             let expired = pool.advance(height, proposer);
             self.context.metrics.pooled_bytes.set(pool.bytes() as i64);
@@ -431,14 +439,15 @@ impl Mempool {
     /// would have to fetch all that came while it was catching up, and might never finish.
     fn buffer(&self, batch: Batch) {
         let status = self.context.engine.status();
-        let size = unordered::stored_bytes(&batch);
+        // Only execution leads to pruning, so the allowance must stand still when that does.
+        let log_time = Duration::from_millis(self.context.tip().time.0);
         let waiting = self
             .unwritten
             .read(|batches| batches.iter().map(|batch| batch.bytes.len()).sum::<usize>());
         if self.context.is_behind()
             && Batch::is_live(batch.expires, status.finalized)
             && waiting < Payload::MAX_BYTES
-            && self.buffered.allows(batch.origin, size, self.context.now())
+            && self.buffered.lock().admits(batch.origin, &batch, log_time)
         {
             self.unwritten.update(|unwritten| unwritten.push(batch));
         }

@@ -13,8 +13,6 @@ use crate::wire::batch::Batch;
 
 /// A batch is kept for an hour at most, so a liar gets about 1 GB.
 const WASTED_BYTES_PER_S: u32 = 256 << 10;
-/// 128 MiB: over twice what the pool holds from one origin.
-const BURST: Duration = Duration::from_secs(512);
 /// For a batch's place in the store's index, which is in memory.
 const OVERHEAD_BYTES: usize = 1024;
 
@@ -25,15 +23,17 @@ pub struct Unordered {
 }
 
 impl Unordered {
-    pub fn new() -> Self {
-        let limit = Limit::with_burst(WASTED_BYTES_PER_S, u32::MAX, BURST);
+    /// Each peer may have so many bytes written that are not yet executed.
+    pub fn new(bytes: u32) -> Self {
+        let burst = Duration::from_secs((bytes / WASTED_BYTES_PER_S).into());
+        let limit = Limit::with_burst(WASTED_BYTES_PER_S, u32::MAX, burst);
         Self { limit, charges: BTreeMap::new() }
     }
 
     /// Whether a batch may be written on this peer's word.
     pub fn admits(&mut self, peer: ValidatorId, batch: &Batch, now: Duration) -> bool {
         let key = (batch.expires, batch.digest);
-        let bytes = stored_bytes(batch);
+        let bytes = batch.bytes.len() + OVERHEAD_BYTES;
         if !self.charges.contains_key(&key) && self.limit.allows(peer, bytes, now) {
             self.charges.insert(key, (peer, bytes));
         }
@@ -53,11 +53,6 @@ impl Unordered {
     }
 }
 
-/// What keeping a batch costs.
-pub fn stored_bytes(batch: &Batch) -> usize {
-    batch.bytes.len() + OVERHEAD_BYTES
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -65,7 +60,7 @@ mod tests {
     #[test]
     fn a_peer_whose_batches_are_executed_is_never_refused() {
         let [honest, liar] = [1, 2].map(|byte| ValidatorId([byte; 32]));
-        let mut unordered = Unordered::new();
+        let mut unordered = Unordered::new(128 << 20);
         let mut wasted = 0;
         for height in 0..300 {
             let [used, junk] =

@@ -2,18 +2,21 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tollgate_engine::Subject;
 use tollgate_engine::simulation::Simulation;
-use tollgate_engine::wire::{Interceptor, Topic, Transport};
-use tollgate_protocol::ValidatorId;
-use tollgate_validator::wire::{Batch, Entry, PeerMessage};
+use tollgate_engine::wire::{Interceptor, Topic, Transport, block_request, is_well_formed};
+use tollgate_protocol::{
+    BlindedMessage, Denomination, Digest, Epoch, Generation, NoteRequest, ValidatorId, codec,
+};
+use tollgate_validator::wire::{Batch, Entry, Fetch, PeerMessage, Span};
 
 use crate::cluster::{Cluster, Site, key};
 use crate::one_liar::{
-    Dripper, Echo, LIAR, Plan, SlowAnswers, Supplier, batch_of, lead_by, ms, read,
+    Dripper, Echo, LIAR, Plan, SlowAnswers, Supplier, batch_of, junk, lead_by, ms, read,
 };
 
 pub struct Schemer {
@@ -24,6 +27,9 @@ pub struct Schemer {
     dripper: Dripper,
     slow: SlowAnswers,
     is_slow: AtomicBool,
+    nags: AtomicBool,
+    /// Where its validator was when it last looked.
+    height: AtomicU64,
     /// Its last batches, of which many have been executed.
     made: Mutex<Vec<Entry>>,
 }
@@ -40,6 +46,8 @@ impl Schemer {
             dripper: Dripper::new(&simulation, simulation.roll(1..founders)),
             slow: SlowAnswers(simulation.clone(), 16),
             is_slow: false.into(),
+            nags: false.into(),
+            height: 0.into(),
             made: Mutex::default(),
             simulation,
         });
@@ -53,20 +61,29 @@ impl Schemer {
     pub async fn scheme(self: &Arc<Self>, liar: &Site) -> Infallible {
         let simulation = &self.simulation;
         loop {
-            for act in [&self.echo.is_on, &self.dripper.is_on, &self.is_slow] {
+            for act in [&self.echo.is_on, &self.dripper.is_on, &self.is_slow, &self.nags] {
                 act.store(self.coin(), Relaxed);
             }
             let height = liar.status().height;
+            self.height.store(height, Relaxed);
             let this = self.clone();
             *self.plan.lock() = self.coin().then(|| Box::new(move || this.propose(height)) as _);
             let feeds = self.coin();
             let chatters = self.coin();
+            let begs = self.coin();
+            let dumps = self.coin();
             for _ in 0..simulation.roll(1..40) {
                 if feeds {
                     self.feed(liar);
                 }
                 if chatters {
                     self.chatter(liar);
+                }
+                if begs {
+                    self.beg(liar);
+                }
+                if dumps {
+                    self.dump(liar);
                 }
                 simulation.wait(ms(250)).await;
             }
@@ -117,6 +134,53 @@ impl Schemer {
         liar.send(&status.committee, &message);
     }
 
+    /// Asks one validator for more at once than it serves, whether or not there is such a thing.
+    fn beg(&self, liar: &Site) {
+        let simulation = &self.simulation;
+        let status = liar.status();
+        let to = status.committee[simulation.roll(..status.committee.len())];
+        let digests = Vec::from_iter(self.made.lock().iter().take(4).map(|entry| entry.digest));
+        for serial in 0..simulation.roll(0..64) {
+            let place = [0, 1, u64::MAX][simulation.roll(0..3_usize)];
+            let epoch = Epoch(simulation.roll(0..=status.settled_epoch.unwrap_or_default().0));
+            let span = Span { start: epoch, end: Epoch(place) };
+            let height = simulation.roll(0..=status.height);
+            let want = match simulation.roll(0..7) {
+                0 => Fetch::Batches(digests.clone()),
+                1 if serial < 4 => Fetch::Backlog(digests.last().copied().unwrap_or(Digest::ZERO)),
+                2 => Fetch::Snapshot { height, chunk: place as u32 },
+                3 => Fetch::Epoch { epoch, chunk: place as u32 },
+                4 => Fetch::Nullifiers { span, offset: place },
+                5 => Fetch::NullifierPage { span, page: place },
+                _ => Fetch::Manifest,
+            };
+            liar.send(&[to], &PeerMessage::Ask(serial, want));
+        }
+    }
+
+    /// Sends everyone a batch that only a validator that is catching up would keep.
+    fn dump(&self, liar: &Site) {
+        let status = liar.status();
+        let expires = status.height + 2 * Batch::LIFE_BLOCKS;
+        let bytes = junk(&self.simulation, 50_000, expires).bytes.into();
+        liar.send(&status.committee, &PeerMessage::Batch { eager: false, bytes });
+    }
+
+    /// Asks an engine for old blocks, and to sign notes that it must wait for or look for.
+    fn nag(&self, to: &[ValidatorId], wire: &Arc<dyn Transport>) {
+        let simulation = &self.simulation;
+        let height = self.height.load(Relaxed);
+        for _ in 0..simulation.roll(0..6) {
+            wire.send(Topic::Backfill, to, block_request(simulation.roll(0..=height)));
+            let blinded = BlindedMessage([simulation.roll(..=u8::MAX); _]);
+            let notes = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
+            let evidence = codec::encode(&(simulation.roll(0..=2 * height), vec![Generation(0)]));
+            let ask = codec::encode(&(0_u8, Subject::Notes(notes), evidence));
+            assert!(is_well_formed(Topic::Signing, &ask));
+            wire.send(Topic::Signing, to, ask.into());
+        }
+    }
+
     /// A valid batch, which it will supply if asked. A few expire too late for any block to name.
     fn make(&self, height: u64) -> Batch {
         let simulation = &self.simulation;
@@ -141,6 +205,13 @@ impl Schemer {
 impl Interceptor for Schemer {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         *self.echo.wire.lock() = self.echo.is_on.load(Relaxed).then(|| wire.clone());
+        match topic {
+            Topic::Gossip if self.nags.load(Relaxed) => self.nag(to, wire),
+            Topic::Dealing if self.nags.load(Relaxed) => {
+                (0..7).for_each(|_| wire.send(topic, to, body.clone()));
+            }
+            _ => {}
+        }
         match topic {
             Topic::Application if self.is_slow.load(Relaxed) => {
                 self.slow.outgoing(topic, to, body, wire);
