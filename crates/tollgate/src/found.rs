@@ -16,7 +16,7 @@ use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Predecessor, ValidatorId,
 };
-use tollgate_validator::Handover;
+use tollgate_validator::{Handover, InitialState};
 
 const EXPORT_FORMAT: u32 = 1;
 /// The files are public, and a founder opens its shares from them. So one that missed the end has lost nothing.
@@ -155,6 +155,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     output.show(&Founded { network, network_file, founding_file }, text)
 }
 
+/// Notes beside a validator's key that it is about to export. Until it has, it takes no handover at all.
+pub fn note_survivor(key: &Path) -> Result<(), FileError> {
+    let note = export_note(key);
+    if note.exists() { Ok(()) } else { files::save(&note, EXPORT_FORMAT, &Digest::ZERO) }
+}
+
 /// Notes beside a validator's key which state it has exported.
 pub fn note_export(key: &Path, handover: &Handover) -> Result<(), FileError> {
     files::save(&export_note(key), EXPORT_FORMAT, &handover.digest())
@@ -228,7 +234,12 @@ impl Plan {
         let read = || anyhow::Ok(Handover::read(&mut BufReader::new(File::open(file)?))?);
         let handover = read().with_context(|| format!("cannot read {}", file.display()))?;
         let founders = self.founders.iter().map(|founder| founder.id).collect();
-        Ok(Genesis { name: self.name.clone(), ..handover.successor(founders) })
+        let genesis = Genesis { name: self.name.clone(), ..handover.successor(founders) };
+        // Founders compare only its head, so each checks that its validator could start from the rest.
+        InitialState::inherit(&Network::new(genesis.clone())?, File::open(file)?).with_context(
+            || format!("{} is damaged or false; copy it from another survivor", file.display()),
+        )?;
+        Ok(genesis)
     }
 
     fn fresh(&self) -> anyhow::Result<Genesis> {

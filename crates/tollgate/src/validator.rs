@@ -1,11 +1,13 @@
 //! `tollgate validator`: ordering, executing and certifying the log.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde_json::json;
 use tollgate_app::output::Output;
+use tollgate_platform::files::FileError;
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::{Uplink, find_validators};
@@ -65,13 +67,18 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 
 async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
-    let file = out.clone();
     let key = config.key.clone();
+    crate::found::note_survivor(&key)?;
+    // The file gets its name last, so an export that is killed can simply be run again.
+    let draft = out.with_added_extension("draft");
+    fs::remove_file(&draft).ok();
+    let file = draft.clone();
     // The engine's storage brings its own runtime, which cannot start inside this one.
     let (sender, exported) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
     let handover = exported.await??;
     crate::found::note_export(&key, &handover)?;
+    fs::rename(&draft, &out).map_err(FileError::at(&out))?;
     let Checkpoint { height, settled, .. } = handover.checkpoint();
     let digest = handover.digest();
     let text = format!(

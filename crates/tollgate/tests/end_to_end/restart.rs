@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -230,4 +231,58 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     survivors.iter().for_each(|survivor| net.stop(survivor, Signal::TERM));
     let digest = |survivor| export(survivor, "second.bin")["digest"].take();
     assert_eq!(digest(&survivors[0]), digest(&survivors[1]));
+}
+
+/// A network whose validators are dead, one of them, and the handover of another.
+fn halted() -> (Devnet, Node, PathBuf) {
+    let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let validators = net.all("validator");
+    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(&validators[1], name));
+    succeed(&["validator", "export", "--config", &settings, "--out", &out]);
+    (net, validators[0].clone(), out.into())
+}
+
+/// Why a founder that is alone at the ceremony gives up.
+fn found_alone(net: &Devnet, founder: &Node, handover: &Path) -> String {
+    let mut plan = format!("name = 'devnet'\nrestart_from = '{}'\n", handover.display());
+    for founder in net.all("validator") {
+        let Config { peers, api, .. } = Config::load(config_file(&founder)).unwrap();
+        plan += &format!("[[founders]]\nid = '{}'\npeers = '{peers}'\napi = '{api}'\n", founder.id);
+    }
+    let [key, plan_file, out] =
+        ["validator.key", "restart.toml", "restart"].map(|name| file(founder, name));
+    fs::write(&plan_file, plan).unwrap();
+    let found = ["found", "--key", &key, "--plan", &plan_file, "--out", &out, "--wait", "1s"];
+    String::from_utf8(tollgate(&found).stderr).unwrap()
+}
+
+#[test]
+fn a_survivor_whose_export_is_cut_off_takes_no_other_handover_and_can_export_again() {
+    let (net, survivor, theirs) = halted();
+    let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(&survivor, name));
+    let export = ["validator", "export", "--config", &settings, "--out", &out];
+    // It is killed by the first write that takes a file past 1 kB at most.
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -c 0; ulimit -f 1; exec \"$0\" \"$@\"", &survivor.command[0]]);
+    assert!(!limited.args(export).output().unwrap().status.success());
+
+    let error = found_alone(&net, &survivor, &theirs);
+    assert!(error.contains("not the one that this validator exported"), "{error}");
+    succeed(&export);
+    let error = found_alone(&net, &survivor, out.as_ref());
+    assert!(error.contains("gave up waiting"), "{error}");
+}
+
+#[test]
+fn no_ceremony_is_held_for_a_handover_with_a_true_head_and_a_false_or_short_ledger() {
+    let (net, founder, handover) = halted();
+    let whole = fs::read(&handover).unwrap();
+    let mut changed = whole.clone();
+    changed[whole.len() - 50] ^= 1;
+    for content in [&changed[..], &whole[..whole.len() - 50]] {
+        fs::write(&handover, content).unwrap();
+        let error = found_alone(&net, &founder, &handover);
+        assert!(error.contains("is damaged or false"), "{error}");
+    }
 }

@@ -80,7 +80,7 @@ impl From<Ledger> for InitialState {
 
 impl InitialState {
     /// Reads the handover file that a restarted network's genesis names.
-    pub(crate) fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
+    pub fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
         let mut from = BufReader::new(from);
         let handover = Handover::read(&mut from)?;
         let named = network.genesis().predecessors.last().map(|last| last.handover);
