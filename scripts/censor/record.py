@@ -56,6 +56,9 @@ def main():
     parser.add_argument("--minutes", type=float, default=20)
     parser.add_argument("--browsers", type=int, default=12, help="how many visit the cover site at once")
     parser.add_argument("--clients", type=int, default=4, help="how many use Tollgate at once")
+    # Off by default, so that a recording holds only TLS over TCP. It records punched paths too,
+    # whose datagrams' sizes once picked them out at 99%. Use it after changing those. See
+    # journal/censor-attacks.md.
     parser.add_argument("--behind-nat", action="store_true", help="two of the three relays are reached by punched paths")
     options = parser.parse_args()
     isolate()

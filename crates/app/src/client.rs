@@ -49,6 +49,8 @@ pub struct Arguments {
     #[arg(long)]
     hops: Option<HopsFlag>,
     /// Do not open the page in a browser.
+    // Off by default, so that a newcomer is shown the page. Use it in a script or a service, where
+    // nobody is there to look; it has no gain to measure. See journal/client-page.md.
     #[arg(long)]
     no_browser: bool,
 }

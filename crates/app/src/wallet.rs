@@ -66,6 +66,9 @@ enum Command {
         /// A file with an account and an amount on each line.
         file: PathBuf,
         /// Send even those lines that this machine has already sent in the last day.
+        // Off by default, since a list that was run twice once paid a terabyte twice. It lets a
+        // payment be repeated on purpose, and has no gain to measure. Use it only for that. See
+        // journal/following-the-guides.md.
         #[arg(long)]
         again: bool,
     },
@@ -74,6 +77,9 @@ enum Command {
         /// Such as 500MB or 2.5GB.
         amount: Amount,
         /// Make it an invitation too, for someone who is not on the network yet.
+        // Off by default, since the link then tells relays' addresses to whoever sees it. Use it
+        // for someone who cannot reach the network yet: with one hop, such a newcomer had a first
+        // page in 1.13 to 1.21 s at a round trip of 120 ms. See journal/invitations.md.
         #[arg(long)]
         invite: bool,
         /// How many links to make, each with that amount.

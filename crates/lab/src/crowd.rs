@@ -58,6 +58,9 @@ pub struct Crowd {
     #[arg(long, default_value_t = 1400)]
     regulars_per_s: u32,
     /// Take the whole stock of six notes from the gift, where a wallet takes the three that it needs first.
+    // Off by default, since wallets no longer do this and it is slower: at 2,000 newcomers a
+    // second, 95% had a first byte in 24.7 s, against 6.7 s. It gains only that comparison, so turn
+    // it on to repeat it. See journal/newcomers.md.
     #[arg(long)]
     whole_stock: bool,
     /// The round trip from a user to a validator, by way of its relay.

@@ -31,6 +31,10 @@ pub struct Config {
     pub measurer: MeasurerConfig,
     /// An invitation to relays through which to make every probe, so that none shows the prober's
     /// addresses. They must be as fast as its link and trusted not to slow it: its owner's, say.
+    // Off by default, since it needs fast relays that the operator trusts, and pays them. Its own
+    // gain was not measured; hiding the source address alone left a relay that favours probes its
+    // gain (3.06 and 3.02, against 3.04 and 3.05). Set it if you run such relays. See
+    // journal/attackers.md.
     pub first_hops: Option<Invitation>,
     /// The prober's other measurers.
     pub hosts: Vec<RemoteMeasurer>,
@@ -43,11 +47,18 @@ pub struct MeasurerConfig {
     /// What it can really download. Too high a figure lowers honest relays' scores.
     pub link_mbps: f64,
     /// Addresses to probe relays from, each in turn. A relay can learn one that it sees twice.
+    // Off by default, since few machines have addresses in several IP prefixes. It hides where
+    // probes come from, though by itself that left a relay that favours probes its gain (3.06 and
+    // 3.02, against 3.04 and 3.05). Set it if you have such addresses. See journal/attackers.md.
     pub sources: Vec<IpAddr>,
     /// The prober's hosts to fetch from, as relays reach them. By default, `listen`.
     pub origins: Vec<SocketAddr>,
     /// Large files on fast HTTPS sites, to fetch through exits instead. A relay can learn a prober's
     /// hosts, but users visit these sites too.
+    // Off by default, since every relay would know a list that we shipped, and the sites have not
+    // agreed. With it, a probe's destination named it no better than chance (AUC about 0.5, against
+    // 1.000), though its shape still does. Set it wherever you have such files. See
+    // journal/lab-fairness.md.
     pub files: Vec<String>,
 }
 

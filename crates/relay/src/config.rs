@@ -51,6 +51,10 @@ pub struct Config {
     /// How long open streams may take to finish when the relay is stopped.
     pub drain_seconds: u64,
     /// The HTTPS site that users appear to visit, and that everyone else does.
+    // Off by default, since a site that we chose would mark every relay. With one, a censor who
+    // probes the relay finds a real site; the gain against a real firewall was not measured. Set it
+    // on every public relay: `relay init` asks for it. See journal/cover.md and
+    // journal/censor-attacks.md.
     pub cover: Option<CoverSite>,
     /// Where that site is, as `host:port`, if not where its name leads: for the operator's own server.
     pub cover_address: Option<String>,

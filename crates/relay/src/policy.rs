@@ -13,9 +13,16 @@ use tollgate_protocol::{ExitPolicy, HostRule, is_public};
 #[serde(default, deny_unknown_fields)]
 pub struct ExitConfig {
     /// Whether to connect to the open internet. Otherwise it forwards only to other relays.
+    // Off by default, since what users do then appears to come from the operator's address. It lets
+    // users reach the internet through this relay alone, for half the price of two hops; what that
+    // adds to its pay was not measured. Turn it on where the law and the provider allow it. See
+    // journal/exit-policies.md.
     pub enabled: bool,
     /// Whether to connect to private addresses, to this host and to its neighbours, and to take any
     /// certificate from the cover site. For test networks.
+    // Off by default, since any user could then reach the operator's home network. It lets a whole
+    // network run on one machine or LAN, and has no other gain to measure. Turn it on only there.
+    // See journal/exit-policies.md and journal/bug-k19-padding-and-cover-site.md.
     pub allow_private: bool,
     /// If there are any, the only ports that it exits to.
     pub allow_ports: Vec<u16>,

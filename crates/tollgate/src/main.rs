@@ -29,6 +29,8 @@ struct Arguments {
     #[command(subcommand)]
     command: Command,
     /// Print results and logs as JSON.
+    // Off by default, since people read text more easily. Use it when a program reads the output.
+    // It changes only the form, so nothing was measured and it has no journal entry.
     #[arg(long, global = true)]
     json: bool,
 }

@@ -44,6 +44,8 @@ enum Command {
     /// Show where every byte that it carried has got to.
     Statement {
         /// Print one row for each epoch, for a spreadsheet.
+        // Off by default, since most operators want the totals. Use it to keep accounts by the
+        // epoch. It changes only the form, so nothing was measured and it has no journal entry.
         #[arg(long)]
         csv: bool,
     },

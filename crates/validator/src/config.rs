@@ -55,6 +55,9 @@ pub struct Config {
     #[serde(default)]
     pub history: History,
     /// Signal no later protocol version than this, so that a new release can be tried and taken back.
+    // Off by default, since an operator who forgot to remove it would hold up an upgrade. It keeps
+    // the way back to the old release open, and has no gain to measure. Set it while trying a new
+    // release. See journal/upgrades.md.
     pub signal_at_most: Option<Version>,
     /// The pace of the log.
     #[serde(default)]

@@ -65,9 +65,15 @@ pub struct Options {
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
     /// Make no control run, and so leave out the measures that need one.
+    // Off by default, since a cheat's gain is measured against the control. It saves the controls'
+    // time: with them run on other hosts, `market` took 20 minutes, and not an hour. Use it then,
+    // or when only the promises matter. See journal/live-scenarios.md.
     #[arg(long)]
     pub no_control: bool,
     /// End after one quiet epoch, though pay is still held. That pay then counts as not paid.
+    // Off by default, since it understates pay. It saves the epochs in which held pay is released;
+    // how long those take was not measured. Use it for a run with long epochs whose pay is not in
+    // question. See journal/forty-thousand.md.
     #[arg(long)]
     pub one_quiet_epoch: bool,
     /// Share the run among these hosts. Start the same command on each; the first writes the report.

@@ -53,6 +53,8 @@ pub enum EventKind {
     Partition {
         #[serde(default, deserialize_with = "sides")]
         sides: Vec<Vec<Party>>,
+        // Off by default, since a plain partition cuts both ways. Set it to test a side that hears
+        // but is not heard; it has no gain to measure. See journal/live-lab.md.
         #[serde(default)]
         one_way: bool,
         flap_s: Option<f64>,

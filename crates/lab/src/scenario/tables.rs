@@ -50,6 +50,8 @@ pub struct Geography {
     /// Clocks are off by up to this much, either way.
     pub clock_error_s: ClockErrors,
     /// Whether a firewall keeps users from everything else.
+    // Off by default, so that a scenario has only the obstacles that it names. Set it to test users
+    // who reach the ledger through relays; it has no gain to measure. See journal/live-lab.md.
     pub users_reach_only_relays: bool,
 }
 

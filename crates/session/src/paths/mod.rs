@@ -127,6 +127,10 @@ pub enum Hops {
     /// Exits only: the cheapest, and the easiest to block.
     One,
     /// Always two, so that no relay sees both the user's address and the destination.
+    // Off by default, since every byte is paid for twice. It also took a newcomer 1.36 to 1.48 s to
+    // get a first page, against 1.13 to 1.21 s, at a round trip of 120 ms. Its gain is privacy,
+    // which was not measured. Turn it on if an exit must not learn who the user is. See
+    // journal/invitations.md.
     Two,
 }
 

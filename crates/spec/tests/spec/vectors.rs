@@ -25,6 +25,8 @@ fn the_test_vectors_are_what_the_code_makes() {
     let vectors = json!({ "derived": derived(&examples), "encodings": encodings(&examples) });
     let made = format!("{vectors:#}\n");
     let path = repository().join("docs/spec/vectors.json");
+    // Off by default, since the test could then never fail. Set it to write the vectors anew after
+    // changing a format on purpose; it has no gain to measure. See journal/specification.md.
     if env::var_os("UPDATE_VECTORS").is_some() {
         fs::write(&path, &made).unwrap();
     }

@@ -38,6 +38,8 @@ pub struct Arguments {
     #[arg(long, default_value = "127.0.0.1:7402", value_name = "ADDRESS")]
     api: SocketAddr,
     /// Connect users to the open internet, from your address. Otherwise, only to other relays.
+    // Off by default. It sets `ExitConfig::enabled`, which says what that gains, why it is off and
+    // when to turn it on. See journal/exit-policies.md.
     #[arg(long)]
     exit: bool,
     /// The most to carry in a calendar month.

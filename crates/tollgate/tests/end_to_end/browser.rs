@@ -76,6 +76,8 @@ impl Browser {
             let screen =
                 json!({ "width": width, "height": 800, "deviceScaleFactor": 1, "mobile": false });
             self.devtools("Emulation.setDeviceMetricsOverride", screen);
+            // Off by default, since no test reads the pictures. Set it to look at the pages after
+            // changing one; it has no gain to measure. See journal/client-page.md.
             if let Some(folder) = std::env::var_os("TOLLGATE_SCREENSHOTS") {
                 let height = self.run("return document.documentElement.scrollHeight");
                 let clip = json!({ "x": 0, "y": 0, "width": width, "height": height, "scale": 1 });
