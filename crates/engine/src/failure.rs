@@ -25,6 +25,11 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// The system refused to read or write a file.
+    pub fn of_disk(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+
     /// A failure to open or read a store. Unless the system refused, its content is to blame.
     pub fn of_storage(error: impl Error + 'static) -> Self {
         let text = error.to_string();

@@ -1,17 +1,14 @@
-//! Reads the final blocks in a stopped engine's folder, with no peers and no votes.
+//! Reads the final blocks in a stopped engine's folder, with no peers and no votes. It changes no file.
 
 use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use commonware_cryptography::Digestible;
-use commonware_runtime::{Runner, tokio as runtime};
 use tollgate_protocol::{Network, ValidatorId};
 
 use crate::block::Framed;
-use crate::failure::panic_text;
-use crate::net::tcp;
-use crate::{Block, EngineState, Founding, StartError, consensus};
+use crate::consensus::salvage::Salvage;
+use crate::{Block, EngineState, Founding, StartError};
 
 /// A [`Log`](crate::Log) that ends with the last final block on this disk.
 pub struct Replay {
@@ -28,14 +25,23 @@ impl Replay {
         folder: &Path,
     ) -> Result<Self, StartError> {
         let position = EngineState::resume(network, founding, resume)?;
-        let config = tcp::runtime_config().with_storage_directory(folder.join("log"));
-        let read = || {
-            runtime::Runner::new(config).start(|context| consensus::read_blocks(context, &position))
-        };
-        let blocks = catch_unwind(AssertUnwindSafe(read))
-            .unwrap_or_else(|panic| Err(panic_text(&*panic)))
-            .map_err(StartError::UnreadableLog)?;
-        Ok(Self { position, blocks: blocks.into() })
+        let salvage = Salvage::read(folder, position.height() + 1)
+            .map_err(|error| StartError::UnreadableLog(error.to_string()))?;
+        let mut blocks = VecDeque::new();
+        let mut parent = position.digest();
+        for (height, (found, block)) in (position.height() + 1..).zip(salvage.blocks) {
+            if found != height {
+                tracing::warn!(height, "a block is missing from this disk, which has later ones");
+                break;
+            }
+            if block.parent != parent {
+                let why = format!("block {height} does not follow the one before");
+                return Err(StartError::UnreadableLog(why));
+            }
+            parent = block.digest();
+            blocks.push_back(block);
+        }
+        Ok(Self { position, blocks })
     }
 
     /// The engine's state after the last acknowledged block.

@@ -12,6 +12,7 @@ use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 
+use crate::consensus::salvage::{DAMAGED, LOG, Salvage};
 use crate::failure::{Failure, panic_text};
 use crate::monotonic::Monotonic;
 use crate::net::{PreAuth, tcp};
@@ -32,7 +33,7 @@ static RUNTIMES: Mutex<Vec<Id>> = Mutex::new(Vec::new());
 
 /// Starts an engine that listens for validators at `listen`, and keeps its files under `folder`.
 ///
-/// If it finds those files damaged it moves them to `folder/damaged`, and fetches the log again.
+/// If it finds those files damaged it moves them to `folder/damaged`, keeps the blocks that are whole, and fetches the rest again.
 /// It runs until [`Engine::stop`], or until it [fails](Engine::stopped).
 pub fn start(
     config: Config,
@@ -61,15 +62,17 @@ pub fn start(
 }
 
 fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
-    let log = folder.join("log");
+    let log = folder.join(LOG);
+    // As far back as a peer may need, to go on from this validator's snapshot.
+    let oldest = shared.position.read(|at| at.height().saturating_sub(at.term_blocks().get()));
     let mut set_aside: Option<Instant> = None;
     loop {
         // Old damage is better found now than in the middle of a vote.
-        let outcome = scrub(shared, &log).and_then(|()| {
+        let outcome = scrub(shared, folder, oldest).and_then(|()| {
             let outcome = catch_unwind(AssertUnwindSafe(|| run(shared, listen, log.clone())));
             shared.mux.attach(None);
             shared.progress.set(Progress::default());
-            outcome.unwrap_or_else(|panic| Err(diagnose(shared, folder, &log, &*panic)))
+            outcome.unwrap_or_else(|panic| Err(diagnose(shared, folder, oldest, &*panic)))
         });
         match outcome {
             Ok(()) => return Stop::Requested,
@@ -92,21 +95,29 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
 }
 
 /// Finds out whether the disk, or the files on it, explain a panic.
-fn diagnose(shared: &Shared, folder: &Path, log: &Path, panic: &(dyn Any + Send)) -> Failure {
+fn diagnose(shared: &Shared, folder: &Path, oldest: u64, panic: &(dyn Any + Send)) -> Failure {
     let why = panic_text(panic);
     if let Err(error) = check_writable(folder) {
         return Failure::Disk(format!("{error} ({why})"));
     }
-    match scrub(shared, log) {
+    let log = folder.join(LOG);
+    match scrub(shared, folder, oldest) {
         Ok(()) => Failure::Other(format!("{why} (the log in {} reads back well)", log.display())),
         Err(failure) => failure,
     }
 }
 
-fn scrub(shared: &Shared, log: &Path) -> Result<(), Failure> {
-    let partitions = partitions(log).map_err(|error| Failure::Disk(error.to_string()))?;
+/// Reads the log back, and gives it every block from `oldest` on that is whole anywhere in the folder.
+fn scrub(shared: &Shared, folder: &Path, oldest: u64) -> Result<(), Failure> {
+    let log = folder.join(LOG);
+    let partitions = partitions(&log).map_err(Failure::of_disk)?;
+    Salvage::prepare(folder).map_err(Failure::of_disk)?;
     let config = runtime::Config::new().with_storage_directory(log);
-    let scrub = |context| consensus::scrub(context, shared, &partitions);
+    let scrub = async |context: runtime::Context| {
+        consensus::scrub(context.child("scrub"), shared, &partitions).await?;
+        let salvage = Salvage::read(folder, oldest).map_err(Failure::of_disk)?;
+        salvage.put_back(&context, folder, &shared.position.get()).await
+    };
     let outcome = catch_unwind(AssertUnwindSafe(|| runtime::Runner::new(config).start(scrub)));
     outcome.unwrap_or_else(|panic| Err(Failure::Other(panic_text(&*panic))))
 }
@@ -174,9 +185,9 @@ fn check_writable(folder: &Path) -> io::Result<()> {
     written.and(fs::remove_file(probe))
 }
 
-/// Keeps the latest damaged log, for whoever wants to know what happened.
+/// Keeps the latest damaged log, for the blocks in it that are whole.
 fn quarantine(log: &Path, folder: &Path) -> io::Result<()> {
-    let aside = folder.join("damaged");
+    let aside = folder.join(DAMAGED);
     if aside.exists() {
         fs::remove_dir_all(&aside)?;
     }

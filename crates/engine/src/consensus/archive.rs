@@ -16,17 +16,17 @@ use commonware_consensus::marshal::resolver::p2p as resolver;
 use commonware_consensus::marshal::{self, Start, Update};
 use commonware_consensus::types::{Epoch, FixedEpocher, Height, ViewDelta};
 use commonware_cryptography::certificate::{Provider, Scoped};
-use commonware_cryptography::{Digested, Digestible, Signer, blake3};
+use commonware_cryptography::{Digested, Digestible, Signer};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::CacheRef;
-use commonware_storage::archive::{Archive, Identifier, prunable};
+use commonware_storage::archive::{Archive, prunable};
 use commonware_storage::translator::EightCap;
 use commonware_utils::acknowledgement::Exact;
 use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize};
 use parking_lot::Mutex;
 
-use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme, page_cache};
+use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::committee::signing_key;
 use crate::failure::Failure;
@@ -180,28 +180,6 @@ pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
         });
         marshal.prune(Height::new(keep));
     }
-}
-
-/// The unbroken run of final blocks after an engine state, from the disk of an engine that is not running.
-pub(crate) async fn read_blocks<E: Runtime>(
-    context: E,
-    at: &EngineState,
-) -> Result<Vec<Framed>, String> {
-    let config = archive_config(&page_cache(), at, "blocks", ());
-    let archive: prunable::Archive<_, _, blake3::Digest, Framed> =
-        prunable::Archive::init(context, config).await.map_err(|error| error.to_string())?;
-    let mut blocks = Vec::new();
-    let mut parent = at.digest();
-    for height in at.height() + 1.. {
-        let block = archive.get(Identifier::Index(height)).await;
-        let Some(block) = block.map_err(|error| error.to_string())? else { break };
-        if block.parent != parent {
-            return Err(format!("block {height} does not follow the one before"));
-        }
-        parent = block.digest();
-        blocks.push(block);
-    }
-    Ok(blocks)
 }
 
 pub(super) fn archive_config<C>(

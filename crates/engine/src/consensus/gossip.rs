@@ -110,6 +110,7 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
     };
     let speak = async {
         let mut reached = (0, 0);
+        let mut searched = None;
         let mut since = shared.host.uptime();
         for tick in 0_usize.. {
             let at = shared.position.get();
@@ -120,6 +121,14 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
             }
             let reports = run.reports();
             let wants_floor = progress.stored < at.height() && now - since >= TICK;
+            // A log that was set aside keeps its blocks, and no peer may have them.
+            if wants_floor
+                && searched.replace(at.height()) != Some(at.height())
+                && let Some((finalization, block)) =
+                    find_floor(run, marshal, at.height() + 1, u64::MAX).await
+            {
+                take_floor(run, marshal, finalization, block);
+            }
             // A floor comes with a whole block, so one peer at a time is asked.
             let asked = wants_floor.then(|| Some(reports.get(tick % reports.len().max(1))?.0));
             report(run, &progress, &reports, asked.flatten().map(|peer| (peer, at.height() + 1)));
@@ -216,18 +225,25 @@ fn assess(run: &Run, at: &EngineState, reports: &[(ValidatorId, PeerStatus)], st
 
 async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64) {
     run.heard.update(|heard| heard.get_mut(&to).map(|heard| heard.report.wants_floor = None));
-    let Progress { oldest, stored, .. } = run.shared.progress.get();
+    let stored = run.shared.progress.read(|progress| progress.stored);
+    if let Some((finalization, block)) = find_floor(run, marshal, at_most, stored).await {
+        send(run, to, &Gossip::Floor { finalization, block });
+    }
+}
+
+/// The last finalization here in the term before `at_most`, and not past `stored`, with its block, encoded.
+async fn find_floor(run: &Run, marshal: &Marshal, at_most: u64, stored: u64) -> Option<(Vec<u8>, Vec<u8>)> {
+    let oldest = run.shared.progress.read(|progress| progress.oldest);
     let term_blocks = run.shared.position.read(|at| at.term_blocks().get());
     let lowest = at_most.saturating_sub(term_blocks).max(oldest);
     for height in (lowest..=at_most.min(stored)).rev().map(Height::new) {
         if let Some(finalization) = marshal.get_finalization(height).await
             && let Some(block) = marshal.get_block(height).await
         {
-            let finalization = finalization.encode().into();
-            let block = block.inner().encode().into();
-            return send(run, to, &Gossip::Floor { finalization, block });
+            return Some((finalization.encode().into(), block.inner().encode().into()));
         }
     }
+    None
 }
 
 fn lacks_floor(run: &Run) -> bool {

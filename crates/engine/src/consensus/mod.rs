@@ -18,6 +18,7 @@ mod memory;
 #[cfg(test)]
 mod model;
 mod outbox;
+pub(crate) mod salvage;
 mod scheme;
 mod scrub;
 mod vote_cache;
@@ -36,7 +37,6 @@ use commonware_utils::NZUsize;
 use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
-pub(crate) use self::archive::read_blocks;
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 use self::limits::PeerVotes;

@@ -1,0 +1,199 @@
+//! Keeps every final block that is still whole, whatever has happened to the records around it.
+//!
+//! Commonware takes the first bad record of a recent file for a write that was cut off, and erases all
+//! that follows as it opens the file. But this disk may have the only copy of those blocks. So the files
+//! are copied aside before they are opened, read here without their index, and what is missing is put back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use bytes::{Buf, Bytes};
+use commonware_codec::{CodecShared, Read};
+use commonware_cryptography::blake3::Digest;
+use commonware_cryptography::{Crc32, Digestible};
+use commonware_storage::archive::{Archive, Identifier, prunable};
+use commonware_storage::translator::EightCap;
+
+use super::archive::archive_config;
+use super::{FORMAT, Finalization, Runtime, page_cache};
+use crate::block::Framed;
+use crate::failure::Failure;
+use crate::{EngineState, MAX_VALIDATORS};
+
+/// The engine's working files, within its folder.
+pub(crate) const LOG: &str = "log";
+/// The last log that was set aside.
+pub(crate) const DAMAGED: &str = "damaged";
+/// Copies of the files that opening the log may cut short.
+const SPARE: &str = "spare";
+
+const BLOCKS: &str = "blocks";
+const FINALIZATIONS: &str = "finalizations";
+/// Commonware's header. After it come the records, each followed by its CRC-32C.
+const HEADER_BYTES: usize = 4096;
+
+/// What an engine's folder holds of the log, by height. There may be gaps.
+pub(crate) struct Salvage {
+    pub blocks: BTreeMap<u64, Framed>,
+    finalizations: BTreeMap<u64, Finalization>,
+}
+
+impl Salvage {
+    /// Copies aside the newest files. Older ones are never cut short, since Commonware has noted their length.
+    pub fn prepare(folder: &Path) -> io::Result<()> {
+        for name in [BLOCKS, FINALIZATIONS] {
+            let spare = records_folder(folder, SPARE, name);
+            fs::create_dir_all(&spare)?;
+            for file in files(&records_folder(folder, LOG, name))?.iter().rev().take(2) {
+                let copy = spare.join(file.file_name().expect("a folder's entry has a name"));
+                // A longer copy is from a start that was cut off after it had opened the log.
+                if fs::metadata(&copy).map_or(0, |copy| copy.len()) < fs::metadata(file)?.len() {
+                    fs::copy(file, &copy)?;
+                    fs::File::open(copy)?.sync_all()?;
+                }
+            }
+            spare.ancestors().take(3).try_for_each(|made| fs::File::open(made)?.sync_all())?;
+        }
+        Ok(())
+    }
+
+    /// Finds the blocks from this height on. It changes no file.
+    pub fn read(folder: &Path, from: u64) -> io::Result<Self> {
+        let mut certified = BTreeMap::new();
+        each_record(folder, FINALIZATIONS, &MAX_VALIDATORS, |finalization: Finalization, _| {
+            certified.insert(finalization.proposal.payload, finalization);
+        })?;
+        let mut found = BTreeMap::new();
+        let mut known_final = BTreeSet::from_iter(certified.keys().copied());
+        each_record(folder, BLOCKS, &(), |framed: Framed, is_in_sequence| {
+            if framed.block.height >= from {
+                let digest = framed.digest();
+                known_final.extend(is_in_sequence.then_some(digest));
+                found.insert((framed.block.height, digest), framed);
+            }
+        })?;
+        // What looks like a record after a bad one may be part of it, and so be a leader's forgery. Such a
+        // block counts only if a finalization or a final block names it.
+        let mut salvage = Self { blocks: BTreeMap::new(), finalizations: BTreeMap::new() };
+        for ((height, digest), framed) in found.into_iter().rev() {
+            if known_final.contains(&digest) {
+                known_final.insert(framed.parent);
+                salvage.blocks.insert(height, framed);
+                salvage.finalizations.extend(certified.remove(&digest).map(|it| (height, it)));
+            }
+        }
+        Ok(salvage)
+    }
+
+    /// Writes to the log what it lacks. Nothing else may have it open.
+    pub async fn put_back<E: Runtime>(
+        &self,
+        context: &E,
+        folder: &Path,
+        at: &EngineState,
+    ) -> Result<(), Failure> {
+        let pages = page_cache();
+        let blocks = archive_config(&pages, at, BLOCKS, ());
+        fill(context, blocks, &self.blocks, Framed::digest).await?;
+        let finalizations = archive_config(&pages, at, FINALIZATIONS, MAX_VALIDATORS);
+        fill(context, finalizations, &self.finalizations, |it| it.proposal.payload).await?;
+        fs::remove_dir_all(folder.join(SPARE)).map_err(Failure::of_disk)
+    }
+}
+
+async fn fill<E: Runtime, T: CodecShared>(
+    context: &E,
+    config: prunable::Config<EightCap, T::Cfg>,
+    records: &BTreeMap<u64, T>,
+    key: impl Fn(&T) -> Digest,
+) -> Result<(), Failure> {
+    let filled = async {
+        let mut archive = prunable::Archive::init(context.child("salvage"), config).await?;
+        for (&height, record) in records {
+            if !archive.has(Identifier::Index(height)).await? {
+                archive = archive.put(height, key(record), record).await?;
+            }
+        }
+        archive.sync().await.map(drop)
+    };
+    filled.await.map_err(Failure::of_storage)
+}
+
+/// Visits each whole record in every copy of an archive, and says whether all before it in its file were whole.
+fn each_record<T: Read>(
+    folder: &Path,
+    name: &str,
+    limits: &T::Cfg,
+    mut visit: impl FnMut(T, bool),
+) -> io::Result<()> {
+    for copy in [LOG, SPARE, DAMAGED] {
+        for file in files(&records_folder(folder, copy, name))? {
+            let mut rest = Bytes::from(fs::read(file)?);
+            rest.advance(HEADER_BYTES.min(rest.len()));
+            let mut is_in_sequence = true;
+            while !rest.is_empty() {
+                if let Some((record, after)) = first_record(&rest, limits) {
+                    visit(record, is_in_sequence);
+                    rest = after;
+                } else {
+                    is_in_sequence = false;
+                    rest.advance(1);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The record that these bytes begin with, if it is whole, and the bytes after it.
+fn first_record<T: Read>(bytes: &Bytes, limits: &T::Cfg) -> Option<(T, Bytes)> {
+    let mut rest = bytes.clone();
+    let record = T::read_cfg(&mut rest, limits).ok()?;
+    let checksum = Crc32::checksum(&bytes[..bytes.len() - rest.len()]);
+    (rest.try_get_u32().ok()? == checksum).then_some((record, rest))
+}
+
+fn records_folder(folder: &Path, copy: &str, name: &str) -> PathBuf {
+    folder.join(copy).join(format!("{FORMAT}-{name}-values"))
+}
+
+/// Oldest first.
+fn files(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_codec::Encode;
+
+    use super::*;
+
+    fn record(framed: &Framed) -> Vec<u8> {
+        let encoded = framed.encode();
+        [&encoded[..], &Crc32::checksum(&encoded).to_be_bytes()].concat()
+    }
+
+    #[test]
+    fn a_block_that_a_leader_hid_in_its_own_is_not_salvaged_from_a_torn_write() {
+        let after = |parent: &Framed, payload: Vec<u8>| {
+            let mut next = Framed { parent: parent.digest(), ..parent.clone() };
+            next.block.height += 1;
+            next.block.payload = payload.into();
+            next
+        };
+        let first = after(&Framed::genesis([0; 32]), Vec::new());
+        let forged = after(&first, b"forged".into());
+        let second = after(&first, record(&forged));
+        let mut file = [vec![0; HEADER_BYTES], record(&first), record(&second)].concat();
+        file.pop();
+        let folder = tempfile::tempdir().unwrap();
+        let records = records_folder(folder.path(), LOG, BLOCKS);
+        fs::create_dir_all(&records).unwrap();
+        fs::write(records.join("0"), file).unwrap();
+        assert_eq!(Salvage::read(folder.path(), 0).unwrap().blocks, [(1, first)].into());
+    }
+}
