@@ -47,6 +47,7 @@ pub fn start(
         .map_err(|cause| StartError::Folder { path: folder.into(), cause })?;
     claim_panics();
     let shared = Shared::start(config, application)?;
+    shared.mux.listen.get_or_init(|| listen);
     shared.spawn(crate::keys::reshare(shared.clone()));
     let inner = shared.clone();
     let folder = folder.to_owned();
@@ -133,11 +134,12 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
         RUNTIMES.lock().push(Handle::current().id());
-        let preauth = PreAuth::new(
+        let mut preauth = PreAuth::new(
             shared.identity.clone(),
             shared.network.genesis_hash().0,
             shared.host.clone(),
         );
+        preauth.callers = shared.mux.callers.clone();
         let context = Monotonic::new(context, preauth);
         let mux = shared.mux.clone();
         let (transport, connections) = tcp::start(

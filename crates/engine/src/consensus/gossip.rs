@@ -24,6 +24,7 @@ use super::vote_cache::KEPT_VOTES;
 use super::{Finalization, Marshal, Run};
 use crate::block::{Framed, RecoveryNonce};
 use crate::net::Topic;
+use crate::net::whereabouts::Whereabouts;
 use crate::shared::Progress;
 use crate::{EngineState, MAX_VALIDATORS};
 
@@ -59,6 +60,7 @@ pub(super) struct Heard {
 pub(crate) enum Gossip {
     PeerStatus(PeerStatus),
     Floor { finalization: Vec<u8>, block: Vec<u8> },
+    Whereabouts(Vec<Whereabouts>),
 }
 
 impl Run {
@@ -104,6 +106,7 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                 Some(Gossip::Floor { finalization, block }) => {
                     take_floor(run, marshal, finalization, block);
                 }
+                Some(Gossip::Whereabouts(told)) => shared.mux.hear_whereabouts(inbound.peer, &told),
                 None => {}
             }
         }
@@ -136,6 +139,13 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                 fetch(run, marshal, &at, &progress, &reports);
             }
             assess(run, &at, &reports, now - since);
+            if now - since >= STRANDED
+                && let Some(known) = shared.mux.whereabouts()
+            {
+                let message = codec::encode(&Gossip::Whereabouts(known));
+                shared.mux.send(Topic::Gossip, &shared.mux.peers(), message.into());
+            }
+            shared.mux.seek();
             for (peer, report) in &reports {
                 if let Some(height) = report.wants_floor {
                     give_floor(run, marshal, *peer, height).await;
@@ -232,7 +242,12 @@ async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64)
 }
 
 /// The last finalization here in the term before `at_most`, and not past `stored`, with its block, encoded.
-async fn find_floor(run: &Run, marshal: &Marshal, at_most: u64, stored: u64) -> Option<(Vec<u8>, Vec<u8>)> {
+async fn find_floor(
+    run: &Run,
+    marshal: &Marshal,
+    at_most: u64,
+    stored: u64,
+) -> Option<(Vec<u8>, Vec<u8>)> {
     let oldest = run.shared.progress.read(|progress| progress.oldest);
     let term_blocks = run.shared.position.read(|at| at.term_blocks().get());
     let lowest = at_most.saturating_sub(term_blocks).max(oldest);

@@ -9,6 +9,7 @@ mod mux;
 mod preauth;
 mod queue;
 pub(crate) mod tcp;
+pub(crate) mod whereabouts;
 
 use std::sync::Arc;
 

@@ -1,7 +1,8 @@
 //! Knows who the peers are, and sorts their messages into topics.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Endpoint, ValidatorId};
 
 use super::tcp::Addresses;
+use super::whereabouts::Whereabouts;
 use super::{Interceptor, Queue, Topic, Transport};
 use crate::committee::{MAX_PEERS, peer_key};
 use crate::consensus::VoteCache;
@@ -23,6 +25,8 @@ use crate::{Config, Host, Watch};
 const SILENCE: Duration = Duration::from_secs(2);
 /// Short, because a validator that is banned by mistake counts as a faulty one meanwhile.
 const BAN_FOR: Duration = Duration::from_secs(10);
+/// For each address of a silent peer. It is longer than a dial, or than a dead connection lasts.
+const TRY_ADDRESS_FOR: Duration = Duration::from_secs(6);
 /// Of old blocks, to one peer: 400 a second of the fullest that a validator makes.
 const BACKFILL_BYTES_PER_S: u32 = 16 << 20;
 
@@ -35,6 +39,10 @@ pub(crate) struct Mux {
     /// Commonware serves blocks on the task that votes also wait for, and has no limit of its own.
     backfilled: Limit<ValidatorId>,
     pub addresses: Watch<Addresses>,
+    /// Where this validator listens, if it has a socket.
+    pub listen: OnceLock<SocketAddr>,
+    /// Where each peer last called from.
+    pub callers: Arc<Mutex<BTreeMap<ValidatorId, IpAddr>>>,
     pub vote_cache: Mutex<VoteCache>,
 }
 
@@ -57,6 +65,14 @@ struct Peer {
     key: PublicKey,
     heard: Option<Duration>,
     banned_until: Duration,
+    /// Its address in the ledger, or else in the network file.
+    recorded: Option<String>,
+    /// Where it is dialled, and since when.
+    dialled: (Option<String>, Duration),
+    /// How many times that has changed for its silence.
+    tries: usize,
+    /// What it last said of its own address and of others'.
+    told: Vec<Whereabouts>,
 }
 
 impl Mux {
@@ -69,6 +85,8 @@ impl Mux {
             state: Mutex::new(State { configured: config.endpoints.clone(), ..State::default() }),
             backfilled: Limit::new(BACKFILL_BYTES_PER_S, u32::MAX),
             addresses: Watch::default(),
+            listen: OnceLock::new(),
+            callers: Arc::default(),
             vote_cache: Mutex::default(),
         }
     }
@@ -83,6 +101,49 @@ impl Mux {
         if state.located != endpoints {
             state.located = endpoints;
             self.admit(&mut state);
+        }
+    }
+
+    /// Where this validator and its peers say that they listen.
+    pub fn whereabouts(&self) -> Option<Vec<Whereabouts>> {
+        let listen = self.listen.get()?;
+        let own =
+            Whereabouts { id: self.me, bound: listen.ip(), port: listen.port(), called_from: None };
+        let state = self.state.lock();
+        let callers = self.callers.lock();
+        let others = state.peers.iter().filter_map(|(id, peer)| {
+            let said = peer.told.iter().find(|said| said.id == *id)?;
+            Some(Whereabouts { called_from: callers.get(id).copied(), ..*said })
+        });
+        Some(others.chain([own]).collect())
+    }
+
+    pub fn hear_whereabouts(&self, from: ValidatorId, told: &[Whereabouts]) {
+        if let Some(peer) = self.state.lock().peers.get_mut(&from) {
+            peer.told = told.iter().take(MAX_PEERS + 1).copied().collect();
+        }
+    }
+
+    /// Dials each peer that has long been silent at the next of the addresses that it may have.
+    pub fn seek(&self) {
+        let now = self.host.uptime();
+        let mut state = self.state.lock();
+        let is_due = |peer: &Peer| {
+            now >= peer.dialled.1.max(peer.heard.unwrap_or_default()) + TRY_ADDRESS_FOR
+        };
+        let due = Vec::from_iter(state.peers.iter().filter(|it| is_due(it.1)).map(|it| *it.0));
+        for id in due {
+            let mut addresses = BTreeSet::from_iter(state.recorded(id));
+            for teller in state.peers.values() {
+                let said = teller.told.iter().find(|said| said.id == id);
+                addresses.extend(said.into_iter().flat_map(Whereabouts::addresses));
+            }
+            let peer = state.peers.get_mut(&id).expect("it was just listed");
+            peer.tries += 1;
+            let next = addresses.iter().nth(peer.tries % addresses.len().max(1)).cloned();
+            if std::mem::replace(&mut peer.dialled, (next.clone(), now)).0 != next {
+                self.addresses.update(|addresses| addresses.insert(id, next));
+            }
         }
     }
 
@@ -208,10 +269,22 @@ impl Mux {
                 && !peers.contains_key(&id)
                 && let Some(key) = peer_key(id)
             {
-                let new = Peer { key, heard: None, banned_until: Duration::ZERO };
-                peers.insert(id, state.peers.remove(&id).unwrap_or(new));
-                let endpoint = endpoints().find(|known| known.id == id);
-                addresses.insert(id, endpoint.map(|known| known.peers.clone()));
+                let mut peer = state.peers.remove(&id).unwrap_or(Peer {
+                    key,
+                    heard: None,
+                    banned_until: Duration::ZERO,
+                    recorded: None,
+                    dialled: (None, self.host.uptime()),
+                    tries: 0,
+                    told: Vec::new(),
+                });
+                let recorded = state.recorded(id).next();
+                if peer.recorded != recorded {
+                    peer.dialled = (recorded.clone(), self.host.uptime());
+                    peer.recorded = recorded;
+                }
+                addresses.insert(id, peer.dialled.0.clone());
+                peers.insert(id, peer);
             }
         }
         state.peers = peers;
@@ -219,11 +292,18 @@ impl Mux {
         let update = state.peer_set(self.me);
         state.subscribers.retain(|subscriber| subscriber.send(update.clone()).is_ok());
         self.vote_cache.lock().retain(|peer| addresses.contains_key(&peer));
+        self.callers.lock().retain(|peer, _| addresses.contains_key(peer));
         self.addresses.set(addresses);
     }
 }
 
 impl State {
+    /// A validator's address in the ledger, and then in the network file.
+    fn recorded(&self, id: ValidatorId) -> impl Iterator<Item = String> {
+        let endpoints = self.located.iter().chain(&self.configured);
+        endpoints.filter(move |known| known.id == id).map(|known| known.peers.clone())
+    }
+
     fn term_queue(&mut self, term: u64, topic: Topic) -> Arc<Queue> {
         let new = || Arc::new(Queue::new(topic.budget_bytes()));
         self.by_term.entry((term, topic)).or_insert_with(new).clone()

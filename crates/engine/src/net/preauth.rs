@@ -13,7 +13,7 @@
 //! turn of another's, an eavesdropper none of a peer's, and a clock that was set back costs a second.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,6 +55,8 @@ pub(crate) struct PreAuth {
     namespace: [u8; 32],
     host: Arc<dyn Host>,
     peers: Mutex<BTreeMap<ValidatorId, Peer>>,
+    /// Where each peer's password last came from.
+    pub callers: Arc<Mutex<BTreeMap<ValidatorId, IpAddr>>>,
 }
 
 /// A listener that gives only callers who knew a password.
@@ -85,7 +87,7 @@ type Call<L> = (SocketAddr, <L as Listener>::Sink, <L as Listener>::Stream);
 
 impl PreAuth {
     pub fn new(identity: SecretKey, namespace: [u8; 32], host: Arc<dyn Host>) -> Self {
-        Self { identity, namespace, host, peers: Mutex::default() }
+        Self { identity, namespace, host, peers: Mutex::default(), callers: Arc::default() }
     }
 
     /// Opens to these, and to nobody else.
@@ -132,6 +134,7 @@ impl PreAuth {
                 let frame = recv_frame(&mut stream, Password::BYTES).await.ok()?.coalesce();
                 let password = Password::decode(frame.as_ref())?;
                 preauth.admits(&password, preauth.host.uptime()).then_some(())?;
+                preauth.callers.lock().insert(password.caller, from.ip().to_canonical());
                 inside.send((from, sink, stream)).await.ok()
             })));
         }
