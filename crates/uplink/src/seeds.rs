@@ -37,6 +37,8 @@ async fn fetch(
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     let request = hyper::Request::get("/v1/endpoints")
         .header(hyper::header::HOST, seed)
+        // The answer is only a hint, and a validator that ends a halt may need it.
+        .header(hyper::header::CACHE_CONTROL, "max-stale")
         .header(hyper::header::CONNECTION, "close")
         .body(Empty::<Bytes>::new())?;
     let answer = async move {

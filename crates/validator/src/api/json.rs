@@ -4,7 +4,7 @@
 //! quorum says 503 instead.
 
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
@@ -47,7 +47,11 @@ pub fn routes() -> Router<ApiState> {
 async fn endpoints(
     api: State<ApiState>,
     Extension(from): Extension<IpPrefix>,
+    headers: HeaderMap,
 ) -> Result<Json<Value>, Failure> {
+    if headers.get(header::CACHE_CONTROL).is_none_or(|allowed| allowed != "max-stale") {
+        api.validator.freshen().await?;
+    }
     match api.validator.answer(rpc::Request::Network, from).await? {
         rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
         _ => Err(RpcError::NotFound.into()),
