@@ -183,8 +183,7 @@ pub(crate) fn newest_sound(
         if let Some(position) = newest.load(network, disk) {
             return Ok((kept, Some(position)));
         }
-        tracing::warn!(height = newest.height(), "a snapshot is damaged, and is deleted");
-        snapshot::delete(disk, newest.height());
+        tracing::warn!(height = newest.height(), "a snapshot is damaged, and is passed over");
         kept.pop();
     }
     Ok((kept, None))

@@ -168,7 +168,7 @@ impl Config {
 pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     let (network, _) = tollgate_config::load_network(&config.network)?;
     let _lock = FolderLock::take(&config.data)?;
-    let folder = Folder::of(&network, &config.data);
+    let folder = Folder::open(&network, &config.data)?;
     let engine_folder = folder.path(ENGINE);
     let disk: Arc<dyn Disk> = Arc::new(folder);
     let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
@@ -196,7 +196,11 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let tls = tollgate_uplink::tls::acceptor(network.id(), &identity);
     let host = TokioHost::current();
     let workers = config.workers.or(std::thread::available_parallelism().ok());
-    let disk = Folder::of(&network, &config.data);
+    let disk = Folder::open(&network, &config.data)?;
+    if !founding.founded(&network) {
+        return Err(tollgate_engine::StartError::WrongFounding.into());
+    }
+    disk.claim(&network);
     let engine_folder = disk.path(ENGINE);
     let setup = Setup {
         network: network.clone(),

@@ -117,7 +117,7 @@ impl Founding {
         Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public })
     }
 
-    pub(crate) fn founded(&self, network: &Network) -> bool {
+    pub fn founded(&self, network: &Network) -> bool {
         let genesis = network.genesis();
         (self.key(), self.mint()) == (genesis.key, genesis.mint.clone())
             && self.keys.holders().is(&genesis.validators)

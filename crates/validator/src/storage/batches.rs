@@ -11,10 +11,9 @@ use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
 use tollgate_protocol::Digest;
 
-use crate::storage::disk::Disk;
+use crate::storage::disk::{BATCHES_DIR as DIR, Disk};
 use crate::wire::batch::Batch;
 
-const DIR: &str = "batches";
 const SEGMENT_BYTES: u64 = 32 << 20;
 const PREFIX_BYTES: usize = 4 + 32;
 

@@ -10,7 +10,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::process::halt;
 use tollgate_protocol::Network;
 
@@ -18,6 +18,10 @@ use crate::wire::message::CHUNK_BYTES;
 
 pub const EPOCHS_DIR: &str = "epochs";
 pub const NOTES_DIR: &str = "notes";
+pub const SNAPSHOTS_DIR: &str = "snapshots";
+pub const BATCHES_DIR: &str = "batches";
+/// Has one empty file, named for the genesis that the log belongs to.
+const GENESIS_DIR: &str = "genesis";
 /// Small syncs along the way keep one huge one from stalling the log's own.
 pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 
@@ -68,6 +72,33 @@ impl Folder {
             folder.log.push(format!("restart-{:.12}", network.genesis_hash()));
         }
         folder
+    }
+
+    /// The same, if it belongs to this genesis or to none yet, and every file in it can be opened. From here
+    /// on, a file that fails a check is taken for damaged, so an operator's mistake must be caught now.
+    pub(crate) fn open(network: &Network, path: &Path) -> Result<Self, FileError> {
+        let folder = Self::of(network, path);
+        for dir in [GENESIS_DIR, SNAPSHOTS_DIR, BATCHES_DIR, EPOCHS_DIR, NOTES_DIR] {
+            let dir = folder.path(dir);
+            if dir.try_exists().map_err(FileError::at(&dir))? {
+                for entry in fs::read_dir(&dir).map_err(FileError::at(&dir))? {
+                    let file = entry.map_err(FileError::at(&dir))?.path();
+                    File::open(&file).map_err(FileError::at(&file))?;
+                }
+            }
+        }
+        let genesis = network.genesis_hash().to_string();
+        if let Some(other) = folder.list(GENESIS_DIR).iter().find(|other| **other != genesis) {
+            return Err(FileError::at(path)(Problem::Invalid(format!(
+                "this folder was written under the genesis {other}, and the network file's is {genesis}"
+            ))));
+        }
+        Ok(folder)
+    }
+
+    /// Binds the folder to this genesis.
+    pub(crate) fn claim(&self, network: &Network) {
+        self.append(&format!("{GENESIS_DIR}/{}", network.genesis_hash()), &[]);
     }
 
     /// Where a directory or a file is.

@@ -5,6 +5,7 @@
 //! chunk under the validators' certificate, and is written last. So a chunk is checked before it is
 //! decoded, wherever it came from, and a state without a manifest is an unfinished one.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
@@ -14,10 +15,9 @@ use tollgate_ledger::Ledger;
 use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, Version, codec};
 
 use crate::storage::catalogue::Catalogue;
-use crate::storage::disk::{Disk, SYNC_BYTES};
+use crate::storage::disk::{Disk, SNAPSHOTS_DIR as DIR, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
 
-const DIR: &str = "snapshots";
 const VERSION: u8 = 6;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
@@ -94,22 +94,33 @@ impl Manifest {
     }
 }
 
-/// The finished snapshots on a disk, oldest first. Unfinished ones are deleted.
+/// The finished snapshots on a disk, oldest first. Unfinished ones are deleted. One that fails its check
+/// stays until newer ones replace it, since the fault may pass, and it may be the only copy.
 pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
-    let height = |name: &String| name.split('.').next()?.parse::<u64>().ok();
-    let mut heights: Vec<_> = disk.list(DIR).iter().filter_map(height).collect();
-    heights.sort_unstable();
-    heights.dedup();
+    let names = disk.list(DIR);
     let finished = |height| {
+        if !names.iter().any(|name| format!("{DIR}/{name}") == manifest_name(height)) {
+            delete(disk, height);
+            return None;
+        }
         let bytes = disk.read(&manifest_name(height), 0, usize::MAX).unwrap_or_default();
         let manifest =
             Manifest::check(network, &bytes).filter(|manifest| manifest.height() == height);
         if manifest.is_none() {
-            delete(disk, height);
+            tracing::warn!(height, "a snapshot's manifest is damaged, and is passed over");
         }
         manifest
     };
-    heights.into_iter().filter_map(finished).collect()
+    heights(&names).into_iter().filter_map(finished).collect()
+}
+
+/// Deletes every snapshot before this height, sound or not.
+pub fn delete_before(disk: &dyn Disk, oldest: u64) {
+    heights(&disk.list(DIR)).range(..oldest).for_each(|&height| delete(disk, height));
+}
+
+fn heights(names: &[String]) -> BTreeSet<u64> {
+    names.iter().filter_map(|name| name.split('.').next()?.parse().ok()).collect()
 }
 
 /// Writes a state, and returns the hashes of its chunks.

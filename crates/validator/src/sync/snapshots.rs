@@ -282,7 +282,7 @@ impl Snapshots {
             needs.retain(|_, (_, said_at)| now < *said_at + NEEDED_FOR);
             needs.values().map(|(height, _)| *height).min().unwrap_or(u64::MAX)
         };
-        let (dropped, oldest, count) = {
+        let (oldest, count) = {
             let mut kept = self.kept.lock();
             kept.push(manifest);
             kept.sort_by_key(Manifest::height);
@@ -290,15 +290,11 @@ impl Snapshots {
             let unneeded = kept.iter().skip(1).filter(|next| next.height() <= needed).count();
             let extra = unneeded
                 .clamp(kept.len().saturating_sub(MAX_KEPT), kept.len().saturating_sub(KEPT));
-            let dropped: Vec<_> = kept.drain(..extra).map(|manifest| manifest.height()).collect();
-            (dropped, (kept.len() >= KEPT).then(|| kept[0].height()), kept.len().max(KEPT))
+            kept.drain(..extra);
+            ((kept.len() >= KEPT).then(|| kept[0].height()), kept.len().max(KEPT))
         };
         let disk = self.context.disk.clone();
-        let delete = move || {
-            for height in dropped {
-                snapshot::delete(&*disk, height);
-            }
-        };
+        let delete = move || snapshot::delete_before(&*disk, oldest.unwrap_or_default());
         self.context.host.compute(delete).await;
         self.nullifiers.prune(flushed, count).await;
         oldest

@@ -131,6 +131,10 @@ impl Rig {
         self.running[validator] = Some(handle);
     }
 
+    pub fn config(&self, validator: usize) -> Config {
+        self.configs[validator].clone()
+    }
+
     pub async fn stop(&mut self, validator: usize) {
         self.running[validator].take().unwrap().stop().await;
     }
