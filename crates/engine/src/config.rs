@@ -22,6 +22,8 @@ pub struct Config {
     pub endpoints: Vec<Endpoint>,
     /// The engine state in the application's snapshot, or `None` to deliver from the first block.
     pub resume: Option<EngineState>,
+    /// Whether the log may have begun before. If so, it never votes to begin it, and waits for the first block.
+    pub awaits_log: bool,
     /// Its pace.
     pub timing: Timing,
     /// Its clock and threads.

@@ -118,6 +118,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         ensure!(!file.exists(), "{} exists, and would be replaced", file.display());
     }
     files::create_folder(&out)?;
+    // Before the ceremony, since a founder that misses its end only copies the files.
+    files::write(&first_start_note(&key), &[])?;
 
     let ceremony =
         Ceremony::new(identity, &draft.validators, Digest::of("tollgate/plan/1", &draft))?;
@@ -180,6 +182,11 @@ fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
         note.display()
     );
     Ok(())
+}
+
+/// An empty file beside a founder's key, which says that its log has not begun. It lasts until the first block.
+pub fn first_start_note(key: &Path) -> PathBuf {
+    key.with_added_extension("first-start")
 }
 
 fn export_note(key: &Path) -> PathBuf {

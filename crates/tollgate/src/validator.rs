@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
@@ -11,7 +12,10 @@ use tollgate_platform::files::FileError;
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::{Uplink, find_validators};
-use tollgate_validator::{Config, Hooks};
+use tollgate_validator::{Config, Hooks, Validator};
+
+/// Long enough to have fetched a small snapshot.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(15);
 
 /// Keep the settlement log, together with the network's other validators.
 #[derive(clap::Args)]
@@ -92,6 +96,8 @@ async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
+    let note = crate::found::first_start_note(&config.key);
+    let config = Config { awaits_log: !note.exists(), ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
@@ -101,8 +107,26 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tokio::select! {
         why = handle.stopped() => return Err(why.into()),
+        Err(error) = await_first_block(handle.validator(), &note) => return Err(error.into()),
         () = signal => {}
     }
     handle.stop().await;
     Ok(())
+}
+
+/// Deletes a founder's note once the log has begun. A validator that has neither says what it waits for.
+async fn await_first_block(validator: &Validator, note: &Path) -> Result<(), FileError> {
+    let started = Instant::now();
+    let mut must_explain = !note.exists();
+    while validator.status().height == 0 {
+        if must_explain && started.elapsed() >= EXPLAIN_AFTER {
+            must_explain = false;
+            tracing::warn!(
+                "no peer has sent the log yet; give this validator a current network file, or, only if the network has never run, create the empty file {} and start it again",
+                note.display()
+            );
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    if note.exists() { fs::remove_file(note).map_err(FileError::at(note)) } else { Ok(()) }
 }

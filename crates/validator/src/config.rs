@@ -62,6 +62,9 @@ pub struct Config {
     /// The pace of the log.
     #[serde(default)]
     pub timing: Timing,
+    /// As in [`tollgate_engine::Config`]. The program sets it, except at a founder's first start.
+    #[serde(skip)]
+    pub awaits_log: bool,
 }
 
 /// Places where a program that embeds a validator can watch or shape what it does.
@@ -134,6 +137,7 @@ impl Config {
             history: History::default(),
             signal_at_most: None,
             timing: Timing::default(),
+            awaits_log: false,
         }
     }
 
@@ -226,6 +230,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             identity,
             endpoints,
             resume,
+            awaits_log: config.awaits_log,
             timing,
             host: host.clone(),
             interceptor,

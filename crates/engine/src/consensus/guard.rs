@@ -14,6 +14,9 @@
 //!    But if the log stays still although *every* member answers, its vote is needed after all.
 //!    It then goes on from the peers' copies, and signs nothing against them.
 //!
+//! Neither of the last two begins a log, except at a founder's first start. Empty disks all agree with each
+//! other, and the founders may be a small part of the committee by now.
+//!
 //! In the last two, a lost vote may have reached only validators who are away. The disk then looks
 //! exactly like a good one, so the validator votes within [`VotingLimits`].
 
@@ -77,6 +80,7 @@ pub(super) async fn clear<E: Runtime>(
         let voted = forgotten.iter().map(Roundable::round).chain([past.settled]);
         let last_term = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
         if at.committee().contains(shared.me)
+            && !(shared.awaits_log && at.height() == 0)
             && let Some(lasted) = still.lasted(run, &at, last_term, answers.len())
         {
             let everyone = answers.len() + 1 == at.committee().members().len();

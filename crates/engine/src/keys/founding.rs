@@ -117,6 +117,7 @@ impl Founding {
         Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public })
     }
 
+    /// Whether this is the ceremony that made a network's keys.
     pub fn founded(&self, network: &Network) -> bool {
         let genesis = network.genesis();
         (self.key(), self.mint()) == (genesis.key, genesis.mint.clone())

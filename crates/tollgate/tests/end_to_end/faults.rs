@@ -99,6 +99,27 @@ fn what_was_saved_survives_all_validators_dying_at_once_and_one_losing_its_disk(
 }
 
 #[test]
+fn founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log() {
+    let mut net = Devnet::start(ONE_RELAY);
+    let validators = net.all("validator");
+    Origin::start().download(&net.client(), Proxy::Socks, 2_000_000);
+    net.settle(1);
+    let saved = all_saved(&net, &validators[0]);
+    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    for validator in &validators[1..] {
+        fs::remove_dir_all(&validator.data).unwrap();
+        net.restart(validator);
+    }
+    // They would confirm each other after 3 s.
+    std::thread::sleep(Duration::from_secs(10));
+    for validator in &validators[1..] {
+        assert_eq!(validator.read("/v1/status")["height"], 0, "a second log has begun");
+    }
+    net.restart(&validators[0]);
+    validators.iter().for_each(|validator| assert_remembers(validator, &saved));
+}
+
+#[test]
 fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_back_right() {
     // Runs it on a copy of its data with so many bytes to spare, and keeps what it leaves. Its exit
     // code comes back plus 100, since `unshare` also exits with 1 when it is refused.
