@@ -10,5 +10,5 @@
 - **Tests.** `a_lying_leader_leaves_nothing_on_honest_disks_for_ever` now passes. Its liar was changed to answer a request that names several batches; its assertion is as it was.
   New: `a_liar_whose_batches_are_never_ordered_gets_only_so_many_written`, `a_peer_whose_batches_are_executed_is_never_refused`.
 - **Cost.** None.
-- **Tries at breaking it.** Read only. No way was found to use up an honest leader's allowance faster than it refills. A validator that is catching up still writes 8 MiB a second from each origin, uncharged, until it has caught up.
+- **Tries at breaking it.** Read only. No way was found to use up an honest leader's allowance faster than it refills. A validator that was catching up still wrote 8 MiB a second from each origin, uncharged ([N61](bug-n61-writes-while-behind.md)).
   `Supplier` still sends all 64 batches, four to each of 16 requests, so its test is as strict.
