@@ -262,6 +262,15 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
 | [N73](bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
 | [N76](bug-n76-retired-secret-returns.md) | A relay that is restored from its key answers to a secret that it had retired | Fixed |
+| [N60](bug-n60-unbounded-reads.md) | One validator can keep another's disk, link and processor busy | Fixed |
+| [N61](bug-n61-writes-while-behind.md) | A liar fills the disk of a validator that cannot catch up | Fixed |
+| [N62](bug-n62-export-cut-off.md) | A survivor whose export was cut off takes another's handover on trust | Fixed |
+| [N63](bug-n63-handover-with-a-false-body.md) | A ceremony is held for a handover from which no validator can start | Fixed |
+| [N77](bug-n77-blocks-after-a-bad-one.md) | One flipped bit erases every later block, and a restart then loses confirmed transfers | Fixed |
+| [N78](bug-n78-two-validators-move.md) | Two validators that come back at new addresses never end a halt | Fixed |
+| [N79](bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
+| [N80](bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
+| [N81](bug-n81-founders-begin-a-second-log.md) | Founders who come back with empty disks begin a second log | **Partly fixed** |
 
 ## Old words
 
