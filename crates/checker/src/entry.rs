@@ -84,6 +84,10 @@ pub enum Entry {
     NoUser(ChannelId),
     /// A validator said that this epoch was settled, and was then asked for every epoch's tables.
     Swept { by: ValidatorId, settled: Epoch },
+    /// This prober pays for a probe with this channel, and should disclose it.
+    Probing { channel: ChannelId, prober: ProberId },
+    /// The log acknowledged a prober's reports and disclosures in `epoch`. Each channel has the total that it gave.
+    ReportsSaved { prober: ProberId, epoch: Epoch, channels: Vec<(ChannelId, ByteCount)> },
 }
 
 /// Whose word a read is.

@@ -118,6 +118,11 @@ fn outcomes(
                 .chain(too_late)
                 .collect()
         }
+        (Transaction::Reports(reports), &TxResult::Saved { epoch, .. }) => {
+            let receipts = reports.unverified().channels.iter().map(|probe| probe.receipt);
+            let channels = receipts.map(|receipt| (receipt.channel, receipt.total)).collect();
+            vec![Entry::ReportsSaved { prober: reports.signer(), epoch, channels }]
+        }
         (Transaction::Spend(spend), _) => {
             let on = Digest::of("tollgate/record/spend/1", &(&spend.notes, spend.purpose));
             let mut entries: Vec<_> =

@@ -40,6 +40,8 @@ pub(crate) struct History {
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
     pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
     pub epochs: BTreeMap<Epoch, EpochHistory>,
+    /// The epochs in which the log took something from each prober.
+    pub reporting: HashMap<ProberId, BTreeSet<Epoch>>,
     pub swept: BTreeSet<(Epoch, ValidatorId)>,
     pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
     pub malformed: BTreeSet<(ValidatorId, String, String)>,
@@ -61,10 +63,27 @@ pub(crate) struct ChannelHistory {
     pub seen_closed: Vec<(Timestamp, Epoch)>,
     /// Whether its key said that it was a probe.
     pub named: bool,
+    /// Set only for a probe's channel, and boxed because most are not.
+    pub probe: Option<Box<ProbeHistory>>,
     /// Whether it is known to pay for a probe or an attack.
     pub has_no_user: bool,
     pub acks: Vec<Ack>,
     pub reads: Vec<Read>,
+}
+
+#[derive(Default)]
+pub(crate) struct ProbeHistory {
+    /// Who should disclose it.
+    pub prober: Option<ProberId>,
+    /// The earliest that the log acknowledged.
+    pub disclosure: Option<Disclosure>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Disclosure {
+    pub prober: ProberId,
+    pub epoch: Epoch,
+    pub total: ByteCount,
 }
 
 pub(crate) struct Ack {
@@ -161,6 +180,18 @@ impl History {
             }
             Entry::Drawn(draw) => distinct(&mut self.epoch(draw.roster.epoch).draws, *draw),
             Entry::ProbeDisclosed(channel) => self.channel(channel).named = true,
+            Entry::Probing { channel, prober } => {
+                self.channel(channel).probe.get_or_insert_default().prober = Some(prober);
+            }
+            Entry::ReportsSaved { prober, epoch, channels } => {
+                self.reporting.entry(prober).or_default().insert(epoch);
+                for (channel, total) in channels {
+                    let probe = self.channel(channel).probe.get_or_insert_default();
+                    if probe.disclosure.is_none_or(|first| epoch < first.epoch) {
+                        probe.disclosure = Some(Disclosure { prober, epoch, total });
+                    }
+                }
+            }
             Entry::Unbonded { account, role } => _ = self.unbonded.insert((account, role)),
             Entry::Credited(account) => _ = self.credited.insert(account),
             Entry::Account { account, state, height } => {

@@ -42,6 +42,8 @@ pub enum Breach {
     Unconserved,
     /// An honest party's stake fell.
     LostStake,
+    /// A relay kept what was saved on a probe's channel.
+    PaidProbe,
     /// The record is too thin to show that the promises held.
     Unproven,
 }
@@ -71,6 +73,7 @@ impl Breach {
             Self::CutOff => "promise 5",
             Self::Unconserved => "conservation",
             Self::LostStake => "honest stake",
+            Self::PaidProbe => "probers' money",
             Self::Unproven => "the record",
         }
     }

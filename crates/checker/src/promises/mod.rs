@@ -8,6 +8,7 @@ mod conservation;
 mod finality;
 mod partition;
 mod payouts;
+mod probes;
 mod receipts;
 mod refunds;
 mod scores;
@@ -33,6 +34,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     refunds::check(history, &closings, &mut violations);
     finality::check(history, network.params(), &mut violations);
     scores::check(history, network, &mut violations);
+    probes::check(history, network, &mut violations);
     caps::check(history, network.params(), &mut violations);
     partition::check(history, &mut violations);
     conservation::check(history, network, &mut violations);

@@ -135,12 +135,14 @@ async fn count_probes(context: &MemberContext) -> ReceiptObserver {
         }
     });
     let recorder = context.recorder.clone();
+    let prober = context.key().id();
     let totals = Mutex::new(HashMap::new());
     Arc::new(move |terms: &ChannelTerms, total: ByteCount| {
         recorder.signed(terms.id, total);
         let before = totals.lock().insert(terms.id, total).unwrap_or(ByteCount::ZERO);
         if before == ByteCount::ZERO {
-            recorder.record(Entry::NoUser(terms.id));
+            let channel = terms.id;
+            recorder.record_all(vec![Entry::NoUser(channel), Entry::Probing { channel, prober }]);
         }
         if let Some(&relay) = relays.get(&terms.relay) {
             let at = true_time().0;
