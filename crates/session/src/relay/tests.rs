@@ -484,3 +484,31 @@ fn a_proved_probe_has_a_second_of_the_link_on_credit_at_once() {
     pair.send_all();
     assert!((5_800_000..=6_250_000).contains(&pair.carried), "{}", pair.carried);
 }
+
+/// Without the ledger there is no new channel, so promise 5 rests on this.
+#[test]
+fn a_channel_that_keeps_paying_outlasts_many_dead_connections() {
+    let mut pair = Pair::new();
+    let terms = terms(pair.attach(1 << 30).id(), 1 << 30);
+    for dead in 0..8 {
+        let goal = pair.signed() + 20_000_000;
+        let is_served = (0..2_000).any(|_| pair.round(dead) > 0 && pair.signed() >= goal);
+        assert!(is_served, "it stalled after {dead} dead connections");
+        pair.send(dead, 500_000);
+        pair.reconnect(terms);
+    }
+}
+
+// An open bug: journal/bug-n45-credit-window-discount.md.
+#[test]
+#[should_panic(expected = "it paid for")]
+fn a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    while pair.signed() < 25_000_000 {
+        pair.round(1);
+    }
+    pair.send_all();
+    let paid = pair.signed() + Params::for_epoch_ms(60_000).open_fee.buys().0;
+    assert!(paid >= pair.carried, "with its fee, it paid for {paid} of {}", pair.carried);
+}

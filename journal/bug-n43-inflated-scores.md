@@ -1,0 +1,19 @@
+# N43: A relay can score more than it offers users
+
+**Open.** A relay can score more than it offers users, by favouring probes, by keeping a fast link on call, or by putting identities in several IP prefixes on one link; it is still paid only what its users sign for.
+
+- **Found by.** The check of the promises, row 55. The documents had admitted it.
+- **How it showed.** In the ledger's tests, a relay that gives users 30 Mbps scores 100, three identities on one link of 100 Mbps score 300, and a link on call scores about twice its mean.
+- **Cause.** A score is a function of probers' reports and of receipts, and each cheat can make both the same as an honest relay's.
+- **Fix.** None. The attempts, and why no rule can succeed:
+  - *Favouring probes.* Three designs disguised probes, and [all lost](covert-audits.md). Take an honest relay of 100 whose users ask for 30, which must score 100. A cheat that holds its users to 30, and serves every newcomer in full, shows the same reports and receipts.
+    A prober cannot be older than its draw, so it is always a newcomer. Scoring by receipts in place of probes fails too, since a relay can sign its own for the 2% fee.
+  - *One link in several prefixes.* Identities that are pulled at different times read exactly as separate links would. Only pulling them together tells, and nothing says which to pull together.
+    Pulling all at once takes probers with as much bandwidth as all the relays. At the target's size they have about a twentieth of that.
+  - *A link on call.* [Scrutiny](score-attacks.md#a-fast-link-on-call-scrutiny) took it from 4.4 times the mean link to 2.2, and two harsher rules only to 2.1 and 2.0.
+    A relay that switches as each probe begins is a case of favouring probes.
+- **Tests.** Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `identities_in_different_prefixes_on_one_link_together_score_only_that_link`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link`.
+  The first two give the scorer the reports that such a cheat earns, which are also an honest relay's.
+- **Cost.** None.
+- **Tries at breaking it.** The argument of the audits' journal was read again by someone who did not make it, and holds for every rule that reads only reports and receipts. It leaves users' own votes, which were [tried](witnesses.md), and which a ring with free clients can buy.
+  No new design was built.
