@@ -4,7 +4,7 @@
 use std::cell::Cell;
 
 use tempfile::TempDir;
-use tollgate_checker::{Breach, Entry, Recorder};
+use tollgate_checker::{Breach, Entry, ReadSource, Recorder};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
@@ -46,6 +46,26 @@ fn an_early_question_answered_low_from_a_later_block_has_lost_a_receipt() {
     run.answers_at += 1;
     run.read(&run.relay, &query, ACKNOWLEDGED_MS + 600);
     assert!(run.lost_a_receipt());
+}
+
+/// Reads are linearizable, so a validator that is behind the others must wait or refuse.
+#[test]
+fn a_validator_that_shows_less_than_was_acknowledged_before_it_was_asked_has_lost_a_receipt() {
+    for (asked_ms, is_lost) in [(ACKNOWLEDGED_MS - 100, false), (ACKNOWLEDGED_MS + 600, true)] {
+        let run = Run::new();
+        run.show(0, 1_000, asked_ms);
+        assert_eq!(run.lost_a_receipt(), is_lost);
+    }
+}
+
+#[test]
+fn so_has_one_that_shows_less_than_another_had_shown() {
+    for (asked_ms, is_lost) in [(1_100, false), (1_800, true)] {
+        let run = Run::new();
+        run.show(0, 2_000, 1_000);
+        run.show(1, 1_000, asked_ms);
+        assert_eq!(run.lost_a_receipt(), is_lost);
+    }
 }
 
 const CHANNEL: ChannelId = ChannelId([1; 32]);
@@ -100,6 +120,19 @@ impl Run {
         let request = send(by, query, at_ms);
         NOW_MS.set(at_ms + 200);
         by.reply(self.authority.network(), Timestamp(at_ms), &request, &reply);
+    }
+
+    /// One validator's JSON shows a total, 200 ms after it was asked.
+    fn show(&self, validator: u8, total: u64, asked_ms: u64) {
+        let read = Entry::Read {
+            channel: CHANNEL,
+            saved: Some(ByteCount(total)),
+            epoch: Epoch(0),
+            asked: Timestamp(asked_ms),
+            by: ReadSource::Validator(ValidatorId([validator; 32])),
+            query_id: None,
+        };
+        self.user.record_at(Timestamp(asked_ms + 200), vec![read]);
     }
 
     fn lost_a_receipt(&self) -> bool {

@@ -11,9 +11,6 @@ use super::{Closings, SKEW_MS, Violations};
 use crate::history::{ChannelHistory, History, Read};
 use crate::{Breach, ReadSource};
 
-/// A quorum certifies without the slowest validator, whose own word may trail it by this much.
-const LAG_MS: u64 = 5_000;
-
 pub(super) fn check(history: &History, closings: &Closings, violations: &mut Violations) {
     for id in &history.reopened {
         violations.add(Breach::Overdraft, format_args!("the terms of channel {id:.12} changed"));
@@ -98,9 +95,8 @@ fn check_read(
             (ReadSource::Log(earlier), ReadSource::Log(later)) => {
                 earlier < later || waited > SKEW_MS
             }
-            (_, ReadSource::Log(_)) => waited > SKEW_MS,
             (earlier, later) if earlier == later => waited > 0,
-            _ => waited > LAG_MS,
+            _ => waited > SKEW_MS,
         }
     };
     let higher = floors.iter().filter(|floor| floor.total > read.saved.unwrap_or_default());
