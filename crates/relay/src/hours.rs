@@ -74,6 +74,15 @@ pub(crate) fn month_of(time: tollgate_protocol::Timestamp) -> Option<(i16, i8)> 
     Some((local.year(), local.month()))
 }
 
+/// When the month of a moment began, in the local time zone.
+pub(crate) fn month_start(
+    time: tollgate_protocol::Timestamp,
+) -> Option<tollgate_protocol::Timestamp> {
+    let (year, month) = month_of(time)?;
+    let start = jiff::civil::date(year, month, 1).to_zoned(now().time_zone().clone()).ok()?;
+    start.timestamp().as_millisecond().try_into().ok().map(tollgate_protocol::Timestamp)
+}
+
 #[cfg(test)]
 mod tests {
     use jiff::civil::time;

@@ -157,6 +157,14 @@ pub fn start_with(
         traffic,
         status.clone(),
     ));
+    if config.monthly_quota_gb.is_some() {
+        tasks.spawn(crate::settle::quota::recount(
+            id,
+            uplink.clone(),
+            earnings.clone(),
+            status.subscribe(),
+        ));
+    }
     tasks.spawn(maintenance::expire_channels(uplink.clone(), sessions.clone()));
     tasks.spawn(maintenance::follow_ledger(
         id,

@@ -5,6 +5,7 @@ pub(crate) mod claims;
 mod clock;
 mod earnings;
 pub(crate) mod payouts;
+pub(crate) mod quota;
 pub(crate) mod store;
 
 pub(crate) use accounts::Accounts;

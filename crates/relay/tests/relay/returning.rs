@@ -286,3 +286,57 @@ async fn a_receipt_whose_payout_overtakes_its_acknowledgement_is_shown_once() {
     let statement = statement();
     assert!(statement.signed_bytes.0 <= moved, "a receipt is shown twice: {statement:?}");
 }
+
+/// A relay with a quota carries 5 MB, and comes back so many epochs later without its count of them.
+async fn recount_the_month(has_backup: bool, epochs_away: u64, is_cut_off: bool) {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let start = || world.relay_with(0, |config| config.monthly_quota_gb = Some(100_000));
+    start().await.stop().await.unwrap();
+    let files = ["receipts", "channels", "accounts"].map(|name| world.config(0).data.join(name));
+    let backup = files.clone().map(|path| std::fs::read(path).unwrap());
+    let relay = start().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let before = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    let spare = world.channel(relay.id(), 15 * MB);
+    until("the receipts", || (relay.overview().statement.signed_bytes.0 == before).then_some(()))
+        .await;
+    relay.stop().await.unwrap();
+    assert_eq!(world.on_ledger(&funding).saved.0, before);
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(epochs_away)));
+    for (path, content) in files.iter().zip(backup) {
+        if has_backup { std::fs::write(path, content) } else { std::fs::remove_file(path) }
+            .unwrap();
+    }
+
+    world.chain.cut(is_cut_off);
+    let config = Config { monthly_quota_gb: Some(100_000), ..world.config(0) };
+    let relay = world.start(0, config, RelayHooks::default()).await;
+    let counted = || relay.overview().month_bytes.0;
+    if is_cut_off {
+        sleep(Duration::from_secs(3)).await;
+        assert!(counted() >= before, "it has a new quota");
+    }
+    until("the month's count", || (counted() >= before).then_some(())).await;
+    let (tunnel, _) = world.attach(&relay, &spare).await.unwrap();
+    let since = world.download(&tunnel, MB).await;
+    until("the month's count", || (counted() >= before + since).then_some(())).await;
+    assert!(counted() < 2 * before, "{before} and {since} were counted as {}", counted());
+}
+
+#[tokio::test]
+async fn an_empty_disk_gives_a_relay_no_new_quota() {
+    recount_the_month(false, 5, false).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_gives_a_relay_no_new_quota() {
+    recount_the_month(true, 2, false).await;
+}
+
+// An open bug: journal/bug-n67-quota-after-a-lost-disk.md.
+#[tokio::test]
+#[should_panic(expected = "it has a new quota")]
+async fn an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger() {
+    recount_the_month(false, 2, true).await;
+}
