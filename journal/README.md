@@ -271,6 +271,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N79](bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
 | [N80](bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
 | [N81](bug-n81-founders-begin-a-second-log.md) | Founders who come back with empty disks begin a second log | **Partly fixed** |
+| [N43](bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
+| [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | **Open** |
+| [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
+| [N67](bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | **Partly fixed** |
+| [N74](bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
 
 ## Old words
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, RelayId, Role, Supply,
-    Timestamp, ValidatorId, Version,
+    Denomination, Digest, Draw, Epoch, Generation, Network, ProberId, PublicKey, RelayId, Role,
+    Supply, Timestamp, ValidatorId, Version,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -192,6 +192,11 @@ impl Ledger {
     /// A channel, unless it never existed or is forgotten.
     pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {
         self.state.channel(id)
+    }
+
+    /// Whether a prober was on the roster of an epoch whose probes can still be disclosed.
+    pub fn may_disclose(&self, prober: ProberId, epoch: Epoch) -> bool {
+        self.state.probes.had_part(prober, epoch)
     }
 
     /// Whether a channel is known, and no prober has disclosed it yet.

@@ -107,6 +107,13 @@ impl Probes {
             .insert(draw.roster().epoch, Round { draw, lotteries: Arc::default(), used, unused });
     }
 
+    /// Whether a prober was on the roster of an epoch that still has its allowances.
+    pub fn had_part(&self, prober: ProberId, epoch: Epoch) -> bool {
+        self.rounds
+            .get(&epoch)
+            .is_some_and(|round| round.draw.roster().prober_place(prober).is_some())
+    }
+
     /// Takes the ticket that adds a prober's routine pulls of an epoch to its allowances. Its disclosures
     /// are refused if the ticket is false, if it had no part in that epoch, or if that is too long ago.
     pub fn admit(

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Checkpoint, Draw, Epoch, Lottery, Rate, RelayId, Report, Reports, RosterRelay, Signed,
@@ -29,7 +29,7 @@ pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
     if let Err(error) = prober.wallet.finish_spends().await {
         tracing::debug!(%error, "a channel is still being opened");
     }
-    prober.spawn(prober.clone().disclose_earlier(epoch));
+    prober.spawn(prober.clone().disclose_earlier(epoch, epoch));
     let mut done = BTreeSet::new();
     if is_first {
         // An allowance covers one probe, and an earlier run may have made it.
@@ -148,9 +148,35 @@ impl ProbeCounts {
 }
 
 impl ProberState {
-    /// Discloses what the wallet has left from the epochs before `now`. What fails waits for the next.
-    async fn disclose_earlier(self: Arc<Self>, now: Epoch) {
-        for (epoch, channels) in self.undisclosed_before(now) {
+    /// Discloses all that the wallet has left, for a prober that has stopped probing and may never be back.
+    pub(crate) async fn disclose_all(self: Arc<Self>) {
+        const TIMEOUT: Duration = Duration::from_secs(10);
+        let is_done = || {
+            let channels = self.wallet.channels();
+            let disclosed = self.disclosed.lock();
+            channels.iter().all(|channel| disclosed.contains(&channel.id))
+        };
+        if is_done() {
+            return;
+        }
+        let disclose = async {
+            if let Ok(tip) = self.uplink.tip().await {
+                self.clone().disclose_earlier(tip.epoch.next(), tip.epoch).await;
+            }
+        };
+        timeout(TIMEOUT, disclose).await.ok();
+        if !is_done() {
+            tracing::warn!(
+                "Some probes could not be disclosed. Run the prober again within {} epochs, or their relays \
+                 keep what they cost.",
+                Reports::LATE_EPOCHS
+            );
+        }
+    }
+
+    /// Discloses what the wallet has left from the epochs before `end`. What fails waits for the next epoch.
+    async fn disclose_earlier(self: Arc<Self>, end: Epoch, now: Epoch) {
+        for (epoch, channels) in self.undisclosed_before(end, now) {
             // A routine pull goes back only with its own epoch's ticket.
             let (epoch, ticket) = match self.uplink.draw(epoch).await {
                 Ok(draw) => {
@@ -170,7 +196,7 @@ impl ProberState {
     }
 
     /// The wallet's channels that are still to be disclosed, closed ones too, by the epoch of their opening.
-    fn undisclosed_before(&self, now: Epoch) -> BTreeMap<Epoch, UndisclosedChannels> {
+    fn undisclosed_before(&self, end: Epoch, now: Epoch) -> BTreeMap<Epoch, UndisclosedChannels> {
         let channels = self.wallet.channels();
         let known: BTreeSet<_> = channels.iter().map(|channel| channel.id).collect();
         let mut disclosed = self.disclosed.lock();
@@ -178,7 +204,7 @@ impl ProberState {
         let mut left = BTreeMap::<_, UndisclosedChannels>::new();
         for channel in channels {
             let opened = self.uplink.network().params().opening(channel.expires);
-            if opened >= now || disclosed.contains(&channel.id) {
+            if opened >= end || disclosed.contains(&channel.id) {
                 continue;
             }
             // A channel to a first hop has paid for a service, unless that hop was itself being probed.
@@ -209,6 +235,10 @@ impl ProberState {
             match uplink.submit(signed.clone()).await.map(|answer| answer.result) {
                 Ok(TxResult::Saved { refused, .. }) => {
                     self.disclosed.lock().extend(disclosures.ids());
+                    // A restart in this epoch tells by the wallet's channels whom it has probed.
+                    if self.stop.is_cancelled() {
+                        return;
+                    }
                     // They are linked to the prober now anyway, so their change needs no blinding.
                     for id in disclosures.ids() {
                         wallet.give_back(id, ChangeTo::Account);

@@ -110,9 +110,10 @@ impl Prober {
         &self.state.wallet
     }
 
-    /// Stops, and saves the wallet. It stays bonded.
+    /// Stops, discloses its probes, and saves the wallet. It stays bonded.
     pub async fn stop(self) -> Result<(), WalletError> {
         self.state.stop.cancel();
+        self.state.clone().disclose_all().await;
         self.state.wallet.stop().await
     }
 }

@@ -17,10 +17,9 @@ pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusa
             if known { Ok(()) } else { Err(Refusal::UnknownChannel) }
         }
         Transaction::Reports(reports) => {
-            // A prober that is leaving still has this epoch's duties.
-            let roster = ledger.draw().map(|draw| draw.roster());
-            let place = roster.and_then(|roster| roster.prober_place(reports.signer()));
-            place.map(drop).ok_or(Refusal::NotDrawn)
+            // A prober that is leaving still has this epoch's duties, and earlier ones' probes to disclose.
+            let had_part = ledger.may_disclose(reports.signer(), reports.unverified().epoch);
+            if had_part { Ok(()) } else { Err(Refusal::NotDrawn) }
         }
         Transaction::Account(order) => {
             let unused = ledger.account(order.signer::<AccountId>()) == AccountState::default();
