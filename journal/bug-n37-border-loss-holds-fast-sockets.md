@@ -1,10 +1,12 @@
 # N37: Sudden loss at a border holds fast sockets to a crawl
 
-**Open.** When 30% loss begins on all of a relay's users' paths at once, it can slow connections of 40 kB/s to a few kB/s for about 7 s, until it has learnt that the loss is not its own.
+**Fixed.**
 
-- **How it showed.** A reviewer saw it in a model of the estimator. It has not been seen on a real link.
-- **Cause.** [S5's](bug-s5-shrinking-link.md) cut of shares. `socket_rate` compares the share with its ceiling after the cut, and `capacity` then follows the held sockets down.
-- **Fix.** Not tried yet. Comparing the share before the cut may do, but S5's cases must then be run again. The cut stays, since the stalls that it ends were longer.
-- **Tests.** Expected to fail: `sudden_loss_at_a_border_does_not_hold_fast_sockets_to_a_crawl`.
-- **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Found by** a reviewer.
+- **How it showed.** In a model of the estimator: 30% loss on all users' paths held connections of 40 kB/s to a few kB/s for about 7 s. It has not been seen on a real link.
+- **Cause.** [S5's](bug-s5-shrinking-link.md) cut of shares. Held sockets delivered less, `capacity` followed them down, and so did their shares. `socket_rate` also compared a share with its ceiling only after the cut.
+- **Fix.** It compares before the cut. That alone only puts the fall off, so the estimator also remembers what was delivered when the hold was not the limit. Neither the shares nor `capacity` are cut to under 0.4 of that.
+  A link that has really shrunk delivers far less than the shares allow, and so lowers that figure at once.
+- **Tests.** `sudden_loss_at_a_border_does_not_hold_fast_sockets_to_a_crawl`, and `loss_at_a_border_leaves_sockets_of_any_speed_a_fifth_of_it`.
+- **Cost.** Sockets are held a period or two later when a link shrinks. Loss at a border can still slow them for about 7 s, to no less than a fifth in that model.
+- **Tries at breaking it.** None yet by another.
