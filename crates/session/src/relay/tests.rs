@@ -306,6 +306,51 @@ fn a_window_is_worn_out_by_streams_that_were_cancelled_and_not_by_those_that_are
 }
 
 #[test]
+fn bytes_that_a_broken_connection_lost_leave_the_whole_deposit_to_spend() {
+    const DEPOSIT: u64 = 3 << 20;
+    let mut pair = Pair::new();
+    let channel = pair.attach(DEPOSIT).id();
+    pair.send(1, 800_000);
+    pair.reconnect(terms(channel, DEPOSIT));
+    for _ in 0..200 {
+        pair.round(3);
+        pair.relay.handle_timeout(pair.id, Conditions::default(), pair.now);
+        assert!(pair.carried <= pair.signed() + FIRST_WINDOW);
+    }
+    assert_eq!((pair.signed(), pair.carried), (DEPOSIT, DEPOSIT + 800_000));
+}
+
+#[test]
+fn a_channel_that_is_spent_does_not_shut_the_next_with_what_cancelled_streams_left() {
+    let mut pair = Pair::new();
+    pair.attach(100_000);
+    pair.attach(1 << 30);
+    let paid = pair.send(100, 100_000);
+    pair.send_all();
+    (0..100).for_each(|stream| pair.relay.handle_stream_end(pair.id, stream));
+    pair.take(100, paid);
+    for _ in 0..100 {
+        pair.round(101);
+        pair.relay.handle_timeout(pair.id, Conditions::default(), pair.now);
+        assert!(pair.carried <= pair.signed() + 2 * FIRST_WINDOW + pair.signed() / 4);
+    }
+    assert!(pair.signed() > FIRST_WINDOW, "only {} bytes were served", pair.signed());
+}
+
+#[test]
+fn a_client_that_never_pays_gets_one_window_however_long_it_waits() {
+    let mut pair = Pair::new();
+    pair.attach(FIRST_WINDOW / 2);
+    for stream in 0..200 {
+        pair.send(stream, u64::MAX);
+        pair.relay.handle_stream_end(pair.id, stream);
+        pair.wait(300);
+        pair.relay.handle_timeout(pair.id, Conditions::default(), pair.now);
+    }
+    assert!(pair.carried <= FIRST_WINDOW, "{}", pair.carried);
+}
+
+#[test]
 fn a_small_transfer_is_signed_for_as_soon_as_it_pauses() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);
