@@ -158,7 +158,9 @@ impl Paths {
     /// Puts a connection on a path that it has not tried.
     pub fn assign(self: &Arc<Self>, to: &Destination, tried: &[SessionId]) -> Option<Slot> {
         let state = &mut *self.state.lock();
-        let assignment = state.pool.assign(to, tried, Instant::now())?;
+        let now = Instant::now();
+        state.update_statuses(now);
+        let assignment = state.pool.assign(to, tried, now)?;
         let exit = &state.hops[&assignment.path];
         state.connections += 1;
         Some(Slot {

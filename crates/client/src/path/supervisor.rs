@@ -72,14 +72,9 @@ impl Supervisor {
         while let Some(action) = state.pool.poll_action() {
             departures.extend(self.perform(action, &mut state.hops));
         }
-        let State { pool, hops, .. } = &mut *state;
-        pool.set_funds(self.funds());
-        for (&id, hop) in &*hops {
-            if let Some(status) = hop.status() {
-                pool.handle_status(id, summary(&status, hop.received.load(Relaxed)), now);
-            }
-        }
-        pool.handle_timeout(now);
+        state.pool.set_funds(self.funds());
+        state.update_statuses(now);
+        state.pool.handle_timeout(now);
         while let Some(action) = state.pool.poll_action() {
             departures.extend(self.perform(action, &mut state.hops));
         }
@@ -436,12 +431,23 @@ impl SessionTask {
     }
 }
 
+impl State {
+    /// Tells the pool how each session stands. A fall in what remains of its channels wakes nobody.
+    pub(super) fn update_statuses(&mut self, now: Instant) {
+        for (&id, hop) in &self.hops {
+            if let Some(status) = hop.status() {
+                self.pool.handle_status(id, summary(&status, hop.received.load(Relaxed)), now);
+            }
+        }
+    }
+}
+
 fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
     SessionStatus {
         responsiveness: status.responsiveness,
         remaining: status.remaining,
         received: ByteCount(received),
-        has_backlog: status.backlog.0 > 0,
+        backlog: status.backlog,
         is_credit_blocked: status.credit_blocked,
         is_broken: status.broken,
         is_draining: status.draining,

@@ -5,14 +5,17 @@
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
 //! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
 //! (`demand.rs`).
+//!
+//! A connection cannot change its exit. So a path that is running out of money, and cannot be sure of
+//! more, takes none while another has several times as much.
 
 use std::collections::BTreeSet;
 
 use rand::seq::IndexedRandom;
-use tollgate_protocol::RelayId;
+use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_runtime::Instant;
 
-use super::{Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
+use super::{Opening, Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
 
 /// Where a connection is going.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,6 +106,10 @@ impl Pool {
     const CROWDED_OUT: f64 = 0.7;
     /// Expectations that are within this factor differ by chance.
     const AS_GOOD: f64 = 0.9;
+    /// A path that is running out gives way to one with this many times its money.
+    const RICHER: u64 = 4;
+    /// One that has less than so many opening fees' worth may not last until an opening is known to have failed.
+    const LAST_FEES: u64 = 8;
 
     /// Whether a path could take a connection now: to this destination, or to most.
     pub fn has_path(&self, to: Option<&Destination>, besides: &[SessionId]) -> bool {
@@ -131,11 +138,17 @@ impl Pool {
         let pin = self.pins.get(&to.site).copied();
         let home = self.home(&to.site);
         let is_home_eligible = home.is_some_and(|home| paths.contains(&home));
+        let reliable = paths.iter().filter(|&&path| self.is_reliable(path));
+        let most = reliable.map(|&path| self.remaining(path)).max().unwrap_or_default();
+        paths.retain(|&path| {
+            !self.is_running_out(path) || self.remaining(path).0 >= most.0 / Self::RICHER
+        });
+        let may_stay = home.is_some_and(|home| paths.contains(&home));
         self.rank(&mut paths, |_| 0);
         paths.truncate(self.settings.paths);
         self.rank(&mut paths, |path| self.rivals(path, &to.site, now));
         let best = self.draw_among_best(&paths, &to.site, now)?;
-        let path = match pin.zip(home).filter(|_| is_home_eligible) {
+        let path = match pin.zip(home).filter(|_| may_stay) {
             Some((pin, home)) if self.should_stay(&to.site, pin, home, best, now) => home,
             _ => best,
         };
@@ -248,6 +261,20 @@ impl Pool {
             kind(path) == kind(first) && share(path) >= Self::AS_GOOD * share(first)
         });
         equals.choose(&mut self.random).copied()
+    }
+
+    /// What a path's poorer hop can still pay for.
+    fn remaining(&self, path: SessionId) -> ByteCount {
+        self.hops(path).map(|hop| self.sessions[&hop].status.remaining).min().unwrap_or_default()
+    }
+
+    /// Whether a hop is waiting for another channel, which may not come in time.
+    fn is_running_out(&self, path: SessionId) -> bool {
+        let last_bytes = self.params.open_fee.buys().0.saturating_mul(Self::LAST_FEES);
+        self.hops(path).map(|hop| &self.sessions[&hop]).any(|hop| {
+            hop.opening != Opening::None
+                && (hop.status.remaining.0 < last_bytes || self.ledger.last_failure().is_some())
+        })
     }
 
     fn is_timed(&self, path: SessionId) -> bool {

@@ -193,7 +193,7 @@ impl Pool {
         let since =
             (is_waited_on && self.is_open(id)).then(|| session.stalled_since.unwrap_or(clock.now));
         // An upload may be held up by its destination, and an overloaded link holds up everything.
-        let has_excuse = session.status.has_backlog
+        let has_excuse = session.status.backlog.0 > 0
             || self.hops(id).any(|hop| self.sessions[&hop].status.is_overloaded);
         let allowed = self.timeout(id) * if has_excuse { 8 } else { 2 };
         self.update(id, |session| session.stalled_since = since);

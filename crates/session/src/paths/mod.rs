@@ -176,8 +176,8 @@ pub struct SessionStatus {
     pub remaining: ByteCount,
     /// What its connections have downloaded.
     pub received: ByteCount,
-    /// Part of an upload has not been passed on yet.
-    pub has_backlog: bool,
+    /// What has been uploaded and not passed on. That of a stream which was reset never will be.
+    pub backlog: ByteCount,
     /// The relay gives little or no credit, since bytes lost in broken connections have used it up.
     pub is_credit_blocked: bool,
     /// The connection has broken, and the session waits to be resumed.
@@ -325,6 +325,8 @@ struct Session {
     connections: BTreeMap<u64, Connection>,
     /// Since when connections have waited for a first answer while nothing moved.
     stalled_since: Option<Instant>,
+    /// When its backlog last changed.
+    backlog_moved: Instant,
     last_failure: Option<(Instant, Stall)>,
 }
 
@@ -440,6 +442,9 @@ impl Pool {
         }
         if (before.remaining, before.received) != (status.remaining, status.received) {
             session.stalled_since = None;
+        }
+        if before.backlog != status.backlog {
+            session.backlog_moved = now;
         }
         let was_silent = before.responsiveness.missed > 0 || before.is_broken;
         if status.is_overloaded || was_silent && !session.is_silent() {
@@ -603,6 +608,7 @@ impl Pool {
             extension: Backoff::default(),
             connections: BTreeMap::new(),
             stalled_since: None,
+            backlog_moved: now,
             last_failure: None,
         };
         self.sessions.insert(id, session);

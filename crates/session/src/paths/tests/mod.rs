@@ -471,6 +471,25 @@ fn an_exit_is_moved_off_a_first_hop_that_is_stopping() {
 }
 
 #[test]
+fn a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on() {
+    let mut world = busy(Hops::One, &[exit(20.0); 4], 0);
+    world.download("video.example", MB);
+    world.run(10 * SECOND);
+    let used = world.routes.last().unwrap().1;
+    let is_closed = |world: &World| world.closings.iter().any(|(relay, _)| *relay == used);
+    world.closings.clear();
+    world.relays[used].is_draining = true;
+    for left in (1..=4).rev() {
+        world.relays[used].backlog = left * MB;
+        world.run(60 * SECOND);
+        assert!(!is_closed(&world), "it was closed with {left} MB to pass on");
+    }
+    world.download("news.example", MB);
+    world.run(30 * SECOND);
+    assert!(is_closed(&world), "the backlog of a stream that was reset keeps it for ever");
+}
+
+#[test]
 fn a_client_whose_relays_are_all_blocked_dials_sparingly() {
     for (is_waiting, most) in [(false, 130), (true, 300)] {
         let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);

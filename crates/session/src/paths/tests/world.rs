@@ -39,6 +39,8 @@ pub struct Relay {
     pub is_overloaded: bool,
     pub is_draining: bool,
     pub is_credit_blocked: bool,
+    /// What it has yet to pass on of uploads.
+    pub backlog: u64,
 }
 
 pub fn exit(mbps: f64) -> Relay {
@@ -56,6 +58,7 @@ pub fn exit(mbps: f64) -> Relay {
         is_overloaded: false,
         is_draining: false,
         is_credit_blocked: false,
+        backlog: 0,
     }
 }
 
@@ -472,6 +475,7 @@ impl World {
             },
             remaining: ByteCount(u64::from(link.is_funded)),
             received: ByteCount(link.received),
+            backlog: ByteCount(self.relays[link.relay].backlog),
             is_overloaded: self.relays[link.relay].is_overloaded,
             is_draining: self.relays[link.relay].is_draining,
             is_credit_blocked: self.relays[link.relay].is_credit_blocked,
