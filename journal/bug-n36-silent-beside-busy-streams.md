@@ -1,10 +1,14 @@
 # N36: One connection hangs behind an overloaded first hop while its user's others move
 
-**Open.** Behind a first hop with far more demand than link, one of a user's connections can stay open and get nothing for 90 s while her others are served.
+**Fixed.**
 
-- **How it showed.** `Hang` in 1 of 32 draws of `--world slowed-hop`, seed 14, while [S5's](bug-s5-shrinking-link.md) fix was being attacked.
-- **Cause.** Not found. The connection's silence begins at 15 s, before any fault, when the first hop is already full. Its session lives on, and its user never stalls for 30 s.
-- **Fix.** Not tried yet. The best lead is to trace that stream's credit and its place in the exit's queue of streams, and then whether its bytes wait in the first hop, as in [N4](bug-n4-cancelled-queue.md).
-- **Tests.** `directed_no_connection_hangs_behind_a_slowed_first_hop` showed it until [S2's](bug-s2-unreachable-without-the-ledger.md) fix drew the seeds anew. None of 287 new draws hangs, though the cause is untouched.
-- **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Found by** the simulation.
+- **How it showed.** `Hang` in 1 of 32 draws of `--world slowed-hop`, seed 14.
+- **Cause.** A first hop's TCP takes whatever an exit sends, up to a credit window, though that hop may pass a user only 2 kB/s.
+  From there the bytes leave in the order in which they came, so one stream's turn, or a new connection's answer, can take minutes. The exit's limit for each stream begins only once bytes have waited 4 s, and by then a page has all been sent.
+- **Fix.** An exit keeps a window from end to end on any leg that comes through a first hop (`session/src/flight_window.rs`): 16 KiB, and twice what was acknowledged in about a round trip. The queue so forms at the exit, where streams take turns.
+  A client acknowledges, after 0.3 s, bytes that no application takes, since they would otherwise keep that window shut.
+- **Tests.** `a_connection_does_not_wait_behind_anothers_download_in_a_slow_first_hop` counts the bytes ahead of an answer, and needs no draw. Also `bytes_that_no_application_takes_are_acknowledged_through_a_first_hop`, the window's unit tests, and seed 14.
+- **Cost.** A two-hop download has a slow start of its own, also after each pause, and so does a probe that is made through a first hop.
+  A way whose queue is not the session's own, and is several round trips long, is not kept full. The wire has empty frames now.
+- **Tries at breaking it.** None yet by another. Streams take turns of up to 2 KiB, so at 1 kB/s more than 45 busy ones would still leave each silent for 90 s.

@@ -1,11 +1,14 @@
 # N4: A cancelled download's queue silences a two-hop session behind a crawling first hop
 
-**Open.** A two-hop user who cancels a download while her only first hop passes about 1 kB/s can get nothing for a minute, until that session is replaced.
+**Partly fixed.** When a first hop with 14 two-hop users who keep cancelling downloads suddenly falls from 5 Mbps to 300 kbps, one of them can get nothing for a minute, until that session is replaced.
 
 - **How it showed.** In 1 of 11 runs of the outside check on a kernel link of 300 kbps, while [S5](bug-s5-shrinking-link.md) was being fixed: 59 s with no byte, after an application had given up on its download.
 - **Cause.** The exit has sent up to a credit window, which waits in the first hop. Those bytes are part of the session's one byte stream, so they stand before every answer, and a resumption replays them.
   They keep coming, so the session is never silent. It ends only after 40 s with neither a pong nor payload, and a new one then takes 10 s or more to build.
-- **Fix.** Not tried yet. A smaller window at the exit is not enough, since a link can shrink a hundredfold under a window that was right. The best lead is to start a second session with the same exit once the first crawls with no payload, and leave its connections on the first.
-- **Tests.** `directed_cancelled_downloads_behind_a_crawling_first_hop_stall_no_user`, expected to fail: all 8 draws stall, for 58 to 74 s.
-- **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Fix.** [N36's](bug-n36-silent-beside-busy-streams.md) window keeps that queue to 16 KiB and about two round trips, so a first hop that is slow already stalls nobody. A link can still shrink a hundredfold under a window that was right.
+- **What is left.** In a traced draw the shrunken hop wrote about 20 kB/s, and over half of that was not payload: pongs, acknowledgements, padding and redials. That leaves each of 14 users well under 1 kB/s to work off a queue of tens of kB.
+  A second session with the exit would have to shake hands at that rate too. The best lead is less overhead on an overloaded link, where quanta are 512 bytes.
+- **Tests.** `a_cancelled_download_leaves_only_a_short_queue_in_a_slow_first_hop` and `directed_cancelled_downloads_behind_a_slow_first_hop_stall_no_user`.
+  Expected to fail: `directed_cancelled_downloads_behind_a_crawling_first_hop_stall_no_user`, which fails if any of 8 draws stalls. All did before, for 58 to 74 s.
+- **Cost.** N36's.
+- **Tries at breaking it.** None yet by another.

@@ -27,8 +27,12 @@ impl CancelledDownloads {
     const GRACE: Duration = Duration::from_millis(500);
 
     /// An eighth of the first window is twice what a relay needs free to end a shortage.
+    pub fn most_of_a_stream(first_window: ByteCount) -> ByteCount {
+        ByteCount(first_window.0 / 8)
+    }
+
     pub fn handle_cancel(&mut self, first_window: ByteCount) {
-        self.allowance = (self.allowance + ByteCount(first_window.0 / 8)).min(first_window);
+        self.allowance = (self.allowance + Self::most_of_a_stream(first_window)).min(first_window);
     }
 
     pub fn handle_arrived(&mut self, bytes: ByteCount) {

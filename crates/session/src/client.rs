@@ -171,6 +171,14 @@ impl ClientSession {
         self.handle_end(now);
     }
 
+    /// The most of one cancelled stream that may be reported to [`Self::handle_discarded`].
+    pub fn most_paid_when_cancelled(&self) -> ByteCount {
+        let first_window = |network: &Network| CreditRule::first_window_under(network.params());
+        CancelledDownloads::most_of_a_stream(
+            self.network.as_ref().map(first_window).unwrap_or_default(),
+        )
+    }
+
     /// These bytes have arrived on cancelled streams, and no application has taken them.
     pub fn handle_discarded(&mut self, bytes: ByteCount) {
         self.cancelled.handle_arrived(bytes);

@@ -16,6 +16,7 @@
 mod cancelled;
 mod client;
 mod delivery;
+mod flight_window;
 mod frame_size;
 mod jitter;
 mod liveness;
@@ -26,9 +27,10 @@ mod sequence;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
+pub use flight_window::FlightWindow;
 pub use frame_size::FrameSize;
 pub use jitter::Jitter;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};
-pub use sequence::{Expected, Resume, Sequence};
+pub use sequence::{Expected, Flight, Resume, Sequence};
 pub use wire::{Denial, Ending, Rejection, Target};

@@ -14,11 +14,13 @@
 //! A client that has little unacknowledged sends it all again at once. One in mid-upload first waits to
 //! hear what arrived, since its new first hop would be paid for the duplicates.
 //!
-//! Nothing is sent only to acknowledge, since receipts and pings already follow all traffic. Nor does
-//! a full buffer hold a sender back: it forgets its oldest bytes, and a leg that needs them is refused.
+//! Receipts and pings follow nearly all traffic, and carry the acknowledgements. But nothing pays for
+//! bytes that no application or site takes, so their receiver then sends an empty frame.
+//! A full buffer holds no sender back: it forgets its oldest bytes, and a leg that needs them is refused.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::Digest;
@@ -34,12 +36,16 @@ pub struct Sequence {
     /// How much of it the current leg has taken.
     sent: u64,
     written: u64,
+    /// How much of it the peer says that it has.
+    acknowledged: u64,
     /// The index in `chunks`, and the place in the stream, of the chunk that `sent` lies in.
     cursor: (usize, u64),
     replayed: u64,
     capacity: u64,
     is_final: bool,
     received: u64,
+    /// How much of that the peer has been told of.
+    reported: u64,
     header: Vec<u8>,
     payload_left: u64,
     /// Bytes that the current leg will repeat.
@@ -75,6 +81,14 @@ impl Resume {
     }
 }
 
+/// How much of one end's stream has been written, and how much of that the other end has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the type's description names both")]
+pub struct Flight {
+    pub written: u64,
+    pub acknowledged: u64,
+}
+
 /// What to read from the leg next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expected {
@@ -89,6 +103,10 @@ impl Sequence {
     pub const LEAST_CAPACITY: u64 = 64 << 10;
     /// The most that is ever kept: 130 ms of a gigabit link.
     pub const MOST_CAPACITY: u64 = 16 << 20;
+    /// How long an end leaves [`Self::is_acknowledgement_owed`] to a receipt, which takes at most 250 ms.
+    pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(300);
+    /// A quarter of the least [`FlightWindow`](crate::FlightWindow).
+    const MOST_UNREPORTED: u64 = 4 << 10;
     /// Half of what an opening fee buys. A peer that has paid nothing gets only its capacity.
     const REPLAY_ALLOWANCE: u64 = 512 << 10;
     /// TCP's first flight on a new connection. Any more would wait a round trip anyway.
@@ -105,11 +123,13 @@ impl Sequence {
             kept: 0,
             sent: 0,
             written: 0,
+            acknowledged: 0,
             cursor: (0, 0),
             replayed: 0,
             capacity,
             is_final: false,
             received: 0,
+            reported: 0,
             header: Vec::with_capacity(Self::HEADER_BYTES),
             payload_left: 0,
             duplicates: 0,
@@ -149,6 +169,7 @@ impl Sequence {
             }
         }
         self.written += framed as u64;
+        self.reported = self.received;
         self.forget_until(self.written.saturating_sub(self.capacity));
         length
     }
@@ -194,6 +215,7 @@ impl Sequence {
             self.header.clear();
             self.payload_left = u64::from(length & !Self::FINAL);
             self.is_peer_final |= length & Self::FINAL != 0;
+            self.acknowledged = acknowledged.clamp(self.acknowledged, self.written);
             self.forget_until(acknowledged);
         }
     }
@@ -207,6 +229,16 @@ impl Sequence {
     /// How much of the peer's stream has arrived.
     pub fn received(&self) -> u64 {
         self.received
+    }
+
+    /// Whether the peer may be waiting to hear what has arrived. Any frame tells it.
+    pub fn is_acknowledgement_owed(&self) -> bool {
+        self.received - self.reported >= Self::MOST_UNREPORTED
+    }
+
+    /// How much of this end's stream is on its way.
+    pub fn flight(&self) -> Flight {
+        Flight { written: self.written, acknowledged: self.acknowledged }
     }
 
     /// The client moves to a new leg.
@@ -246,6 +278,7 @@ impl Sequence {
             return false;
         }
         self.replayed += missing;
+        self.acknowledged = resume.received;
         self.duplicates = self.received - resends_from;
         self.rewind(resume.received);
         true

@@ -20,8 +20,8 @@ pub(crate) struct Arrivals {
     stream: Option<u32>,
     /// Each open stream's payload so far.
     open: BTreeMap<u32, u64>,
-    /// The streams that were cancelled last.
-    cancelled: VecDeque<u32>,
+    /// The streams that were cancelled last, and how much more of each may count.
+    cancelled: VecDeque<(u32, u64)>,
     discarded: u64,
 }
 
@@ -58,14 +58,16 @@ impl Arrivals {
         self.open.remove(&stream);
     }
 
-    /// The application has hung up, having taken this much. It says whether the stream was open.
-    pub fn cancel(&mut self, stream: u32, taken: u64) -> bool {
+    /// The application has hung up, having taken this much, and `most` of the rest may count. It says
+    /// whether the stream was open.
+    pub fn cancel(&mut self, stream: u32, taken: u64, most: ByteCount) -> bool {
         let Some(arrived) = self.open.remove(&stream) else { return false };
-        self.discarded += arrived.saturating_sub(taken);
+        let untaken = arrived.saturating_sub(taken).min(most.0);
+        self.discarded += untaken;
         if self.cancelled.len() == wire::MAX_STREAMS as usize {
             self.cancelled.pop_front();
         }
-        self.cancelled.push_back(stream);
+        self.cancelled.push_back((stream, most.0 - untaken));
         true
     }
 
@@ -78,8 +80,9 @@ impl Arrivals {
         let Some(stream) = self.stream else { return };
         if let Some(arrived) = self.open.get_mut(&stream) {
             *arrived += bytes;
-        } else if self.cancelled.contains(&stream) {
-            self.discarded += bytes;
+        } else if let Some((_, left)) = self.cancelled.iter_mut().find(|(id, _)| *id == stream) {
+            self.discarded += bytes.min(*left);
+            *left = left.saturating_sub(bytes);
         }
     }
 }
@@ -88,9 +91,21 @@ impl Arrivals {
 mod tests {
     use super::*;
 
+    const MOST: ByteCount = ByteCount(128 << 10);
+
     fn frame(kind: u8, flags: u8, stream: u32, size: u32) -> Vec<u8> {
         let payload = vec![0; size as usize];
         [&size.to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), &payload].concat()
+    }
+
+    #[test]
+    fn a_cancelled_stream_cannot_use_up_what_is_allowed_for_others() {
+        let mut arrivals = Arrivals::default();
+        [3, 5].into_iter().for_each(|stream| arrivals.open(stream));
+        arrivals.handle_bytes(&frame(DATA, 0, 3, 100_000));
+        assert!(arrivals.cancel(3, 0, MOST) && arrivals.cancel(5, 0, MOST));
+        arrivals.handle_bytes(&frame(DATA, 0, 3, 100_000));
+        assert_eq!(arrivals.take_discarded(), MOST);
     }
 
     #[test]
@@ -114,7 +129,7 @@ mod tests {
             [3, 5, 7].into_iter().for_each(|stream| arrivals.open(stream));
             assert_eq!(receive(&mut arrivals), 0);
             arrivals.close(7);
-            assert!(arrivals.cancel(3, 100) && !arrivals.cancel(7, 0));
+            assert!(arrivals.cancel(3, 100, MOST) && !arrivals.cancel(7, 0, MOST));
             assert_eq!(receive(&mut arrivals), 200 + 300);
         }
     }

@@ -44,7 +44,11 @@ pub struct RelayConnection {
 }
 
 /// A new TLS connection to a relay, on which a [`RelayConnection`] can go on.
-pub struct Leg(pub(crate) Box<dyn Transport>);
+pub struct Leg {
+    pub(crate) transport: Box<dyn Transport>,
+    /// It runs through a first hop.
+    pub(crate) is_forwarded: bool,
+}
 
 /// How a connection gets to its relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -260,7 +264,7 @@ impl RelayConnection {
             Self::handshake(transport, contact.into(), route, heard, Self::HANDSHAKE_TIMEOUT)
                 .await?;
         leg.follow(&self.openings);
-        Ok(Leg(Box::new(leg)))
+        Ok(Leg { transport: Box::new(leg), is_forwarded: route == Route::ThroughFirstHop })
     }
 
     async fn start(
@@ -276,6 +280,7 @@ impl RelayConnection {
         leg.follow(&openings);
         let padding = leg.scheme();
         let (stream, legs) = Resumable::client(leg, Resume::ticket(binding));
+        legs.uploads().is_forwarded = route == Route::ThroughFirstHop;
         let arrivals = Arc::<Mutex<Arrivals>>::default();
         let counter = arrivals.clone();
         let stream =

@@ -23,6 +23,7 @@ pub mod tcp;
 mod timeout;
 pub mod tls;
 mod tunnel;
+mod upload_turns;
 
 pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;

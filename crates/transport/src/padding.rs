@@ -168,6 +168,11 @@ impl<T> Padded<T> {
         self.openings = openings.clone();
     }
 
+    /// Whether a server has seen its client pad, which one that comes through a first hop does not.
+    pub fn has_peer_padded(&self) -> bool {
+        self.mode == Mode::On
+    }
+
     /// The server's scheme.
     pub fn scheme(&self) -> Padding {
         self.scheme

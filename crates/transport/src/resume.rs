@@ -10,12 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
 
+use parking_lot::{Mutex, MutexGuard};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::sync::{Notify, mpsc};
+use tokio::time::{Sleep, sleep};
 use tollgate_protocol::{Digest, codec};
-use tollgate_session::{Expected, Resume, Sequence};
+use tollgate_session::{Expected, Flight, Resume, Sequence};
 
 use crate::io::Transport;
+use crate::upload_turns::UploadTurns;
 
 /// The relay's answer to a leg that it takes.
 const ACCEPTED: u8 = 1;
@@ -32,6 +35,8 @@ pub struct Resumable {
     preamble: Vec<u8>,
     /// What has come of the relay's answer to the leg, until that is whole.
     answer: Option<Vec<u8>>,
+    /// When an empty frame is sent, unless another has been by then.
+    acknowledgement: Option<Pin<Box<Sleep>>>,
     offers: mpsc::Receiver<Offer>,
     signals: Arc<Signals>,
 }
@@ -59,6 +64,8 @@ struct Signals {
     is_final: AtomicBool,
     is_broken: AtomicBool,
     has_heard: AtomicBool,
+    flight: Mutex<(u32, Flight)>,
+    uploads: Mutex<UploadTurns>,
     changed: Notify,
 }
 
@@ -94,6 +101,16 @@ impl Legs {
     /// Whether any of the peer's stream has been read since the last call.
     pub fn take_heard(&self) -> bool {
         self.signals.has_heard.swap(false, Relaxed)
+    }
+
+    /// The number of the leg that is in use, and how much of a relay's stream is on its way.
+    pub fn flight(&self) -> (u32, Flight) {
+        *self.signals.flight.lock()
+    }
+
+    /// What a client's streams ask before they send.
+    pub(crate) fn uploads(&self) -> MutexGuard<'_, UploadTurns> {
+        self.signals.uploads.lock()
     }
 
     /// Waits until a leg breaks or is replaced. It is for one caller only.
@@ -135,6 +152,7 @@ impl Resumable {
             role,
             preamble: Vec::new(),
             answer: None,
+            acknowledgement: None,
             offers,
             signals: legs.signals.clone(),
         };
@@ -208,6 +226,33 @@ impl Resumable {
         self.leg.as_mut().map_or(Poll::Pending, |leg| Pin::new(leg.get_mut()).poll_flush(cx))
     }
 
+    /// Sends an empty frame when it is due. HTTP/2 flushes after each read that has to wait.
+    fn poll_acknowledgement(&mut self, cx: &mut Context<'_>) {
+        if !self.sequence.is_acknowledgement_owed() {
+            self.acknowledgement = None;
+            return;
+        }
+        let delay = || Box::pin(sleep(Sequence::ACKNOWLEDGEMENT_DELAY));
+        if self.acknowledgement.get_or_insert_with(delay).as_mut().poll(cx).is_ready() {
+            self.write_frame(&[]);
+        }
+    }
+
+    fn write_frame(&mut self, payload: &[IoSlice<'_>]) -> usize {
+        self.acknowledgement = None;
+        let length = self.sequence.write(payload);
+        self.publish_flight();
+        length
+    }
+
+    fn publish_flight(&self) {
+        let flight = self.sequence.flight();
+        match self.role {
+            Role::Relay => *self.signals.flight.lock() = (self.number, flight),
+            Role::Client { .. } => self.signals.uploads.lock().handle_flight(self.number, flight),
+        }
+    }
+
     /// Reads payload into `buffer`, and says whether the relay has taken this leg.
     fn poll_receive(
         &mut self,
@@ -277,6 +322,7 @@ impl AsyncRead for Resumable {
         }
         self.take_offers(cx);
         let received = self.poll_receive(cx, buffer);
+        self.publish_flight();
         if ready!(self.wait_out_failure(received))? {
             return Poll::Ready(Ok(()));
         }
@@ -301,11 +347,12 @@ impl AsyncWrite for Resumable {
         if self.signals.is_final.load(Relaxed) {
             self.sequence.finish();
         }
-        Poll::Ready(Ok(self.sequence.write(slices)))
+        Poll::Ready(Ok(self.write_frame(slices)))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.take_offers(cx);
+        self.poll_acknowledgement(cx);
         let flushed = self.poll_send_and_flush(cx);
         self.wait_out_failure(flushed)
     }
@@ -329,5 +376,6 @@ impl Drop for Resumable {
         self.sequence.finish();
         self.sequence.write(&[]);
         let _ = self.poll_send_and_flush(&mut Context::from_waker(Waker::noop()));
+        self.signals.uploads.lock().close();
     }
 }

@@ -28,6 +28,8 @@ pub struct Stream {
     receive: Receive,
     unread: Bytes,
     taken: u64,
+    /// The round of turns in which it began to wait.
+    waiting_since: Option<u64>,
     shut: bool,
 }
 
@@ -59,6 +61,7 @@ impl Tunnel {
             receive,
             unread: Bytes::new(),
             taken: 0,
+            waiting_since: None,
             shut: false,
         })
     }
@@ -137,11 +140,15 @@ impl AsyncWrite for Stream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         ready!(poll_drained(&mut self.send, cx)).map_err(|error| self.tunnel.explain(error))?;
+        let id = self.id();
+        let Self { tunnel, waiting_since, .. } = &mut *self;
+        ready!(tunnel.connection().legs.uploads().poll_turn(id, waiting_since, cx));
         let mut size = bytes.len();
         // Counted first, or the relay's acknowledgement could overtake the count.
         self.tunnel.report(|session, now| {
             size = session.handle_write(ByteCount(size as u64), now).0 as usize;
         });
+        self.tunnel.connection().legs.uploads().handle_sent(ByteCount(size as u64));
         let bytes = Bytes::copy_from_slice(&bytes[..size]);
         self.send.send_data(bytes, false).map_err(|error| self.tunnel.explain(error))?;
         Poll::Ready(Ok(size))
@@ -162,11 +169,13 @@ impl AsyncWrite for Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        let is_cancelled = self.tunnel.connection().arrivals.lock().cancel(self.id(), self.taken);
-        self.tunnel.report(if is_cancelled {
-            ClientSession::handle_cancel
-        } else {
-            ClientSession::handle_end
+        self.tunnel.report(|session, now| {
+            let arrivals = &self.tunnel.connection().arrivals;
+            if arrivals.lock().cancel(self.id(), self.taken, session.most_paid_when_cancelled()) {
+                session.handle_cancel(now);
+            } else {
+                session.handle_end(now);
+            }
         });
     }
 }

@@ -210,9 +210,10 @@ impl Tunnel {
     }
 
     /// Goes on over a new connection, with every stream. If the relay cannot, the tunnel ends.
-    pub fn resume(&self, Leg(leg): Leg) {
+    pub fn resume(&self, leg: Leg) {
         let connection = &self.driver.connection;
-        connection.legs.offer(leg, None);
+        connection.legs.uploads().is_forwarded = leg.is_forwarded;
+        connection.legs.offer(leg.transport, None);
         self.report(|session, now| session.handle_leg_change(false, now, connection.heard()));
     }
 

@@ -1,4 +1,5 @@
-//! What a connection's streams must ask before they carry a byte: its credit, and the scheduler.
+//! What a connection's streams must ask before they carry a byte: its credit, any first hop's
+//! window, and the scheduler.
 
 use std::net::IpAddr;
 use std::ops::Range;
@@ -8,8 +9,8 @@ use std::task::{Context, Poll, Waker, ready};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
-use tollgate_session::FrameSize;
 use tollgate_session::relay::{Direction, SessionId, Sessions};
+use tollgate_session::{Flight, FlightWindow, FrameSize};
 
 use super::overhead::OverheadAccount;
 use crate::schedule::Flow;
@@ -40,6 +41,8 @@ pub(super) struct Meter {
     streams_waker: Waker,
     /// From its first channel on.
     scheduled: Mutex<Option<Scheduled>>,
+    /// While it comes through a first hop: the leg's number, and its window.
+    forwarded: Mutex<Option<(u32, FlightWindow)>>,
 }
 
 struct Scheduled {
@@ -66,6 +69,7 @@ impl Meter {
             overhead,
             streams_waker,
             scheduled: Mutex::new(None),
+            forwarded: Mutex::new(None),
         }
     }
 
@@ -108,6 +112,24 @@ impl Meter {
         self.with(|sessions, id| sessions.handle_probe(id));
     }
 
+    /// Takes the leg's number and counts, if it comes through a first hop.
+    pub fn handle_flight(&self, leg: Option<(u32, Flight)>) {
+        let has_more_room = match (&mut *self.forwarded.lock(), leg) {
+            (None, None) => false,
+            (Some((old, window)), Some((new, flight))) if *old == new => {
+                window.handle_flight(flight, Instant::now())
+            }
+            (forwarded, _) => {
+                *forwarded =
+                    leg.map(|(new, flight)| (new, FlightWindow::new(flight, Instant::now())));
+                true
+            }
+        };
+        if has_more_room {
+            self.streams_waker.wake_by_ref();
+        }
+    }
+
     /// Waits until there is a channel with money left.
     pub fn poll_client(&self, cx: &mut Context<'_>) -> Poll<PayingClient> {
         let client = self.client();
@@ -124,7 +146,12 @@ impl Meter {
             ByteCount::ZERO => self.wakers.streams.add(cx.waker()),
             credit => Poll::Ready(credit),
         }));
-        let Some(scheduled) = &mut *self.scheduled.lock() else {
+        let credit = match (direction, &*self.forwarded.lock()) {
+            (Direction::Down(_), Some((_, window))) => credit.min(window.room()),
+            _ => credit,
+        };
+        let mut scheduled = self.scheduled.lock();
+        let Some(scheduled) = scheduled.as_mut().filter(|_| credit > ByteCount::ZERO) else {
             return self.wakers.streams.add(cx.waker());
         };
         if scheduled.quantum == 0 {
@@ -153,6 +180,9 @@ impl Meter {
             } else {
                 scheduled.frame_size.handle_forwarded(ByteCount(bytes as u64), Instant::now());
             }
+        }
+        if let (Direction::Down(_), Some((_, window))) = (direction, &mut *self.forwarded.lock()) {
+            window.handle_carried(ByteCount(bytes as u64));
         }
         self.with(|sessions, id| sessions.handle_carried(id, direction, ByteCount(bytes as u64)));
     }

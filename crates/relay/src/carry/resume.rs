@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWriteExt};
 use tollgate_protocol::{ByteCount, Digest};
-use tollgate_session::{Resume, Sequence};
+use tollgate_session::{Flight, Resume, Sequence};
 use tollgate_transport::Transport;
 use tollgate_transport::padding::{Padded, RecordWrite, StreamOpenings};
 use tollgate_transport::resume::{Legs, REFUSED, Resumable};
@@ -21,7 +21,12 @@ use crate::schedule::Scheduler;
 
 /// The sessions that can be resumed, by ticket. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Tickets(Arc<Mutex<HashMap<Digest, (Legs, StreamOpenings)>>>);
+pub(crate) struct Tickets(Arc<Mutex<HashMap<Digest, Session>>>);
+
+type Session = (Legs, StreamOpenings, NewestLeg);
+
+/// The number of a session's newest leg, and whether that comes through a first hop.
+type NewestLeg = Arc<Mutex<(u32, bool)>>;
 
 /// One session's entry, until it is dropped.
 #[derive(Debug)]
@@ -29,6 +34,7 @@ pub(super) struct ResumeEntry {
     tickets: Tickets,
     name: Digest,
     legs: Legs,
+    newest: NewestLeg,
     pub openings: StreamOpenings,
 }
 
@@ -42,17 +48,22 @@ impl Tickets {
         scheduler: &Scheduler,
     ) -> Option<(Resumable, ResumeEntry)> {
         let resume = Resumable::read_preamble(&mut stream).await?;
+        let leg = (resume.leg, !stream.has_peer_padded());
         if resume.leg == 0 {
+            let newest = NewestLeg::new(leg.into());
             let openings = StreamOpenings::default();
             stream.follow(&openings);
             let (stream, legs) = Resumable::relay(WriteThrough(stream));
             let name = Resume::ticket(binding);
-            self.0.lock().insert(name, (legs.clone(), openings.clone()));
-            return Some((stream, ResumeEntry { tickets: self.clone(), name, legs, openings }));
+            self.0.lock().insert(name, (legs.clone(), openings.clone(), newest.clone()));
+            let entry = ResumeEntry { tickets: self.clone(), name, legs, newest, openings };
+            return Some((stream, entry));
         }
         let session = self.0.lock().get(&resume.ticket).cloned();
         match session {
-            Some((legs, openings)) => {
+            Some((legs, openings, newest)) => {
+                let newest = &mut *newest.lock();
+                *newest = leg.max(*newest);
                 stream.follow(&openings);
                 legs.offer(Replaying::new(WriteThrough(stream), scheduler), Some(resume));
             }
@@ -71,6 +82,12 @@ impl ResumeEntry {
     /// Whether the client has sent anything since the last call.
     pub fn take_heard(&self) -> bool {
         self.legs.take_heard()
+    }
+
+    /// If the session comes through a first hop, its leg's number and what is on its way there.
+    pub fn forwarded_flight(&self) -> Option<(u32, Flight)> {
+        let (_, is_forwarded) = *self.newest.lock();
+        is_forwarded.then(|| self.legs.flight())
     }
 
     /// The session has this credit window.

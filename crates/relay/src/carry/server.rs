@@ -123,6 +123,7 @@ impl Peer {
         if self.ticket.take_heard() {
             self.meter.with(|sessions, id| sessions.handle_heard(id, Instant::now()));
         }
+        self.meter.handle_flight(self.ticket.forwarded_flight());
     }
 
     /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs

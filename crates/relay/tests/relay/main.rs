@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failed step should fail its test")]
 
 mod carrying;
+mod first_hops;
 mod floods;
 mod offences;
 mod priority;

@@ -1,0 +1,113 @@
+//! An exit behind a first hop that takes all that it is sent, and passes it on slowly.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tollgate_relay::Relay;
+use tollgate_transport::{Stream, Tunnel, TunnelOptions};
+
+use crate::world::*;
+
+/// A quarter of a credit window, and 5 s of the first hop.
+const LONGEST_QUEUE: u64 = MB / 4;
+
+/// A tunnel through a first hop of 50 kB/s each way, and the count of what that has passed on.
+async fn behind_a_slow_hop(world: &World, exit: &Relay) -> (Tunnel, Arc<AtomicU64>) {
+    let (near, far) = tokio::io::duplex(1 << 16);
+    let (from_client, to_client) = tokio::io::split(far);
+    let onward = TcpStream::connect(exit.contact().address).await.unwrap();
+    let (from_exit, to_exit) = onward.into_split();
+    let passed = Arc::<AtomicU64>::default();
+    pass_slowly(from_client, to_exit, passed.clone());
+    pass_slowly(from_exit, to_client, passed.clone());
+    let tunnel = Tunnel::over(near, &exit.contact(), &TunnelOptions::default()).await.unwrap();
+    tunnel.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
+    (tunnel, passed)
+}
+
+fn pass_slowly(
+    mut from: impl AsyncRead + Send + Unpin + 'static,
+    mut to: impl AsyncWrite + Send + Unpin + 'static,
+    passed: Arc<AtomicU64>,
+) {
+    let (queue, mut queued) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let mut piece = [0; 1000];
+        while let Ok(length @ 1..) = from.read(&mut piece).await {
+            queue.send(piece[..length].to_vec()).ok();
+        }
+    });
+    tokio::spawn(async move {
+        while let Some(piece) = queued.recv().await
+            && to.write_all(&piece).await.is_ok()
+        {
+            passed.fetch_add(piece.len() as u64, Relaxed);
+            sleep(Duration::from_micros(20 * piece.len() as u64)).await;
+        }
+    });
+}
+
+/// A long download, of which the first hop has passed a second.
+async fn download(world: &World, tunnel: &Tunnel) -> Stream {
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(5 * MB).await.unwrap();
+    stream.read_exact(&mut vec![0; 50_000]).await.unwrap();
+    stream
+}
+
+async fn assert_answered_soon(world: &World, tunnel: &Tunnel, passed: &AtomicU64) {
+    let before = passed.load(Relaxed);
+    let mut stream = tunnel.open_early(&world.target()).await.unwrap();
+    stream.write_u64(1).await.unwrap();
+    stream.read_u8().await.unwrap();
+    let ahead = passed.load(Relaxed) - before;
+    assert!(ahead < LONGEST_QUEUE, "the answer waited behind {ahead} bytes");
+}
+
+#[tokio::test]
+async fn a_connection_does_not_wait_behind_anothers_download_in_a_slow_first_hop() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
+    let mut download = download(&world, &tunnel).await;
+    tokio::spawn(async move { tokio::io::copy(&mut download, &mut tokio::io::sink()).await });
+    assert_answered_soon(&world, &tunnel, &passed).await;
+}
+
+#[tokio::test]
+async fn a_cancelled_download_leaves_only_a_short_queue_in_a_slow_first_hop() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
+    drop(download(&world, &tunnel).await);
+    assert_answered_soon(&world, &tunnel, &passed).await;
+}
+
+/// No receipt says that such bytes have come, and the window would stay shut for every other stream.
+#[tokio::test]
+async fn bytes_that_no_application_takes_are_acknowledged_through_a_first_hop() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
+    let _paused = download(&world, &tunnel).await;
+    until("the download to go on", || (passed.load(Relaxed) > 350_000).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_request_does_not_wait_behind_uploads_in_a_slow_first_hop() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
+    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for _ in 0..5 {
+        let mut upload = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(7), &mut upload).await });
+    }
+    until("the uploads to begin", || (passed.load(Relaxed) > 70_000).then_some(())).await;
+    assert_answered_soon(&world, &tunnel, &passed).await;
+}
