@@ -234,7 +234,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N1](bug-n1-rejoin-measure.md) | The lab times a node's recovery while churn still holds it down | Fixed |
 | [N2](bug-n2-offers-amplified.md) | One validator's offers are passed on to everyone, at any rate | Fixed |
 | [N3](bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | **Open** |
-| [N4](bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Open** |
+| [N4](bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Partly fixed** |
 | [N5](bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
 | [N6](bug-n6-marker-charged-away.md) | A poor wallet's marker is charged away, or never placed | Fixed |
 | [N7](bug-n7-lost-order-hides-a-copy.md) | A wallet takes another copy's order for its own lost one | Fixed |
@@ -257,8 +257,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N33](bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
 | [N34](bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
 | [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | **Open** |
-| [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | **Open** |
-| [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | **Open** |
+| [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | Fixed |
+| [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | Fixed |
 | [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
 | [N73](bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
 | [N76](bug-n76-retired-secret-returns.md) | A relay that is restored from its key answers to a secret that it had retired | Fixed |
@@ -276,6 +276,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
 | [N67](bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | **Partly fixed** |
 | [N74](bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
+| [N50](bug-n50-nearly-spent-path.md) | Without the ledger, a download begins on a path that is nearly spent | Fixed |
+| [N51](bug-n51-end-of-a-deposit.md) | Bytes lost in a broken connection keep the end of a deposit from being spent | Fixed |
+| [N65](bug-n65-spent-channel-shuts-the-next.md) | A spent channel shuts the next with what cancelled downloads left | Fixed |
+| [N66](bug-n66-requests-behind-uploads.md) | Requests wait behind uploads in a slow first hop | Fixed |
+| [N68](bug-n68-session-closed-under-an-upload.md) | A client closes a session whose exit is still passing an upload on | Fixed |
 
 ## Old words
 

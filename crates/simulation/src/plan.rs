@@ -16,6 +16,7 @@ pub const LOCKOUT_BOUND: Duration = Duration::from_secs(60);
 /// When faults may begin, in seconds, and by when they have all ended.
 const FAULTS_BEGIN: Range<f64> = 20.0..140.0;
 const CALM: Duration = Duration::from_secs(170);
+const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 pub struct Plan {
@@ -56,8 +57,13 @@ pub enum Habit {
     Cancel,
     Chat,
     Browse,
+    /// Opens dozens of connections at once.
+    Crowd,
+    /// Like [`Self::Upload`], it gives some of its transfers up halfway.
     Download,
     Upload,
+    /// Uploads to several sites at once, which stop reading for a while.
+    UploadToDeafSites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,16 +88,22 @@ pub enum Fault {
     /// A firewall stands between the two groups: a partition, or a censor.
     Separate(Vec<Node>, Vec<Node>, Filter),
     /// Other traffic leaves a node this share of its uplink, and it loses more packets.
-    Congest {
-        node: Node,
-        share: f64,
-        loss: f64,
-    },
+    Congest { node: Node, share: f64, loss: f64 },
     /// Every user downloads as much as it can, and newcomers join in.
     Stampede,
     /// A process ends, and starts again from its files when the episode is over.
     Restart(Node, Exit),
-    ChangeAddress(Node),
+    /// A machine moves, and nobody is told.
+    ChangeAddress(Node, Move),
+    /// Users switch off, and this much time passes before the plan goes on.
+    Lull(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Move {
+    WithinPrefix,
+    /// A relay then needs a certificate that only a quorum can sign.
+    ToNewPrefix,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,6 +123,7 @@ impl Plan {
         let relays: Vec<_> = (0..rng.random_range(3..=5)).map(|place| relay(rng, place)).collect();
         let users = (0..rng.random_range(3..=5)).map(|_| user(rng, relays.len())).collect();
         let (epoch, probers) = pick(rng, &[(60, 0), (60, 0), (60, 3), (600, 0)]);
+        let probers = if epoch == 600 && rng.random_bool(0.4) { 3 } else { probers };
         let mut plan = Self {
             epoch: Duration::from_secs(epoch),
             relays,
@@ -120,11 +133,26 @@ impl Plan {
             // Long enough after the last fault for any bound to run out.
             users_leave: CALM + LOCKOUT_BOUND + Duration::from_secs(5),
         };
+        if epoch == 600 && probers > 0 {
+            // Nobody is probed in the first epoch, and the second has pulls of the real length.
+            plan.add_instant(Duration::from_secs(4), Fault::Lull(Duration::from_secs(560)));
+        }
         // Promise 5 is about partitions, so most worlds have a long one for other faults to fall in.
         if rng.random_bool(0.8) {
             let start = seconds(rng, 25.0..80.0);
             let during = start..CALM.min(start + seconds(rng, 40.0..120.0));
             let fault = if rng.random_bool(0.7) { Fault::NoQuorum } else { plan.ledger_cut(rng) };
+            let early = start + seconds(rng, 0.0..20.0);
+            match rng.random_range(0..8) {
+                0 if matches!(fault, Fault::NoQuorum) => {
+                    plan.add_instant(early, Fault::Lull(rng.random_range(24..96) * HOUR));
+                }
+                1 => {
+                    let relay = Node::Relay(rng.random_range(0..plan.relays.len()));
+                    plan.add_instant(early, Fault::ChangeAddress(relay, Move::WithinPrefix));
+                }
+                _ => {}
+            }
             plan.faults.push(Episode { during, fault });
         }
         for _ in 0..rng.random_range(3..=8) {
@@ -198,6 +226,10 @@ impl Plan {
         Fault::Separate(relays, vec![Node::Validators], Filter::Drop)
     }
 
+    fn add_instant(&mut self, at: Duration, fault: Fault) {
+        self.faults.push(Episode { during: at..at, fault });
+    }
+
     fn add_fault(&mut self, rng: &mut SmallRng) {
         let start = seconds(rng, FAULTS_BEGIN);
         let relay = Node::Relay(rng.random_range(0..self.relays.len()));
@@ -233,7 +265,7 @@ impl Plan {
             }
             10 => (Fault::Restart(relay, exit), 40.0),
             11 | 12 => (Fault::Restart(user, exit), 10.0),
-            _ => (Fault::ChangeAddress(pick(rng, &[relay, user, user])), 2.0),
+            _ => (Fault::ChangeAddress(pick(rng, &[relay, user, user]), Move::ToNewPrefix), 2.0),
         };
         let during = start..CALM.min(start + seconds(rng, 1.0..longest));
         self.faults.push(Episode { during, fault });
@@ -271,6 +303,9 @@ fn relay(rng: &mut SmallRng, place: usize) -> RelayPlan {
 }
 
 fn user(rng: &mut SmallRng, relays: usize) -> UserPlan {
+    use Habit::{Browse, Cancel, Chat, Crowd, Download, Upload, UploadToDeafSites};
+    const HABITS: &[Habit] =
+        &[Cancel, Chat, Browse, Browse, Crowd, Download, Download, Upload, UploadToDeafSites];
     let queue = Duration::from_millis(pick(rng, &[50, 200]));
     let loss = pick(rng, &[0.0, 0.0, 0.015]);
     let down = Shape { mbps: log_uniform(rng, 2.0..30.0), queue, loss };
@@ -284,10 +319,7 @@ fn user(rng: &mut SmallRng, relays: usize) -> UserPlan {
         access: Access { up, down, delay, caps_backoff: rng.random() },
         arrives: seconds(rng, 5.0..15.0),
         hops: pick(rng, &[Hops::Auto, Hops::One, Hops::Two]),
-        habit: pick(
-            rng,
-            &[Habit::Chat, Habit::Browse, Habit::Browse, Habit::Download, Habit::Upload],
-        ),
+        habit: pick(rng, HABITS),
         first_channel_mib: pick(rng, &[4, 16, 64, 64]),
         invited_to,
         knows_validators: rng.random_bool(0.25),

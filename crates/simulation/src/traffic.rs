@@ -22,6 +22,8 @@ use crate::plan::Habit;
 pub const PORT: u16 = 443;
 const SITES: u32 = 6;
 const CHUNK: usize = 16 << 10;
+/// An upload of this size ends with a shutdown, which its site waits for.
+const HALF_CLOSED_UPLOAD: usize = 100_000;
 /// The seconds between the small requests that every user makes while it is active.
 const REQUEST_GAP: Range<f64> = 1.0..3.0;
 
@@ -46,8 +48,15 @@ async fn serve(stream: &mut TcpStream, record: &SharedRecord) -> io::Result<()> 
         record.lock().violate(Property::Integrity, format!("nobody sent request {id} {sizes:?}"));
         return Err(io::ErrorKind::InvalidData.into());
     }
+    let pause = record.lock().handle_request(id);
+    if !pause.is_zero() {
+        sleep(pause).await;
+    }
     receive(stream, id, sizes.0, record, None).await?;
-    send(stream, id, sizes.1, |_| ()).await
+    if sizes.0 >= HALF_CLOSED_UPLOAD {
+        expect_end(stream, id, record).await?;
+    }
+    send(stream, id, sizes.1, |bytes| record.lock().handle_written(id, 0, bytes)).await
 }
 
 /// One user's applications.
@@ -69,23 +78,20 @@ impl Applications {
             self.record.lock().users[self.user].is_active = true;
             let rests_at = now() + seconds(rng, 45.0..240.0);
             while now() < rests_at {
-                self.start(rng, 100..1000, 100..8000);
+                self.start(Request::new(rng, 100..1000, 100..8000));
                 if self.habit == Habit::Cancel {
-                    self.start_and_cancel(rng);
+                    let sizes = (100, 4_000_000);
+                    let patience = seconds(rng, 0.3..2.0);
+                    self.start(Request { site: 0, sizes, pause: Duration::ZERO, patience });
                 }
                 bulk.retain(|transfer| !transfer.is_finished());
                 while self.record.lock().stampedes > 0 && bulk.len() < 4 {
-                    bulk.push(self.start(rng, 100..1000, 500_000..2_000_000));
+                    bulk.push(self.start(Request::new(rng, 100..1000, 500_000..2_000_000)));
                 }
                 if bulk.is_empty() && now() >= next_habit {
                     next_habit = now() + seconds(rng, 10.0..30.0);
-                    let (count, up, down) = match self.habit {
-                        Habit::Chat | Habit::Cancel => (0, 0..1, 0..1),
-                        Habit::Browse => (rng.random_range(2..8), 100..2000, 2000..150_000),
-                        Habit::Download => (1, 100..1000, 500_000..4_000_000),
-                        Habit::Upload => (1, 200_000..1_500_000, 100..1000),
-                    };
-                    bulk.extend((0..count).map(|_| self.start(rng, up.clone(), down.clone())));
+                    let requests = self.habitual_transfers(rng);
+                    bulk.extend(requests.into_iter().map(|request| self.start(request)));
                 }
                 sleep(seconds(rng, REQUEST_GAP)).await;
             }
@@ -94,35 +100,41 @@ impl Applications {
         }
     }
 
-    fn start(
-        self: &Arc<Self>,
-        rng: &mut SmallRng,
-        up: Range<usize>,
-        down: Range<usize>,
-    ) -> tokio::task::JoinHandle<()> {
-        let sizes = (rng.random_range(up), rng.random_range(down));
-        let site = format!("site{}.example", rng.random_range(0..SITES));
-        let id = self.record.lock().begin_transfer(self.user, sizes);
-        let this = self.clone();
-        tokio::spawn(async move {
-            let outcome = this.transfer(id, &site, sizes).await;
-            this.record.lock().end_transfer(id, outcome.map_err(|error| error.to_string()));
-        })
+    /// What its habit has it begin, when the last such transfers have ended.
+    fn habitual_transfers(&self, rng: &mut SmallRng) -> Vec<Request> {
+        let (count, up, down) = match self.habit {
+            Habit::Chat | Habit::Cancel => (0, 0..1, 0..1),
+            Habit::Browse => (rng.random_range(2..8), 100..2000, 2000..150_000),
+            Habit::Crowd => (rng.random_range(25..60), 100..1000, 100..8000),
+            Habit::Download => (1, 100..1000, 500_000..4_000_000),
+            Habit::Upload => (1, 200_000..1_500_000, 100..1000),
+            Habit::UploadToDeafSites => (rng.random_range(2..6), 400_000..1_500_000, 100..1000),
+        };
+        let request = |_| {
+            let mut request = Request::new(rng, up.clone(), down.clone());
+            if self.habit == Habit::UploadToDeafSites {
+                request.pause = seconds(rng, 10.0..60.0);
+            } else if count == 1 && rng.random_bool(0.25) {
+                request.patience = seconds(rng, 0.5..10.0);
+            }
+            request
+        };
+        (0..count).map(request).collect()
     }
 
-    fn start_and_cancel(self: &Arc<Self>, rng: &mut SmallRng) {
-        let sizes = (100, 4_000_000);
-        let patience = seconds(rng, 0.3..2.0);
-        let id = self.record.lock().begin_transfer(self.user, sizes);
+    fn start(self: &Arc<Self>, request: Request) -> tokio::task::JoinHandle<()> {
+        let Request { site, sizes, pause, patience } = request;
+        let id = self.record.lock().begin_transfer(self.user, sizes, pause);
         let this = self.clone();
         tokio::spawn(async move {
-            match timeout(patience, this.transfer(id, "site0.example", sizes)).await {
+            let site = format!("site{site}.example");
+            match timeout(patience, this.transfer(id, &site, sizes)).await {
                 Ok(outcome) => {
                     this.record.lock().end_transfer(id, outcome.map_err(|error| error.to_string()))
                 }
                 Err(_) => this.record.lock().cancel_transfer(id),
             }
-        });
+        })
     }
 
     /// It has no timeout of its own: ending a dead connection is the client's job.
@@ -131,18 +143,49 @@ impl Applications {
         self.record.lock().handle_connected(id, &connection.relays());
         let request = [id, up, down].map(|number| (number as u32).to_be_bytes());
         connection.write_all(request.as_flattened()).await?;
-        let count = |bytes| self.record.lock().users[self.user].uploaded += bytes as u64;
+        let count = |bytes| self.record.lock().handle_written(id, bytes, 0);
         count(size_of_val(&request));
         send(&mut connection, id, up, count).await?;
+        if up >= HALF_CLOSED_UPLOAD {
+            connection.shutdown().await?;
+        }
         let silence_limit =
             (self.bug == Some(Bug::ClientIsImpatient)).then_some(Duration::from_secs(2));
         receive(&mut connection, id, down, &self.record, silence_limit).await?;
-        if self.habit == Habit::Cancel {
-            // Hanging up before the end is a cancellation too, and this user's are counted.
-            connection.read_u8().await.ok();
-        }
+        // Hanging up before the end would be a cancellation too, and those are counted.
+        expect_end(&mut connection, id, &self.record).await.ok();
         Ok(())
     }
+}
+
+/// A transfer that is about to begin.
+struct Request {
+    site: u32,
+    /// Up and down.
+    sizes: (usize, usize),
+    /// For how long the site does not read the upload.
+    pause: Duration,
+    /// When the application hangs up.
+    patience: Duration,
+}
+
+impl Request {
+    fn new(rng: &mut SmallRng, up: Range<usize>, down: Range<usize>) -> Self {
+        let sizes = (rng.random_range(up), rng.random_range(down));
+        let site = rng.random_range(0..SITES);
+        Self { site, sizes, pause: Duration::ZERO, patience: Duration::MAX }
+    }
+}
+
+async fn expect_end(
+    from: &mut (impl AsyncRead + Unpin),
+    id: usize,
+    record: &SharedRecord,
+) -> io::Result<()> {
+    if from.read(&mut [0]).await? > 0 {
+        record.lock().violate(Property::Integrity, format!("transfer {id} goes on past its end"));
+    }
+    Ok(())
 }
 
 async fn send(

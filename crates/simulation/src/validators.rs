@@ -28,8 +28,8 @@ use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Certified, Challenge, Checkpoint, Descriptor, DrawProof, Endpoint, Epoch, EpochSummary,
-    IpPrefix, Listing, Network, NetworkFile, NoteRequest, Proof, RelayId, Role, Row, RowProof,
-    SecretKey, Sighting, Signed, Timestamp, Transaction,
+    IpPrefix, Listing, Network, NetworkFile, NoteRequest, Proof, RelayId, Role, RoutedPrefix, Row,
+    RowProof, SecretKey, Sighting, Signed, Timestamp, Transaction,
 };
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_uplink::tls;
@@ -60,6 +60,8 @@ struct State {
     mempool: Vec<(Transaction, oneshot::Sender<Proof>)>,
     /// The newest checkpoint that somebody has needed a certificate for.
     tip: Option<Certified<Checkpoint>>,
+    /// Those that have been certified. One validator can hand such a certificate out again.
+    prefixes: Vec<RoutedPrefix>,
     draws: BTreeMap<Epoch, DrawProof>,
     settled: BTreeMap<Epoch, Arc<Settled>>,
 }
@@ -79,6 +81,7 @@ impl Validators {
             directory,
             mempool: Vec::new(),
             tip: None,
+            prefixes: Vec::new(),
             draws: BTreeMap::new(),
             settled: BTreeMap::new(),
         });
@@ -268,7 +271,10 @@ impl Validators {
                 Response::Draw(self.wait_for(find).await?)
             }
             Request::IpPrefix => {
-                self.quorum().await;
+                if !self.state.lock().prefixes.contains(&from.routed()) {
+                    self.quorum().await;
+                    self.state.lock().prefixes.push(from.routed());
+                }
                 Response::IpPrefix(from, self.authority.certify(from.routed()))
             }
             Request::Sighting(relay) => {

@@ -17,7 +17,7 @@ use crate::libc_overrides::{self, now};
 use crate::machine::Machine;
 use crate::net::{MachineId, Network, SharedNetwork};
 use crate::nodes::{GIFT, Launch};
-use crate::plan::{Exit, Fault, Node, Plan};
+use crate::plan::{Exit, Fault, Move, Node, Plan};
 use crate::traffic;
 use crate::validators::Validators;
 
@@ -42,6 +42,8 @@ pub struct World {
     members: BTreeMap<Node, Member>,
     /// How many episodes of [`Fault::NoQuorum`] are under way.
     outages: usize,
+    /// How far lulls have put the clock ahead of the plan.
+    lulled: Duration,
 }
 
 struct Member {
@@ -95,6 +97,7 @@ impl World {
             record,
             members,
             outages: 0,
+            lulled: Duration::ZERO,
         }
     }
 
@@ -105,14 +108,14 @@ impl World {
     pub fn run(mut self) -> Report {
         self.describe();
         for (at, step) in self.steps() {
-            self.run_until(at, TICK);
+            self.run_until(at + self.lulled, TICK);
             match step {
                 Step::Arrive(node) => self.release(node),
                 Step::Begin(fault) => self.begin(&fault),
                 Step::End(fault) => self.end(&fault),
             }
         }
-        self.run_until(self.plan.users_leave, TICK);
+        self.run_until(self.plan.users_leave + self.lulled, TICK);
 
         self.trace(format_args!("users and probers leave"));
         let mut leavers = self.plan.nodes();
@@ -124,7 +127,10 @@ impl World {
         while !self.record.lock().is_settled() && now() < deadline {
             self.run_until(now() + Duration::from_secs(1), CHECK_EVERY);
         }
-        self.record.lock().check_final_accounts();
+        let exchanged = |user, relay| {
+            self.network.lock().exchanged(self.id(Node::User(user)), self.id(Node::Relay(relay)))
+        };
+        self.record.lock().check_final_accounts(exchanged);
 
         let report = self.record.lock().report(self.seed, self.network.lock().digest());
         self.members.values_mut().for_each(|member| member.machine.kill());
@@ -220,19 +226,21 @@ impl World {
             }
             Fault::Stampede => self.record.lock().stampedes += 1,
             Fault::Restart(node, exit) => self.hold(node, exit),
-            Fault::ChangeAddress(node) => {
-                self.network.lock().change_address(self.id(node));
+            Fault::Lull(length) => self.lull(length),
+            Fault::ChangeAddress(node, to) => {
+                let distance = if to == Move::WithinPrefix { 1 } else { 256 };
+                self.network.lock().change_address(self.id(node), distance);
                 let mut record = self.record.lock();
                 record.note_apart(node, node);
                 if let Node::Relay(relay) = node {
-                    record.relays[relay].moved = Some(now());
+                    record.handle_move(relay, to);
                 }
             }
         }
         self.validators.set_quorum(self.outages == 0);
         self.note_reachability();
         // A user who has moved can be served at once, from its new address.
-        if !matches!(fault, Fault::ChangeAddress(Node::User(_))) {
+        if !matches!(fault, Fault::ChangeAddress(Node::User(_), _)) {
             self.record.lock().check_service(self.outages == 0);
         }
     }
@@ -250,9 +258,22 @@ impl World {
             Fault::Congest { node, .. } => self.network.lock().degrade(self.id(node), 1.0, 0.0),
             Fault::Stampede => self.record.lock().stampedes -= 1,
             Fault::Restart(node, _) => self.release(node),
-            Fault::ChangeAddress(_) => {}
+            Fault::ChangeAddress(..) | Fault::Lull(_) => {}
         }
         self.validators.set_quorum(self.outages == 0);
+    }
+
+    /// Days pass in a few thousand steps. At that pace no request is answered in time, as in an outage.
+    fn lull(&mut self, length: Duration) {
+        const STEPS: u32 = 6000;
+        let began = now();
+        let users: Vec<_> = (0..self.plan.users.len()).map(Node::User).collect();
+        users.iter().for_each(|user| self.hold(*user, Exit::Stop));
+        self.run_until(now() + FAREWELL, QUIET_TICK);
+        let tick = CHECK_EVERY * (length / STEPS).div_duration_f64(CHECK_EVERY).ceil() as u32;
+        self.run_until(now() + length, tick);
+        users.iter().for_each(|user| self.release(*user));
+        self.lulled += now() - began;
     }
 
     /// Ends a node's process, and keeps it from starting until it is [released](Self::release).

@@ -76,6 +76,7 @@ pub struct Record {
     transfers: Vec<Transfer>,
     channels: BTreeMap<ChannelId, Channel>,
     epoch: Epoch,
+    epoch_length: Duration,
     settled: Option<Epoch>,
     violations: Vec<Violation>,
     nodes: Vec<Node>,
@@ -89,7 +90,9 @@ pub struct Relay {
     /// Where invitations say that it is.
     pub contact: Option<Contact>,
     /// When its address last changed.
-    pub moved: Option<Duration>,
+    moved: Option<Duration>,
+    /// It has moved to an IP prefix that only a quorum can certify.
+    lacks_certificate: bool,
     earnings: Earnings,
 }
 
@@ -119,6 +122,7 @@ impl Record {
             is_exit: plan.is_exit,
             contact: None,
             moved: None,
+            lacks_certificate: false,
             earnings: Earnings::default(),
         };
         Self {
@@ -130,6 +134,7 @@ impl Record {
             transfers: Vec::new(),
             channels: BTreeMap::new(),
             epoch: Epoch(0),
+            epoch_length: plan.epoch,
             settled: None,
             violations: Vec::new(),
             nodes: plan.nodes(),

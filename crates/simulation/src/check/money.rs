@@ -8,12 +8,14 @@ use tollgate_ledger::{Executed, Ledger, Settlement};
 use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, Transaction, TxResult};
 use tollgate_wallet::ChannelRecord;
 
-use super::service::PREPAID_EXIT_WAIT;
+use super::service::{PREPAID_EXIT_WAIT, Transfer};
 use super::{Property, Record};
 use crate::libc_overrides::now;
 
 /// A relay that is killed may lose the receipts of its last moments, which were not yet on disk.
 const DISK_LAG: Duration = Duration::from_secs(5);
+/// The most that a client pays an exit for a download that it has hung up on.
+const PAID_OF_A_CANCELLED: u64 = 128 << 10;
 
 pub struct Channel {
     pub relay: usize,
@@ -240,28 +242,51 @@ impl Record {
         self.unsettled().is_none()
     }
 
-    /// To be called once users have left, and the ledger has had time to settle.
-    pub fn check_final_accounts(&mut self) {
+    /// To be called once users have left, and the ledger has had time to settle. `exchanged` gives the
+    /// bytes that a user's sockets have read from a relay, or written to it.
+    pub fn check_final_accounts(&mut self, exchanged: impl Fn(usize, usize) -> u64) {
         if let Some((property, detail)) = self.unsettled() {
             self.violate(property, detail);
         }
         for place in 0..self.users.len() {
-            let user = &self.users[place];
-            let channels = self.channels.values().filter(|channel| channel.user == Some(place));
-            let signed: u64 = channels.map(|channel| channel.signed).sum();
-            // A first hop also carries the second's TLS, HTTP/2 and receipts. A connection that
-            // breaks leaves its last bytes unpaid, or paid to a first hop and never read.
-            let slack = 1 << 20;
-            let hops = if user.hops == Hops::One { 1 } else { 2 };
-            let most = hops * (user.uploaded + user.delivered_down) * 11 / 10 + slack;
-            // The exit may be paid for 128 KiB of a cancelled download, and a first hop for a window.
-            let most = most + user.cancelled * ((128 << 10) + (hops - 1) * (1 << 20));
-            let least = (user.delivered_down * 9 / 10).saturating_sub(slack);
-            if !(least..=most).contains(&signed) {
-                let detail = format!("User({place}) signed {signed}, not {least} to {most}");
-                self.violate(Property::Metering, detail);
+            if let Some(detail) = self.mismetering(place, |relay| exchanged(place, relay)) {
+                self.violate(Property::Metering, format!("User({place}) {detail}"));
             }
         }
+    }
+
+    fn mismetering(&self, place: usize, exchanged: impl Fn(usize) -> u64) -> Option<String> {
+        let transfers = || self.transfers.iter().filter(|transfer| transfer.user == place);
+        let moved = |transfer: &Transfer| transfer.written.0 + transfer.read();
+        let hops = if self.users[place].hops == Hops::One { 1 } else { 2 };
+        let mut signed_in_all = 0;
+        for relay in 0..self.relays.len() {
+            // An exit is paid for what applications moved, and for a part of what they hung up on.
+            let exited = || transfers().filter(|transfer| transfer.exit() == Some(relay));
+            let dropped = || exited().filter(|transfer| transfer.was_dropped());
+            let unread: u64 = dropped().map(|transfer| transfer.written.1 - transfer.read()).sum();
+            let as_exit = exited().map(moved).sum::<u64>()
+                + unread.min(dropped().count() as u64 * PAID_OF_A_CANCELLED);
+            let as_first_hop = (hops - 1) * exchanged(relay);
+            let most = as_exit + as_first_hop;
+            let signed = self
+                .sum_at(relay, |channel| channel.signed * u64::from(channel.user == Some(place)));
+            if signed > most {
+                return Some(format!("signed {signed} to Relay({relay}), and not at most {most}"));
+            }
+            signed_in_all += signed;
+        }
+        // A first hop also carries the second's TLS, HTTP/2 and receipts. A connection that
+        // breaks leaves its last bytes unpaid, or paid to a first hop and never read.
+        let slack = 1 << 20;
+        let most = hops * transfers().map(moved).sum::<u64>() * 11 / 10 + slack;
+        // A first hop may be paid for a window of a cancelled download. But nobody is for what never came.
+        let cancelled = transfers().filter(|transfer| transfer.was_cancelled()).count() as u64;
+        let most = most + cancelled * (PAID_OF_A_CANCELLED + (hops - 1) * (1 << 20));
+        let most = most.min(hops * (0..self.relays.len()).map(exchanged).sum::<u64>());
+        let least = (transfers().map(Transfer::read).sum::<u64>() * 9 / 10).saturating_sub(slack);
+        (!(least..=most).contains(&signed_in_all))
+            .then(|| format!("signed {signed_in_all}, not {least} to {most}"))
     }
 
     fn unsettled(&self) -> Option<(Property, String)> {

@@ -12,7 +12,7 @@ use tollgate_protocol::RelayId;
 
 use super::{Property, Record};
 use crate::libc_overrides::now;
-use crate::plan::{LOCKOUT_BOUND, Node, UserPlan};
+use crate::plan::{LOCKOUT_BOUND, Move, Node, UserPlan};
 
 /// The longest that a user with a funded, reachable path may get nothing. Building two hops anew
 /// takes about 10 round trips, which is 7 s on the longest path that a plan makes.
@@ -29,15 +29,11 @@ const SETTLING_TIME: Duration = Duration::from_secs(2);
 pub struct User {
     pub hops: Hops,
     invited_to: Vec<usize>,
+    knows_validators: bool,
     /// The relays that it has sent a SYN to. It cannot know which of them did not get one.
     pub dialled: BTreeSet<usize>,
     /// Its applications are making requests, or waiting for the client to start.
     pub is_active: bool,
-    /// Written by its applications, and read by them.
-    pub uploaded: u64,
-    pub delivered_down: u64,
-    /// How many downloads it has cancelled.
-    pub cancelled: u64,
     /// Since when it has got nothing, though it had a funded path, and though it could buy one.
     stalled_since: Duration,
     locked_out_since: Duration,
@@ -49,18 +45,20 @@ pub struct User {
     last_unfunded: Vec<Duration>,
     /// For each relay, when there was last no funded, reachable path that ends there.
     last_out_of_reach: Vec<Duration>,
-    /// For each relay, the bytes missing from transfers through it when they broke, or when the user
-    /// lost it as their first hop.
-    undelivered: Vec<u64>,
+    /// For each relay that has moved and has not been found, when the user last had no way to find it.
+    last_unfindable: Vec<Option<Duration>>,
 }
 
 pub struct Transfer {
-    user: usize,
+    pub(super) user: usize,
     /// Up and down.
     sizes: (usize, usize),
+    /// For how long its site does not read.
+    pause: Duration,
     started: Duration,
     relays: Vec<usize>,
-    has_lost_first_hop: bool,
+    /// What its application has written, and its site.
+    pub(super) written: (u64, u64),
     delivered: usize,
     silent_since: Duration,
     state: State,
@@ -71,7 +69,8 @@ enum State {
     Open,
     Completed(Duration),
     Failed,
-    /// It was cancelled, or its user's process ended.
+    Cancelled,
+    /// Its user's process ended.
     Dropped,
 }
 
@@ -80,11 +79,9 @@ impl User {
         Self {
             hops: plan.hops,
             invited_to: plan.invited_to.clone(),
+            knows_validators: plan.knows_validators,
             dialled: BTreeSet::new(),
             is_active: false,
-            uploaded: 0,
-            delivered_down: 0,
-            cancelled: 0,
             stalled_since: Duration::ZERO,
             locked_out_since: Duration::ZERO,
             walled_in_since: Duration::ZERO,
@@ -92,13 +89,7 @@ impl User {
             longest_stall: Duration::ZERO,
             last_unfunded: vec![Duration::ZERO; relays],
             last_out_of_reach: vec![Duration::ZERO; relays],
-            undelivered: vec![0; relays],
-        }
-    }
-
-    fn count_undelivered(&mut self, ended: &Transfer) {
-        for relay in &ended.relays {
-            self.undelivered[*relay] += ended.missing();
+            last_unfindable: vec![None; relays],
         }
     }
 }
@@ -110,8 +101,21 @@ impl Transfer {
         Some((self.delivered, (ended - self.started).as_secs_f32()))
     }
 
-    fn missing(&self) -> u64 {
-        (self.sizes.0 + self.sizes.1 - self.delivered) as u64
+    /// What its application has read.
+    pub(super) fn read(&self) -> u64 {
+        self.delivered.saturating_sub(self.sizes.0) as u64
+    }
+
+    pub(super) fn exit(&self) -> Option<usize> {
+        self.relays.last().copied()
+    }
+
+    pub(super) fn was_dropped(&self) -> bool {
+        self.state == State::Dropped || self.was_cancelled()
+    }
+
+    pub(super) fn was_cancelled(&self) -> bool {
+        self.state == State::Cancelled
     }
 
     pub fn has_failed(&self) -> bool {
@@ -120,13 +124,14 @@ impl Transfer {
 }
 
 impl Record {
-    pub fn begin_transfer(&mut self, user: usize, sizes: (usize, usize)) -> usize {
+    pub fn begin_transfer(&mut self, user: usize, sizes: (usize, usize), pause: Duration) -> usize {
         self.transfers.push(Transfer {
             user,
             sizes,
+            pause,
             started: now(),
             relays: Vec::new(),
-            has_lost_first_hop: false,
+            written: (0, 0),
             delivered: 0,
             silent_since: now(),
             state: State::Open,
@@ -136,6 +141,29 @@ impl Record {
 
     pub fn sizes_of(&self, id: usize) -> Option<(usize, usize)> {
         self.transfers.get(id).map(|transfer| transfer.sizes)
+    }
+
+    /// A site has a request, and says for how long it will not read. That is no silence of the path's.
+    pub fn handle_request(&mut self, id: usize) -> Duration {
+        let transfer = &mut self.transfers[id];
+        if !transfer.pause.is_zero() {
+            transfer.silent_since = now() + transfer.pause;
+        }
+        transfer.pause
+    }
+
+    /// The application has written so many bytes, and the site so many.
+    pub fn handle_written(&mut self, id: usize, up: usize, down: usize) {
+        let written = &mut self.transfers[id].written;
+        *written = (written.0 + up as u64, written.1 + down as u64);
+    }
+
+    pub fn handle_move(&mut self, relay: usize, to: Move) {
+        self.relays[relay].moved = Some(now());
+        self.relays[relay].lacks_certificate |= to == Move::ToNewPrefix;
+        for user in &mut self.users {
+            user.last_unfindable[relay] = Some(now());
+        }
     }
 
     pub fn handle_connected(&mut self, id: usize, relays: &[RelayId]) {
@@ -153,9 +181,6 @@ impl Record {
     pub fn handle_delivery(&mut self, id: usize, bytes: usize) {
         let transfer = &mut self.transfers[id];
         let user = &mut self.users[transfer.user];
-        if transfer.delivered >= transfer.sizes.0 {
-            user.delivered_down += bytes as u64;
-        }
         transfer.delivered += bytes;
         transfer.silent_since = now();
         // A request that arrives is no use to a user who never hears the answer. An upload is.
@@ -174,9 +199,8 @@ impl Record {
             return;
         }
         transfer.state = if outcome.is_ok() { State::Completed(now()) } else { State::Failed };
-        self.users[transfer.user].count_undelivered(transfer);
-        let Transfer { user, sizes: (up, down), started, delivered, .. } = *transfer;
-        let silence = now() - transfer.silent_since;
+        let Transfer { user, sizes: (up, down), pause, started, delivered, .. } = *transfer;
+        let silence = now().saturating_sub(transfer.silent_since);
         let relays = transfer.relays.clone();
         let summary = format!(
             "transfer {id} via {relays:?}, {delivered} of {up}+{down} bytes in {:.1?}",
@@ -186,6 +210,10 @@ impl Record {
         let summary = format!("{summary}, FAILED after {silence:.1?} of silence: {error}");
         self.trace(format_args!("{summary}"));
 
+        // A relay may reset an upload that its site is not reading. The news can wait behind other bytes.
+        if !pause.is_zero() && delivered < up {
+            return;
+        }
         // Giving up on a connection that has been silent for the whole bound cuts nothing off.
         let since = started.saturating_sub(SETTLING_TIME);
         let Some(&exit) = relays.last().filter(|_| silence < STALL_BOUND) else { return };
@@ -201,10 +229,7 @@ impl Record {
 
     /// The application has hung up.
     pub fn cancel_transfer(&mut self, id: usize) {
-        let transfer = &mut self.transfers[id];
-        transfer.state = State::Dropped;
-        self.users[transfer.user].cancelled += 1;
-        self.users[transfer.user].count_undelivered(transfer);
+        self.transfers[id].state = State::Cancelled;
     }
 
     /// A user's process is ending.
@@ -213,7 +238,6 @@ impl Record {
         for transfer in &mut self.transfers {
             if transfer.user == user && transfer.state == State::Open {
                 transfer.state = State::Dropped;
-                self.users[user].count_undelivered(transfer);
             }
         }
     }
@@ -223,25 +247,33 @@ impl Record {
         self.last_apart.insert((a.min(b), a.max(b)), now());
     }
 
-    /// A transfer may outlive its first hop, but what that hop had in flight is lost all the same.
-    fn count_lost_legs(&mut self) {
-        for id in 0..self.transfers.len() {
-            let Transfer { user, ref relays, state, has_lost_first_hop, .. } = self.transfers[id];
-            if let [first, _] = relays[..]
-                && state == State::Open
-                && !has_lost_first_hop
-                && !self.can_talk(Node::User(user), Node::Relay(first), now())
-            {
-                self.transfers[id].has_lost_first_hop = true;
-                self.users[user].undelivered[first] += self.transfers[id].missing();
-            }
+    /// A relay that has moved can be found once both it and the user have had the directory for long enough.
+    fn follow_moves(&mut self, place: usize, has_quorum: bool) {
+        // A relay announces itself 4 times in an epoch, and a user who misses it asks every 10 to 30 s.
+        let finding = self.epoch_length / 4 + 2 * STALL_BOUND;
+        let user = &self.users[place];
+        let has_directory = |node| self.can_talk(node, Node::Validators, now());
+        let forwards = |relay: &usize| {
+            self.relays[*relay].moved.is_none()
+                && self.can_talk(Node::User(place), Node::Relay(*relay), now())
+                && has_directory(Node::Relay(*relay))
+        };
+        let can_ask = user.knows_validators && has_directory(Node::User(place))
+            || user.dialled.iter().any(forwards);
+        let mut last_unfindable = user.last_unfindable.clone();
+        for (relay, last) in last_unfindable.iter_mut().enumerate() {
+            let can_announce = has_directory(Node::Relay(relay))
+                && (has_quorum || !self.relays[relay].lacks_certificate);
+            *last = last.map(|last| if can_ask && can_announce { last } else { now() });
+            last.take_if(|last| now() > *last + finding);
         }
+        self.users[place].last_unfindable = last_unfindable;
     }
 
     /// To be called several times a second and when a fault begins, after [`Self::note_apart`] for all that applies.
     pub fn check_service(&mut self, has_quorum: bool) {
-        self.count_lost_legs();
         for user in 0..self.users.len() {
+            self.follow_moves(user, has_quorum);
             self.check_user(user, has_quorum);
         }
         self.last_checked = now();
@@ -251,7 +283,7 @@ impl Record {
                 continue;
             }
             let unfunded = relays.iter().map(|relay| self.users[user].last_unfunded[*relay]);
-            if now() - unfunded.fold(silent_since, Duration::max) > HANG_BOUND {
+            if now() > unfunded.fold(silent_since, Duration::max) + HANG_BOUND {
                 let detail =
                     format!("User({user})'s transfer {id} via {relays:?} is open and silent");
                 self.transfers[id].state = State::Failed;
@@ -272,18 +304,14 @@ impl Record {
                     .values()
                     .filter(|channel| channel.relay == relay && channel.user == Some(place))
             };
-            let unsigned: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
-            // What a relay sent into a connection that broke is never signed for, but uses up the
-            // prepaid limit all the same. That is at most one credit window.
-            let signed: u64 = channels().map(|channel| channel.signed).sum();
-            let window = (signed / 4).max(1 << 20) + signed / 32;
-            let funds = unsigned.saturating_sub(self.users[place].undelivered[relay].min(window));
-            // A relay that has moved is out of reach until the user has found it again.
+            let funds: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
+            // A relay that has moved is out of reach until the user has found it again, or could have.
             let last_paid = channels().filter_map(|channel| channel.signed_at).max();
-            let is_located = state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
-            let is_known = unsigned > 0 || self.users[place].invited_to.contains(&relay);
+            let is_located = self.users[place].last_unfindable[relay].is_none()
+                || state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
+            let is_known = funds > 0 || self.users[place].invited_to.contains(&relay);
             funds_at.push(funds);
-            prepaid.push(unsigned > 0);
+            prepaid.push(funds > 0);
             if funds < LEAST_FUNDS {
                 self.users[place].last_unfunded[relay] = now();
             } else if is_located {

@@ -72,6 +72,8 @@ pub struct Network {
     rng: SmallRng,
     interfaces: Vec<Interface>,
     routes: BTreeMap<IpAddr, MachineId>,
+    /// The same, with the addresses that machines have left.
+    owners: BTreeMap<IpAddr, MachineId>,
     /// By pair of machines, the lower first. Faults overlap, so a pair may have several.
     filters: BTreeMap<(MachineId, MachineId), Vec<Filter>>,
     sockets: Vec<Option<Box<Socket>>>,
@@ -79,6 +81,8 @@ pub struct Network {
     listeners: BTreeMap<(MachineId, u16), Backlog>,
     /// Each machine to which a SYN was sent, whether or not it arrived, with the sender.
     callers: BTreeSet<(MachineId, MachineId)>,
+    /// The bytes that each machine's programs have read from another, or written to it.
+    exchanged: BTreeMap<(MachineId, MachineId), u64>,
     events: BinaryHeap<Scheduled>,
     events_scheduled: u64,
     /// Of the time, addresses and size of every packet delivered.
@@ -148,11 +152,13 @@ impl Network {
             rng: SmallRng::seed_from_u64(seed),
             interfaces: Vec::new(),
             routes: BTreeMap::new(),
+            owners: BTreeMap::new(),
             filters: BTreeMap::new(),
             sockets: Vec::new(),
             by_addresses: BTreeMap::new(),
             listeners: BTreeMap::new(),
             callers: BTreeSet::new(),
+            exchanged: BTreeMap::new(),
             events: BinaryHeap::new(),
             events_scheduled: 0,
             digest: DefaultHasher::new(),
@@ -164,6 +170,7 @@ impl Network {
         let machine = MachineId(self.interfaces.len());
         let address = [11 + (machine.0 / 256) as u8, machine.0 as u8, 0, 1].into();
         self.routes.insert(address, machine);
+        self.owners.insert(address, machine);
         self.interfaces.push(Interface {
             address,
             access,
@@ -179,14 +186,15 @@ impl Network {
         self.interfaces[machine.0].address
     }
 
-    /// Moves a machine to another /24. Its connections go silent, and nobody is told.
-    pub fn change_address(&mut self, machine: MachineId) {
+    /// Moves a machine this many addresses up. Its connections go silent, and nobody is told.
+    pub fn change_address(&mut self, machine: MachineId, distance: u32) {
         let address = &mut self.interfaces[machine.0].address;
         self.routes.remove(address);
         if let IpAddr::V4(address) = address {
-            *address = (address.to_bits() + 256).into();
+            *address = (address.to_bits() + distance).into();
         }
         self.routes.insert(*address, machine);
+        self.owners.insert(*address, machine);
     }
 
     /// Leaves a machine this share of its uplink, and loses this many more of its packets each way.
@@ -222,6 +230,11 @@ impl Network {
 
     pub fn has_dialled(&self, caller: MachineId, callee: MachineId) -> bool {
         self.callers.contains(&(callee, caller))
+    }
+
+    /// What programs on `machine` have read from `peer`, or written to it.
+    pub fn exchanged(&self, machine: MachineId, peer: MachineId) -> u64 {
+        self.exchanged.get(&(machine, peer)).copied().unwrap_or(0)
     }
 
     /// When one of a machine's sockets last woke a task.
@@ -273,7 +286,9 @@ impl Network {
         if datagram.packet.opens() {
             self.callers.extend(self.routes.get(&to.ip()).map(|callee| (*callee, sender)));
         }
-        let departure = interface.up.carry(self.now, datagram.packet.wire_bytes(), &mut self.rng);
+        let bytes = datagram.packet.wire_bytes();
+        let departure = interface.up.carry(self.now, bytes, &mut self.rng);
+        tracing::trace!(bytes, is_dropped = departure.is_none(), "{from} > {to}");
         let (Some(departure), Some(&receiver)) = (departure, self.routes.get(&to.ip())) else {
             return;
         };
@@ -396,6 +411,14 @@ impl Network {
             self.schedule(due.max(self.now), Event::Timer(id));
         }
         self.sockets[id] = Some(socket);
+    }
+
+    fn count_exchanged(&mut self, socket: usize, bytes: usize) {
+        if let Some(Socket { machine, peer, .. }) = self.sockets[socket].as_deref()
+            && let Some(&peer) = self.owners.get(&peer.ip())
+        {
+            *self.exchanged.entry((*machine, peer)).or_default() += bytes as u64;
+        }
     }
 
     fn wake(&mut self, machine: MachineId, waker: Option<Waker>) {

@@ -137,7 +137,7 @@ fn keepalives_keep_an_idle_connection_and_end_one_whose_address_has_gone() {
     });
     download.mbps_over(60);
     assert_eq!(download.error(), None);
-    download.network.lock().change_address(MachineId(1));
+    download.network.lock().change_address(MachineId(1), 256);
     download.mbps_over(21);
     assert_eq!(download.error(), Some(ErrorKind::TimedOut));
 }
