@@ -281,6 +281,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N65](bug-n65-spent-channel-shuts-the-next.md) | A spent channel shuts the next with what cancelled downloads left | Fixed |
 | [N66](bug-n66-requests-behind-uploads.md) | Requests wait behind uploads in a slow first hop | Fixed |
 | [N68](bug-n68-session-closed-under-an-upload.md) | A client closes a session whose exit is still passing an upload on | Fixed |
+| [N84](bug-n84-relay-stuck-at-a-pruned-epoch.md) | A relay that meets a pruned epoch stops following its pay, and is barred | Fixed |
 
 ## Old words
 

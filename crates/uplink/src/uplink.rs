@@ -236,6 +236,25 @@ impl Uplink {
         }
     }
 
+    /// Whether more routes than may lie say that what this asks for has been pruned.
+    pub async fn is_pruned(&self, request: &Request) -> bool {
+        let request = Bytes::from(rpc::encode(request));
+        let routes = self.routes();
+        let mut asked: FuturesUnordered<_> =
+            routes.iter().map(|route| exchange(&**route, request.clone())).collect();
+        let mut pruned = 0;
+        while let Some(reply) = asked.next().await {
+            match reply {
+                Err(CallError::Unanswered(RpcError::Pruned)) if pruned == self.max_liars() => {
+                    return true;
+                }
+                Err(CallError::Unanswered(RpcError::Pruned)) => pruned += 1,
+                _ => {}
+            }
+        }
+        false
+    }
+
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
     /// Once one has responded, the others get twice the hedge delay.
     pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {

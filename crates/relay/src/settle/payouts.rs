@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout, RelayId};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -188,8 +188,11 @@ impl Payouts {
             }
             // Its rows may have been pruned everywhere, and newer epochs must not wait for ever.
             failures += 1;
-            if failures >= TRIES_FOR_OLD_ROWS
-                && epoch < self.recent()
+            let is_too_old = failures >= TRIES_FOR_OLD_ROWS && epoch < self.recent();
+            let is_superseded = uplink.latest().is_some_and(|tip| tip.settled > Some(epoch));
+            let may_be_pruned = is_superseded && failures > denials;
+            let request = Request::Payout(epoch, self.id);
+            if (is_too_old || (may_be_pruned && uplink.is_pruned(&request).await))
                 && let Ok(summary) = uplink.epoch(epoch).await
             {
                 return (None, summary);

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{ByteCount, Descriptor, Epoch, Params, Query, Timestamp, Transaction};
-use tollgate_relay::{Config, RelayHooks};
+use tollgate_relay::{Config, Relay, RelayHooks};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
 
@@ -339,4 +339,39 @@ async fn an_old_disk_gives_a_relay_no_new_quota() {
 #[should_panic(expected = "it has a new quota")]
 async fn an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger() {
     recount_the_month(false, 2, true).await;
+}
+
+/// A validator that has kept only the summary of epoch 1.
+struct HasPruned(Arc<Chain>);
+
+#[async_trait]
+impl Route for HasPruned {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Payout(Epoch(1), _) | Request::Payouts(Epoch(1)) => Err(RpcError::Pruned),
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest() {
+    let world = World::new().await;
+    let has_read = |relay: &Relay, epoch| {
+        relay.overview().latest.filter(|latest| latest.epoch == Epoch(epoch))
+    };
+    drop(world.relay().await);
+    world.chain.run_until(|checkpoint| checkpoint.settled == Some(Epoch(0)));
+    let relay = world.relay().await;
+    until("the first row", || has_read(&relay, 0)).await;
+    relay.stop().await.unwrap();
+    world.chain.run_until(|checkpoint| checkpoint.settled == Some(Epoch(3)));
+
+    let start = || {
+        let validator = |_| Arc::new(HasPruned(world.chain.clone())) as Arc<dyn Route>;
+        let uplink = Uplink::new(world.network().clone(), (0..4).map(validator).collect());
+        tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).ok()
+    };
+    let relay = until("the relay to start", start).await;
+    until("the newest row", || has_read(&relay, 3)).await;
 }
