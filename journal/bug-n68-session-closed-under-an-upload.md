@@ -6,6 +6,6 @@
 - **How it showed.** A site shut its sending side first, and read at 300 kB/s. The application sent 1.5 MB and saw a clean end. The exit began to drain, and the site was reset at about 790 kB, in 6 runs of 7.
 - **Cause.** A connection is over for the client once its application has written all and read the site's end. The session then counted as idle, so the client closed it, and the exit dropped what it held.
 - **Fix.** A session is not closed as idle while its exit has yet to pass on part of an upload, unless that has not moved for 80 s. An exit gives up on a site after 75 s.
-- **Tests.** `a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on`.
+- **Tests.** `a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on`. The case above then arrived whole in 4 runs of 4.
 - **Cost.** After an upload was reset, a session that is no longer wanted stays for up to 80 s more.
 - **Tries at breaking it.** None yet by another. If the client is stopped or the exit dies in that time, the site gets a reset and the application, which has gone, cannot be told. The same holds for TCP.
