@@ -5,10 +5,10 @@
 - **How it showed.** In 1 of 11 runs of the outside check on a kernel link of 300 kbps, while [S5](bug-s5-shrinking-link.md) was being fixed: 59 s with no byte, after an application had given up on its download.
 - **Cause.** The exit has sent up to a credit window, which waits in the first hop. Those bytes are part of the session's one byte stream, so they stand before every answer, and a resumption replays them.
   They keep coming, so the session is never silent. It ends only after 40 s with neither a pong nor payload, and a new one then takes 10 s or more to build.
-- **Fix.** [N36's](bug-n36-silent-beside-busy-streams.md) window keeps that queue to 16 KiB and about two round trips, so a first hop that is slow already stalls nobody. A link can still shrink a hundredfold under a window that was right.
+- **Fix.** [N36's](bug-n36-silent-beside-busy-streams.md) window keeps that queue to 16 KiB and about two round trips, and 8 users behind a first hop that has 300 kbps from the start are not stalled. A link can still shrink a hundredfold under a window that was right.
 - **What is left.** In a traced draw the shrunken hop wrote about 20 kB/s, and over half of that was not payload: pongs, acknowledgements, padding and redials. That leaves each of 14 users well under 1 kB/s to work off a queue of tens of kB.
   A second session with the exit would have to shake hands at that rate too. The best lead is less overhead on an overloaded link, where quanta are 512 bytes.
 - **Tests.** `a_cancelled_download_leaves_only_a_short_queue_in_a_slow_first_hop` and `directed_cancelled_downloads_behind_a_slow_first_hop_stall_no_user`.
-  Expected to fail: `directed_cancelled_downloads_behind_a_crawling_first_hop_stall_no_user`, which fails if any of 8 draws stalls. All did before, for 58 to 74 s.
+  Expected to fail: `directed_cancelled_downloads_behind_a_crawling_first_hop_stall_no_user`, which fails if any of 8 draws stalls. All did before, for 58 to 74 s. With the window, 4 of 5 did, for up to a minute or so.
 - **Cost.** N36's.
 - **Tries at breaking it.** None yet by another.
