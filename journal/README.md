@@ -283,6 +283,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N68](bug-n68-session-closed-under-an-upload.md) | A client closes a session whose exit is still passing an upload on | Fixed |
 | [N84](bug-n84-relay-stuck-at-a-pruned-epoch.md) | A relay that meets a pruned epoch stops following its pay, and is barred | Fixed |
 | [N92](bug-n92-closed-socket-reset.md) | An exit's kernel resets the end of an upload to a slow site | Fixed |
+| [N93](bug-n93-probed-twice-after-an-outage.md) | After an outage a prober probes twice on one allowance, and the relay is paid the excess | Fixed |
 
 ## Old words
 

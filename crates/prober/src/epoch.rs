@@ -107,6 +107,8 @@ async fn pass(
         send(&round, &reports);
         sleep_until((Instant::now() + epoch / 40).min(ends)).await;
     }
+    // An allowance covers one probe, even if an outage has cut it short.
+    done.append(&mut round.fetched_from.lock());
 }
 
 /// Sends these reports, and discloses all the round's channels that are waiting.

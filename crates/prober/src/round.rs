@@ -1,10 +1,11 @@
 //! What the probes of one pass share: the clock, the directory's answers and the wallet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell};
 use tokio::time::{Instant, timeout, timeout_at};
 use tollgate_protocol::{
@@ -23,6 +24,8 @@ pub struct ProbeRound {
     pub prober: Arc<ProberState>,
     /// The channels that its probes have finished with.
     pub undisclosed: UndisclosedChannels,
+    /// The relays that it has begun to fetch from, whether or not a report came of that.
+    pub fetched_from: Mutex<BTreeSet<RelayId>>,
     /// After this no byte may be fetched.
     pub ends: Instant,
     draw: Arc<Draw>,
@@ -49,6 +52,7 @@ impl ProbeRound {
         Self {
             prober,
             undisclosed: UndisclosedChannels::default(),
+            fetched_from: Mutex::default(),
             ends: span.end,
             draw,
             start: span.start,

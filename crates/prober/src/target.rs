@@ -182,6 +182,9 @@ impl<'a> ProbeTarget<'a> {
 
     /// Makes a short probe. It gives no report if the fault for getting nothing is the prober's.
     pub async fn probe(&mut self, round: &ProbeRound) -> Option<Report> {
+        if self.is_connected() {
+            round.fetched_from.lock().insert(self.relay.id);
+        }
         let link = self.flows.iter().map(|paid| paid.machine.link).sum();
         let mut probe = ShortProbe::new(round.params(), &self.relay, link, self.round_trip());
         let mut status = ProbeStatus::Measured;
