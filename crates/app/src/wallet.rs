@@ -318,26 +318,22 @@ impl Owner {
     /// `data` is the client's folder, whose book has the notes and channels.
     async fn balance(&self, data: Option<&Path>) -> anyhow::Result<()> {
         let id: AccountId = self.key.id();
-        let is_current = async || match data {
-            Some(data) => match Wallet::is_saved_current(&self.key, data, self.uplink()).await {
+        let account = retry("Reading the account", || self.uplink().account(id)).await?;
+        let inspect = async || match data {
+            Some(data) => match Wallet::inspect(&self.key, data, self.uplink()).await {
                 Err(WalletError::Ledger(error)) => Err(error),
                 outcome => Ok(outcome),
             },
-            None => Ok(Ok(true)),
+            None => Ok(Ok(Some(Balance { account: account.balance, ..Balance::default() }))),
         };
-        let is_current = retry("Checking the wallet's file", is_current).await??;
-        let account = retry("Reading the account", || self.uplink().account(id)).await?;
-        ensure!(
-            is_current,
-            "the balance is not known yet, since this folder's data is behind the ledger; a client that is \
-             running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
-             besides any notes and channels",
-            id.to_bech32m(),
-            account.balance
-        );
-        let balance = match data {
-            Some(data) => Wallet::saved_balance(data, account.balance)?,
-            None => Balance { account: account.balance, ..Balance::default() },
+        let Some(balance) = retry("Checking the wallet's file", inspect).await?? else {
+            bail!(
+                "the balance is not known yet, since this folder's data is behind the ledger; a client that is \
+                 running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
+                 besides any notes and channels",
+                id.to_bech32m(),
+                account.balance
+            );
         };
         let mut lines = vec![
             format!("Account {}", id.to_bech32m()),
@@ -567,6 +563,7 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
     // The client may not be started for a long time.
     crate::sweep::sweep_notes(&wallet).await;
     wallet.stop().await?;
+    drop(wallet);
     owner.balance(Some(&config.data)).await
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{AccountId, AccountState, Amount, Endpoint, Network, SecretKey};
+use tollgate_protocol::{AccountId, AccountState, Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_session::paths::Hops;
@@ -80,8 +80,7 @@ impl Client {
         let access = Access::find(config, None, None).await?;
         let account = access.bank().account(key.id()).await.map_err(WalletError::from)?;
         if account == AccountState::default()
-            && Wallet::is_saved_current(&key, &config.data, access.bank()).await?
-            && Wallet::saved_balance(&config.data, Amount::ZERO)?.total() == Amount::ZERO
+            && Wallet::is_unused(&key, &config.data, access.bank()).await?
         {
             Wallet::remove_saved(&config.data)?;
             set_key_aside(&config.key, key.id())?;
@@ -119,6 +118,7 @@ impl Client {
             access.bank().clone(),
         )?;
         if is_new {
+            wallet.assume_new_key();
             save_new_key(&config, &key)?;
         }
         let (tasks, running) = Tasks::new();

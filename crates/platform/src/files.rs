@@ -221,6 +221,35 @@ impl FileLock {
     }
 }
 
+/// A sign to other processes. It is down once this is dropped or the process dies, and in any copy of its file.
+#[derive(Debug)]
+pub struct Flag {
+    _file: File,
+}
+
+impl Flag {
+    /// Raises the flag with this name. Only one process may try at a time.
+    pub fn raise(path: &Path) -> Result<Self, FileError> {
+        let raise = || {
+            let file = File::options().write(true).create(true).truncate(false).open(path)?;
+            os::inherit_owner(&file, path, parent(path))?;
+            file.lock()?;
+            io::Result::Ok(Self { _file: file })
+        };
+        raise().map_err(FileError::at(path))
+    }
+
+    /// Whether some process has it raised.
+    pub fn is_raised(path: &Path) -> Result<bool, FileError> {
+        match File::open(path).map(|file| file.try_lock_shared()) {
+            Ok(Ok(())) => Ok(false),
+            Ok(Err(TryLockError::WouldBlock)) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Ok(Err(TryLockError::Error(error))) | Err(error) => Err(FileError::at(path)(error)),
+        }
+    }
+}
+
 /// A new name is only durable once the folder that lists it is.
 fn sync_parent(path: &Path) -> io::Result<()> {
     tollgate_runtime::sync(&os::open_folder_to_sync(parent(path))?)

@@ -1,63 +1,165 @@
-//! Whether a saved record can be believed, for a command that only reads it.
+//! The balance of a saved record, for a command that only reads it.
 //!
-//! It looks for what a start would find first: notes beyond the record's cursors, and parked notes that have
-//! gone. A client saves before it withdraws, so the work of one that is running is in the file by the time
-//! that the ledger shows it.
+//! A wallet that is running has checked its own file, or soon will. It saves before it moves credit, so its file
+//! and a reading of the account agree unless the file shows something on its way between them.
+//!
+//! Any other file may be an old copy. So the ledger is asked what the next start would ask it: about each channel
+//! and one-time account alone, and about the notes, which that start exchanges and buys nothing with.
 
 use std::path::Path;
+use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use tollgate_platform::files::Problem;
-use tollgate_protocol::{Amount, BlindedNote, SecretKey};
+use tollgate_protocol::{BlindedNote, ChannelId, Query, SecretKey, Transaction, TxResult};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::error::WalletError;
-use crate::record::{KeySlot, WalletRecord};
+use crate::maintenance::within;
+use crate::record::{Balance, ChannelStage, KeyChain, KeySlot, WalletRecord};
 use crate::store::Store;
+use crate::withdraw::CONCURRENT_JOBS;
 
-pub(crate) async fn is_current(
-    key: &SecretKey,
-    folder: &Path,
-    uplink: &Uplink,
-) -> Result<bool, WalletError> {
-    let network = uplink.network();
-    let params = network.params();
-    let read = || {
-        let new = WalletRecord::new(network.genesis_hash(), key.id());
-        match Store::read(folder) {
-            Ok(None) => Ok(Some(new)),
-            Ok(Some(saved)) => Ok(Some(saved).filter(|saved| saved.owner == new.owner)),
-            Err(error) if matches!(error.problem, Problem::Damaged | Problem::Format { .. }) => {
-                Ok(None)
+pub(crate) struct Inspection<'a> {
+    pub key: &'a SecretKey,
+    pub folder: &'a Path,
+    pub uplink: &'a Uplink,
+    /// Whether the key can have nothing in a void generation.
+    pub is_new_key: bool,
+}
+
+impl Inspection<'_> {
+    /// How long to wait for a running wallet to catch up, or to finish what it is moving.
+    const TIMEOUT: Duration = Duration::from_secs(30);
+    const PAUSE: Duration = Duration::from_millis(250);
+    /// Questions about channels are spread over this long, as at a start, so that their times do not link them.
+    const SPREAD: Duration = Duration::from_secs(4);
+
+    pub async fn balance(&self) -> Result<Option<Balance>, WalletError> {
+        let deadline = Instant::now() + Self::TIMEOUT;
+        loop {
+            let word = Store::word_of_user(self.folder)?;
+            let balance = match word {
+                Some(false) => None,
+                _ => self.read_once(word.is_some()).await?,
+            };
+            let is_steady = word == Store::word_of_user(self.folder)?;
+            if is_steady && (balance.is_some() || word.is_none()) {
+                return Ok(balance);
             }
-            Err(error) => Err(error),
+            if Instant::now() >= deadline {
+                return Ok(None);
+            }
+            sleep(Self::PAUSE).await;
         }
-    };
-    let Some(before) = read()? else { return Ok(false) };
-    let account = uplink.account(key.id()).await?;
-    let current = params.generation(uplink.latest().ok_or(CallError::Forged)?.epoch);
-    let note_key = |slot: KeySlot| slot.note_key(key, network.id());
-    let next = before.next_slots(current, params);
-    let blind = |slot: &KeySlot| BlindedNote::new(&note_key(*slot), slot.generation);
-    let are_paid = uplink.are_paid_for(&Vec::from_iter(next.iter().map(blind))).await?;
-    // Asking about a channel's account would link it to the wallet's.
-    let is_parked = |slot: &&KeySlot| {
-        slot.reach().is_none() && before.channels.values().all(|channel| channel.slot != **slot)
-    };
-    let mut emptied = None;
-    if let Some(slot) = before.one_time_accounts.keys().find(is_parked) {
-        let balance = uplink.account(note_key(*slot).bind(slot.generation).id()).await?.balance;
-        emptied = Some(*slot).filter(|_| balance == Amount::ZERO);
     }
 
-    let Some(mut record) = read()? else { return Ok(false) };
-    if let Some(slot) = emptied {
-        record.set_one_time_balance(slot, Amount::ZERO);
+    async fn read_once(&self, is_running: bool) -> Result<Option<Balance>, WalletError> {
+        let Some(before) = self.record(is_running)? else { return Ok(None) };
+        let account = self.uplink.account(self.key.id()).await?;
+        let params = self.uplink.network().params();
+        let current = params.generation(self.uplink.latest().ok_or(CallError::Forged)?.epoch);
+        let blind = |slot: KeySlot| BlindedNote::new(&self.note_key(slot), slot.generation);
+        let next: Vec<_> = before.next_slots(current, params).into_iter().map(blind).collect();
+        if before.has_missed_void(current, params) && !self.is_new_key
+            || self.uplink.are_paid_for(&next).await?.contains(&true)
+        {
+            return Ok(None);
+        }
+        let Some(mut record) = self.record(is_running)? else { return Ok(None) };
+        let next_of_account = |record: &WalletRecord| record.cursor(current, KeyChain::Account);
+        if record.account != before.account
+            || next_of_account(&record) != next_of_account(&before)
+            || !is_running && !self.bear_out(&mut record).await?
+        {
+            return Ok(None);
+        }
+        record.account = account.balance;
+        Ok(Some(record.balance()))
     }
-    let is_unknown = |slot: &KeySlot| record.cursor(slot.generation, slot.chain) <= *slot;
-    let is_overtaken = next.iter().zip(are_paid).any(|(slot, is_paid)| is_paid && is_unknown(slot));
-    let has_missed_void = record.has_missed_void(current, params) && account.next_nonce > 0;
-    Ok(!(is_overtaken
-        || has_missed_void
-        || record.needs_checking()
-        || Store::is_asked_to_restore(folder)))
+
+    /// The saved record, unless it says itself that it cannot be added to a reading of the account.
+    fn record(&self, is_running: bool) -> Result<Option<WalletRecord>, WalletError> {
+        let new = WalletRecord::new(self.uplink.network().genesis_hash(), self.key.id());
+        let owner = new.owner;
+        let record = match Store::read(self.folder) {
+            Err(error) if matches!(error.problem, Problem::Damaged | Problem::Format { .. }) => {
+                return Ok(None);
+            }
+            saved => saved?.unwrap_or(new),
+        };
+        let is_in_doubt = record.owner != owner
+            || record.needs_checking()
+            || is_running && record.incoming().next().is_some()
+            || Store::is_asked_to_restore(self.folder);
+        Ok((!is_in_doubt).then_some(record))
+    }
+
+    /// Brings a record that is not in use up to date, and says whether no other run has moved its credit.
+    async fn bear_out(&self, record: &mut WalletRecord) -> Result<bool, CallError> {
+        // To ask about a purchase's notes would link it to the account.
+        let is_buying = record.intents.values().any(|intent| intent.payee().is_none());
+        if is_buying || record.blinded_notes.values().any(|note| note.paid.is_some()) {
+            return Ok(false);
+        }
+        if self.has_spent_notes(record).await? {
+            return Ok(false);
+        }
+        self.read_channels(record).await?;
+        let read = |slot: KeySlot| async move {
+            let id = self.note_key(slot).bind(slot.generation).id();
+            Ok::<_, CallError>((slot, self.uplink.account(id).await?))
+        };
+        let reads = stream::iter(record.one_time_accounts.keys().copied()).map(read);
+        let accounts: Vec<_> = reads.buffer_unordered(CONCURRENT_JOBS).try_collect().await?;
+        for (slot, account) in accounts {
+            // A withdrawal that the record lacks, and not just a fee.
+            record.behind |=
+                account.next_nonce > 0 && account.balance < record.one_time_accounts[&slot].0;
+            record.set_one_time_balance(slot, account.balance);
+        }
+        Ok(!record.behind)
+    }
+
+    async fn has_spent_notes(&self, record: &WalletRecord) -> Result<bool, CallError> {
+        let serial = |slot: KeySlot| (slot.generation, self.note_key(slot).public());
+        let depositing = record.intents.values().flat_map(|intent| &intent.notes);
+        let slots = record.notes.keys().chain(depositing.map(|(slot, _)| slot));
+        let serials: Vec<_> = slots.copied().map(serial).collect();
+        for serials in serials.chunks(Transaction::MAX_ITEMS) {
+            let query = Transaction::query(Query::Notes(serials.to_vec()));
+            let TxResult::Notes(are_spent) = self.uplink.submit(query).await?.result else {
+                return Err(CallError::Forged);
+            };
+            if are_spent.contains(&true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn read_channels(&self, record: &mut WalletRecord) -> Result<(), CallError> {
+        let live =
+            record.channels.iter().filter(|(_, it)| !matches!(it.stage, ChannelStage::Closed));
+        let read = |id: ChannelId| async move {
+            sleep(within(Self::SPREAD)).await;
+            Ok::<_, CallError>((id, self.uplink.channels(vec![id]).await?.pop().flatten()))
+        };
+        let reads = stream::iter(live.map(|(id, _)| *id)).map(read);
+        let channels: Vec<_> = reads.buffer_unordered(CONCURRENT_JOBS).try_collect().await?;
+        for (id, channel) in channels {
+            if let Some(channel) = &channel {
+                record.raise(id, channel.saved);
+            }
+            if channel.is_none_or(|channel| channel.closed) {
+                record.close(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn note_key(&self, slot: KeySlot) -> SecretKey {
+        slot.note_key(self.key, self.uplink.network().id())
+    }
 }

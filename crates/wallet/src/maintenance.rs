@@ -102,8 +102,10 @@ impl Maintenance<'_> {
         let balance = || Balance { channels: Amount::ZERO, ..core.state.lock().record.balance() };
         let before = balance();
         let outcome = self.run_jobs().await;
-        if balance() != before {
+        let is_checked = core.state.lock().is_checked;
+        if balance() != before || is_checked != core.store.is_vouched_for() {
             core.save().await?;
+            core.store.vouch(is_checked);
         }
         outcome
     }
@@ -139,7 +141,10 @@ impl Maintenance<'_> {
         carry_on(&mut trouble, core.catch_up().await)?;
         carry_on(&mut trouble, core.exchange_unusable().await)?;
         if trouble.is_ok() && self.unread.is_empty() {
-            core.state.lock().is_checked = true;
+            // A call that runs beside this one may have left some in doubt.
+            let State { record, busy, is_checked, .. } = &mut *core.state.lock();
+            *is_checked |= record.notes.keys().all(|slot| !record.shown.contains(slot))
+                && record.intents.keys().all(|slot| busy.contains(slot));
         }
         carry_on(&mut trouble, core.finish_gifts().await)?;
         carry_on(&mut trouble, core.place_markers().await)?;
@@ -281,6 +286,7 @@ fn carry_on(
     Ok(())
 }
 
-fn within(span: Duration) -> Duration {
+/// A random part of a span.
+pub(crate) fn within(span: Duration) -> Duration {
     span.mul_f32(tollgate_runtime::random())
 }

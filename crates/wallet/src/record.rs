@@ -303,14 +303,22 @@ impl WalletRecord {
         let smallest = Denomination::SMALLEST.value();
         let emptied = *amount >= smallest && balance < smallest;
         *amount = balance;
-        if emptied
-            && self
-                .blinded_notes
-                .values()
-                .all(|blinded_note| blinded_note.payer != Some(PayingAccount::OneTime(slot)))
-        {
-            self.behind = true;
-        }
+        self.behind |= emptied;
+    }
+
+    /// The deposits and the change that are on their way to the wallet's account.
+    pub fn incoming(&self) -> impl Iterator<Item = KeySlot> {
+        let deposits = self.intents.values().filter(|intent| intent.payee() == Some(self.owner.1));
+        let change = self.one_time_accounts.iter().filter(|(_, (_, to))| *to == ChangeTo::Account);
+        deposits.map(Intent::first).chain(change.map(|(slot, _)| *slot))
+    }
+
+    /// The notes that an account has ordered, and may have paid for without the record knowing.
+    pub fn ordered_by(&self, payer: PayingAccount) -> impl Iterator<Item = KeySlot> {
+        let pending = self.blinded_notes.iter();
+        let ordered =
+            pending.filter(move |(_, note)| note.payer == Some(payer) && note.paid.is_none());
+        ordered.map(|(slot, _)| *slot)
     }
 
     /// Has the record recovered from the network's beginning.
@@ -319,15 +327,16 @@ impl WalletRecord {
         self.behind = true;
     }
 
-    /// Whether a generation has become void since the record was up to date. The mint has forgotten it, so any
-    /// use of the account has to do as a sign that the record has missed something.
+    /// Whether a generation has become void since the record was up to date. The mint has forgotten it, and the
+    /// ledger forgets an empty account, so only a recovery can show whether the record has missed something.
     pub fn has_missed_void(&self, current: Generation, params: &Params) -> bool {
         self.synced < current && !self.synced.is_redeemable_in(current, params)
     }
 
-    /// The slots that another copy would have used first, since the record was up to date.
+    /// The slots that another copy would have used first, since the record was up to date, and those of the
+    /// account's orders that have had no answer.
     pub fn next_slots(&self, current: Generation, params: &Params) -> Vec<KeySlot> {
-        let mut next = Vec::new();
+        let mut next: Vec<_> = self.ordered_by(PayingAccount::Account).collect();
         for generation in redeemable(self.synced, current, params) {
             next.push(self.cursor(generation, KeyChain::Account));
             // This generation's next change point will be in an order that a channel's key signs.
@@ -445,12 +454,15 @@ impl WalletRecord {
         }
     }
 
-    /// Has the oldest note of each size exchanged. Another copy would have spent those first, so a refusal
-    /// shows whether there has been one, where asking about every note would link them all.
+    /// Has every note exchanged, so that a refusal shows whether another copy has spent any. That links them to
+    /// each other, as parking does, but none of them will buy anything.
     pub fn doubt_notes(&mut self) {
-        let mut sizes = BTreeSet::new();
-        let oldest = self.notes.iter().filter(|(_, note)| sizes.insert(note.denomination));
-        self.shown.extend(oldest.map(|(slot, _)| *slot));
+        self.shown.extend(self.notes.keys());
+    }
+
+    /// At a start, does the same for all that is on order, since a later run may have fetched and spent it.
+    pub fn doubt_orders(&mut self) {
+        self.shown.extend(self.blinded_notes.keys());
     }
 
     /// Sets notes aside for one purpose.
@@ -509,7 +521,8 @@ impl WalletRecord {
         self.cursors.retain(|(generation, _), _| alive(*generation));
         self.blinded_notes.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));
-        self.shown.retain(|slot| self.notes.contains_key(slot));
+        self.shown
+            .retain(|slot| self.notes.contains_key(slot) || self.blinded_notes.contains_key(slot));
         for channel in self.channels.values_mut() {
             if matches!(channel.stage, ChannelStage::Open(_)) && channel.terms.expires <= epoch {
                 channel.stage = ChannelStage::Returning(ChangeTo::Notes);

@@ -19,6 +19,7 @@ use tollgate_uplink::{Answer, CallError};
 
 use crate::error::WalletError;
 use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot, redeemable};
+use crate::spend::ATTEMPTS;
 use crate::state::{Core, State};
 use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
 
@@ -29,6 +30,19 @@ impl Core {
     /// someone else has used the account, and when a generation is over.
     pub(crate) async fn catch_up(&self) -> Result<(), WalletError> {
         let _guard = self.recovery_lock.lock().await;
+        // What one search finds is a reason for another, since the ledger does not stand still meanwhile.
+        for _ in 0..ATTEMPTS {
+            self.search().await?;
+            let state = self.state.lock();
+            if state.signs == 0 && !state.record.needs_checking() {
+                return Ok(());
+            }
+        }
+        self.wake_maintenance.notify_one();
+        Ok(())
+    }
+
+    async fn search(&self) -> Result<(), WalletError> {
         let is_behind = || self.state.lock().record.behind;
         let oldest_open = self.uplink.latest().map(|latest| self.oldest_open(latest.epoch));
         let must_look = {
@@ -37,9 +51,9 @@ impl Core {
         };
         let mut looked = None;
         if !is_behind() && must_look {
-            let (account, epoch) = self.read_account(self.key.id()).await?;
+            let (_, epoch) = self.read_account(self.key.id()).await?;
             looked = Some((self.state.lock().signs, epoch));
-            self.look_ahead(&account, epoch).await?;
+            self.look_ahead(epoch).await?;
         }
         if !is_behind() {
             self.check_found_notes().await?;
@@ -61,17 +75,18 @@ impl Core {
     fn mark_synced(&self, signs: u32, epoch: Epoch) {
         let mut state = self.state.lock();
         state.signs -= signs;
+        state.is_new_key = false;
         state.record.synced = state.record.synced.max(self.oldest_open(epoch));
         self.save_later();
     }
 
     /// Asks whether another copy of the wallet has gone beyond this record's cursors.
-    async fn look_ahead(&self, account: &AccountState, epoch: Epoch) -> Result<(), WalletError> {
+    async fn look_ahead(&self, epoch: Epoch) -> Result<(), WalletError> {
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
         let next = {
-            let record = &mut self.state.lock().record;
-            record.behind |= record.has_missed_void(current, params) && account.next_nonce > 0;
+            let State { record, is_new_key, .. } = &mut *self.state.lock();
+            record.behind |= record.has_missed_void(current, params) && !*is_new_key;
             record.next_slots(current, params)
         };
         self.collect(State::is_stale).await?;
@@ -91,10 +106,11 @@ impl Core {
                 self.state.lock().record.behind = true;
                 break;
             }
-            let record = &mut self.state.lock().record;
+            let State { record, is_checked, .. } = &mut *self.state.lock();
             for slot in batch {
                 record.confirm(slot);
             }
+            *is_checked = false;
             self.save_later();
             self.wake_maintenance.notify_one();
         }
@@ -161,9 +177,20 @@ impl Core {
             }
         }
 
-        self.state.lock().record.behind = false;
-        self.state.lock().is_checked = true;
-        self.state.lock().enter(current);
+        // Since they were read, credit may have moved into the account, or into notes beyond the cursors.
+        let next = KeyChain::BOTH.map(|chain| self.state.lock().record.cursor(current, chain));
+        self.find_notes(&next).await?;
+        self.collect_pending().await?;
+        self.read_account(self.key.id()).await?;
+        {
+            let mut state = self.state.lock();
+            if !state.record.unchecked.is_empty() {
+                return Ok(());
+            }
+            state.record.behind = false;
+            state.is_checked = false;
+            state.enter(current);
+        }
         self.mark_synced(signs, epoch);
         self.wake_maintenance.notify_one();
         self.save().await
@@ -239,6 +266,7 @@ impl Core {
         let mut any = !found.is_empty();
         for ((slot, id), AccountState { balance, .. }) in slots.iter().zip(ids).zip(accounts) {
             if busy.contains(slot)
+                || record.intents.contains_key(slot)
                 || record.one_time_accounts.get(slot) != accounts_before.get(slot)
             {
                 // The wallet is at work on this one, and may know better by now.

@@ -103,7 +103,7 @@ impl Core {
                 self.save().await?;
             }
             match self.order(key, order).await {
-                Ok(account) => return Ok((amount, account.balance)),
+                Ok((account, _)) => return Ok((amount, account.balance)),
                 Err(CallError::Refused(Refusal::InsufficientFunds { available, .. }))
                     if available == amount =>
                 {

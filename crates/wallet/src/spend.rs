@@ -127,9 +127,9 @@ impl Core {
             self.conclude(&intent).await?;
         }
         let (reading, epoch) = self.read_account(account).await?;
+        self.take_one_time_balance(slot, reading.balance).await?;
         let (_reservation, intent) = {
             let mut state = self.state.lock();
-            state.record.set_one_time_balance(slot, reading.balance);
             let slots = stock::round_up(&state.held(), &state.wanted(), reading.balance);
             if slots.is_empty() || state.record.slot_of(account).is_none() {
                 return Ok((reading, epoch));
@@ -207,11 +207,12 @@ impl Core {
         let is_to_account = intent.purpose == Purpose::Deposit(self.key.id());
         let uplink = if is_to_account { &self.account_uplink } else { &self.uplink };
         let outcome = uplink.submit(Transaction::Spend(spend)).await;
+        // The reading comes first, so that the notes are never in neither place.
+        if is_to_account && let Ok(answer) = &outcome {
+            self.record_account(self.key.id(), answer)?;
+        }
         self.take_outcome(intent, &outcome);
         let answer = outcome?;
-        if is_to_account {
-            self.record_account(self.key.id(), &answer)?;
-        }
         // A spare channel is for when the ledger is away, so its proof must not depend on asking
         // again. If this fails the intent is still on disk, and nothing is lost.
         self.save().await.ok();

@@ -14,7 +14,7 @@ use tollgate_protocol::{
 use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
-use crate::record::{ChangeTo, KeyChain, KeySlot, WalletRecord};
+use crate::record::{Balance, ChangeTo, KeyChain, KeySlot, WalletRecord};
 use crate::size::ChannelSize;
 use crate::store::Store;
 
@@ -24,8 +24,9 @@ pub(crate) type Reading = (AccountState, Epoch);
 /// The newest reading of the wallet's own account.
 pub(crate) struct OwnReading {
     pub reading: Reading,
-    /// The block's height and the account's nonce, which put two readings in order.
-    pub version: (u64, u64),
+    /// The block's height, the account's nonce and its balance, which put two readings in order. Within a
+    /// block, only what takes a nonce can lower the balance.
+    pub version: (u64, u64, Amount),
     pub at: Instant,
 }
 
@@ -60,12 +61,18 @@ pub(crate) struct State {
     pub signed: ByteCount,
     /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
     pub reading: Option<OwnReading>,
-    /// The nonce of this copy's last transaction on that account that is known to have run.
-    pub own_nonce: Option<u64>,
-    /// Reasons to look for another copy's work since the last look: the start, and each use of the account.
+    /// Reasons since the last look to think that the account has paid for notes that the record lacks, or the
+    /// other way round: the start, each use of the account that is not explained, and each note that is found.
     pub signs: u32,
-    /// Whether the ledger has borne out the record's notes, channels and accounts since the start.
+    /// Whether the ledger has borne out the record's notes, channels and accounts since the start, or since
+    /// another copy's work was last found.
     pub is_checked: bool,
+    /// Deposits and change that were on their way to the account when its balance changed. It may include them.
+    pub overtaken: BTreeSet<KeySlot>,
+    /// One-time accounts that this run has begun to empty into the account.
+    pub transfers: BTreeSet<KeySlot>,
+    /// Whether the key was made for this run, and so has no past.
+    pub is_new_key: bool,
     /// Withdrawals that were sent and may yet run, under their first slot.
     pub unanswered: BTreeMap<KeySlot, Transaction>,
     /// Channels that the file is known to have had.
@@ -73,6 +80,14 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// The balance, if its parts agree with each other. They are learnt at different times, so credit that is
+    /// moving between them could otherwise be counted in both, or in neither.
+    pub fn known_balance(&self) -> Option<Balance> {
+        let may_count_twice = self.record.incoming().any(|slot| self.overtaken.contains(&slot));
+        let may_leave_out = self.signs > 0 || self.record.needs_checking();
+        (self.is_checked && !may_count_twice && !may_leave_out).then(|| self.record.balance())
+    }
+
     /// How many channels of each size to keep notes for.
     pub fn wanted(&self) -> BTreeMap<ChannelSize, usize> {
         let mut wanted = self.expected.clone();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use tollgate_platform::files::{self, FileError, FolderLock, Problem};
+use tollgate_platform::files::{self, FileError, Flag, FolderLock, Problem};
 use tollgate_protocol::{AccountId, Network, NetworkId};
 
 use crate::error::WalletError;
@@ -15,12 +15,15 @@ pub(crate) struct Store {
     asked: AtomicU64,
     unsaved: AtomicBool,
     file: Arc<tokio::sync::Mutex<File>>,
+    folder: PathBuf,
+    vouched: parking_lot::Mutex<Option<Flag>>,
 }
 
 struct File {
     path: PathBuf,
     /// The last request that a finished write has covered.
     covered: u64,
+    _running: Flag,
     _lock: FolderLock,
 }
 
@@ -29,6 +32,10 @@ impl Store {
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
     const FORMAT: u32 = 4;
+    /// Flags that tell a command whether a wallet is open, and whether the ledger has borne its record out.
+    /// To test the folder's own lock could make a start fail.
+    const RUNNING: &str = "wallet.running";
+    const VOUCHED: &str = "wallet.checked";
 
     pub fn open(
         folder: &Path,
@@ -70,15 +77,38 @@ impl Store {
             files::save(&folder.join(Self::NAME), Self::FORMAT, &record).map_err(Arc::new)?;
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }
-        let file = File { path: folder.join(Self::NAME), covered: 0, _lock: lock };
+        let running = Flag::raise(&folder.join(Self::RUNNING)).map_err(Arc::new)?;
+        let file =
+            File { path: folder.join(Self::NAME), covered: 0, _running: running, _lock: lock };
         Ok((
             Self {
                 asked: AtomicU64::new(0),
                 unsaved: AtomicBool::new(false),
                 file: Arc::new(file.into()),
+                folder: folder.into(),
+                vouched: Default::default(),
             },
             record,
         ))
+    }
+
+    /// Tells commands whether the ledger has borne the file out.
+    pub fn vouch(&self, is_checked: bool) {
+        let mut vouched = self.vouched.lock();
+        if is_checked != vouched.is_some() {
+            *vouched =
+                is_checked.then(|| Flag::raise(&self.folder.join(Self::VOUCHED)).ok()).flatten();
+        }
+    }
+
+    pub fn is_vouched_for(&self) -> bool {
+        self.vouched.lock().is_some()
+    }
+
+    /// `None` if no wallet has the folder open, or else whether that wallet vouches for its file.
+    pub fn word_of_user(folder: &Path) -> Result<Option<bool>, Arc<FileError>> {
+        let is_raised = |name| Flag::is_raised(&folder.join(name));
+        Ok(if is_raised(Self::RUNNING)? { Some(is_raised(Self::VOUCHED)?) } else { None })
     }
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {

@@ -19,12 +19,13 @@ use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
 use crate::gift::Gift;
+use crate::inspect::Inspection;
 use crate::pass::Pass;
 use crate::record::{self, Balance, ChangeTo, ChannelStage, Parity};
 use crate::size::ChannelSize;
 use crate::state::{Core, State};
 use crate::store::Store;
-use crate::{inspect, maintenance, spend, withdraw};
+use crate::{maintenance, spend, withdraw};
 
 /// One key's money. Clones share it, and its background task ends with the last of them.
 ///
@@ -88,6 +89,7 @@ impl Wallet {
     ) -> Result<Self, WalletError> {
         let (store, mut record) = Store::open(folder, uplink.network(), key.id())?;
         record.doubt_notes();
+        record.doubt_orders();
         let generation = record.cursors.last_key_value().map(|((generation, _), _)| *generation);
         let core = Arc::new(Core {
             key,
@@ -102,9 +104,11 @@ impl Wallet {
                 anticipated: None,
                 signed: ByteCount::ZERO,
                 reading: None,
-                own_nonce: None,
                 signs: 1,
                 is_checked: false,
+                overtaken: BTreeSet::new(),
+                transfers: BTreeSet::new(),
+                is_new_key: false,
                 unanswered: BTreeMap::new(),
                 saved_channels: Default::default(),
             }),
@@ -136,14 +140,29 @@ impl Wallet {
         Some(Store::read(folder).ok()??.owner)
     }
 
-    /// Whether the ledger shows no sign that a folder's record is old or lost. It changes nothing, so a
-    /// client may be using the folder.
-    pub async fn is_saved_current(
+    /// A folder's balance, unless its record may be old or lost. It changes nothing, so a client may be using
+    /// the folder. It then waits a while for that client to catch up.
+    pub async fn inspect(
+        key: &SecretKey,
+        folder: &Path,
+        uplink: &Uplink,
+    ) -> Result<Option<Balance>, WalletError> {
+        Inspection { key, folder, uplink, is_new_key: false }.balance().await
+    }
+
+    /// Whether the ledger shows that a key which was made lately, and its folder, hold nothing.
+    pub async fn is_unused(
         key: &SecretKey,
         folder: &Path,
         uplink: &Uplink,
     ) -> Result<bool, WalletError> {
-        inspect::is_current(key, folder, uplink).await
+        let balance = Inspection { key, folder, uplink, is_new_key: true }.balance().await?;
+        Ok(balance == Some(Balance::default()))
+    }
+
+    /// Says that the key has just been made, which spares it a search of the generations that are void.
+    pub fn assume_new_key(&self) {
+        self.core.state.lock().is_new_key = true;
     }
 
     /// Removes the record from a folder that is not in use, so that it can serve another key.
@@ -295,7 +314,8 @@ impl Wallet {
     pub async fn restore(&self) -> Result<Balance, WalletError> {
         self.core.state.lock().record.require_full_recovery();
         self.core.catch_up().await?;
-        Ok(self.balance())
+        let record = &self.core.state.lock().record;
+        if record.needs_checking() { Err(WalletError::Contested) } else { Ok(record.balance()) }
     }
 
     /// Reads it back only if there is a sign that its record is out of date.
@@ -334,11 +354,10 @@ impl Wallet {
         }
     }
 
-    /// The balance, unless the record may be old: from the start until the ledger has borne it out, and
-    /// during a recovery. This is the one to show.
+    /// The balance, unless it may be wrong: from the start until the ledger has borne the record out, during a
+    /// recovery, and while a change in the account has yet to be matched with the rest. This is the one to show.
     pub fn known_balance(&self) -> Option<Balance> {
-        let state = self.core.state.lock();
-        (state.is_checked && !state.record.needs_checking()).then(|| state.record.balance())
+        self.core.state.lock().known_balance()
     }
 
     /// Where the money is, going by the record.

@@ -1,18 +1,19 @@
 //! Turning balances into notes: the wallet's own account, and the change of channels.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, Amount, BlindedNote, Denomination, Epoch, Note,
-    NoteRequest, Query, Refusal, SecretKey, Signed, Transaction, TxResult,
+    AccountId, AccountState, AccountTx, Action, Amount, BlindedNote, Checkpoint, Denomination,
+    Epoch, Note, NoteRequest, Query, Refusal, SecretKey, Signed, Transaction, TxResult,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 
 use crate::error::WalletError;
-use crate::record::{ChangeTo, KeyChain, KeySlot, MAX_NOTES, PayingAccount};
+use crate::record::{KeyChain, KeySlot, MAX_NOTES, PayingAccount};
 use crate::size::ChannelSize;
 use crate::spend::ATTEMPTS;
 use crate::state::{Core, OwnReading, Reading, State};
@@ -46,7 +47,7 @@ impl Core {
                 None => self.read_account(key.id()).await?,
             };
             if let PayingAccount::OneTime(slot) = payer {
-                self.state.lock().record.set_one_time_balance(slot, account.balance);
+                self.take_one_time_balance(slot, account.balance).await?;
             }
             let sizes = plan(&self.state.lock(), account.balance);
             if sizes.is_empty() {
@@ -67,6 +68,23 @@ impl Core {
             }
         }
         Err(WalletError::Contested)
+    }
+
+    /// Takes a reading of a one-time account. If credit has left it, any notes that it bought are taken in first.
+    pub(crate) async fn take_one_time_balance(
+        &self,
+        slot: KeySlot,
+        balance: Amount,
+    ) -> Result<(), WalletError> {
+        let ordered: Vec<_> = {
+            let record = &self.state.lock().record;
+            let has_paid =
+                record.one_time_accounts.get(&slot).is_some_and(|(had, _)| balance < *had);
+            record.ordered_by(PayingAccount::OneTime(slot)).filter(|_| has_paid).collect()
+        };
+        self.find_notes(&ordered).await?;
+        self.state.lock().record.set_one_time_balance(slot, balance);
+        Ok(())
     }
 
     /// Fetches the notes of withdrawals that were cut short.
@@ -99,17 +117,23 @@ impl Core {
             let slots: Vec<_> = slots.iter().filter(|slot| slot.chain == chain).copied().collect();
             for slots in slots.chunks(GAP_LIMIT) {
                 let notes = self.ask_mint(uplink, slots).await?;
-                let record = &mut self.state.lock().record;
+                let State { record, signs, .. } = &mut *self.state.lock();
                 for (slot, note) in slots.iter().zip(notes) {
                     let Some(note) = note else { continue };
+                    let is_news = match record.blinded_notes.get(slot) {
+                        Some(pending) => pending.paid.is_none(),
+                        None => record.cursor(slot.generation, chain) <= *slot,
+                    };
+                    // Whether the account's last reading came before this note or after, only another can say.
+                    if is_news && chain == KeyChain::Account {
+                        *signs += 1;
+                        self.wake_maintenance.notify_one();
+                    }
                     record.receive(*slot, note);
                     found.push(*slot);
                     self.save_later();
                 }
             }
-        }
-        if found.iter().any(|slot| slot.chain == KeyChain::Account) {
-            self.refresh_later();
         }
         Ok(found)
     }
@@ -150,35 +174,58 @@ impl Core {
             let idle = idle.copied().collect();
             self.reserve(&mut state, idle)
         };
-        let work = stream::iter(reservation.slots.clone())
-            .map(|slot| self.empty_one_time_account(slot, None));
-        work.buffer_unordered(CONCURRENT_JOBS).collect::<Vec<_>>().await.into_iter().collect()
+        let incoming: BTreeSet<_> = self.state.lock().record.incoming().collect();
+        let (to_account, to_notes): (Vec<_>, Vec<_>) =
+            reservation.slots.iter().copied().partition(|slot| incoming.contains(slot));
+        let moved = self.move_change(to_account).await;
+        let work = stream::iter(to_notes).map(|slot| self.empty_one_time_account(slot, None));
+        let withdrawn = work.buffer_unordered(CONCURRENT_JOBS).collect::<Vec<_>>().await;
+        withdrawn.into_iter().chain([moved]).collect()
     }
 
-    /// Empties a one-time account. `needed` is a size that its notes should be able to make up.
+    /// Empties one-time accounts into the wallet's. Each is counted until a reading of that includes it.
+    async fn move_change(&self, slots: Vec<KeySlot>) -> Result<(), WalletError> {
+        if slots.is_empty() {
+            return Ok(());
+        }
+        // Otherwise a command would add the file's change to an account that already has it.
+        self.save().await?;
+        let transfer = |slot: KeySlot| async move {
+            let is_first_try = self.state.lock().transfers.insert(slot);
+            let (moved, left) = self.empty_into_account(&self.key_of(slot), None).await?;
+            if is_first_try && moved == Amount::ZERO {
+                self.state.lock().record.set_one_time_balance(slot, left);
+            }
+            Ok(slot)
+        };
+        let transfers = stream::iter(slots).map(transfer).buffer_unordered(CONCURRENT_JOBS);
+        let outcomes: Vec<Result<_, WalletError>> = transfers.collect().await;
+        if outcomes.iter().any(Result::is_ok) {
+            self.read_account(self.key.id()).await?;
+            let state = &mut *self.state.lock();
+            for slot in outcomes.iter().flatten() {
+                state.record.one_time_accounts.remove(slot);
+                state.transfers.remove(slot);
+            }
+            self.save_later();
+        }
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+
+    /// Turns a one-time account into notes. `needed` is a size that they should be able to make up.
     pub(crate) async fn empty_one_time_account(
         &self,
         slot: KeySlot,
         needed: Option<ChannelSize>,
     ) -> Result<(), WalletError> {
-        let Some((_, change)) = self.state.lock().record.one_time_accounts.get(&slot).copied()
-        else {
+        if !self.state.lock().record.one_time_accounts.contains_key(&slot) {
             return Ok(());
-        };
+        }
         let plan =
             |state: &State, balance| stock::refill(&state.held(), &state.wanted(), needed, balance);
-        let smallest = Denomination::SMALLEST.value();
-        match change {
-            ChangeTo::Notes => {
-                let payer = PayingAccount::OneTime(slot);
-                let mut reading = Some(self.round_up_change(slot).await?);
-                while self.withdraw(payer, reading.take(), plan).await? >= smallest {}
-            }
-            ChangeTo::Account => {
-                self.empty_into_account(&self.key_of(slot), None).await?;
-                self.refresh_later();
-            }
-        }
+        let payer = PayingAccount::OneTime(slot);
+        let mut reading = Some(self.round_up_change(slot).await?);
+        while self.withdraw(payer, reading.take(), plan).await? >= Denomination::SMALLEST.value() {}
         self.state.lock().record.one_time_accounts.remove(&slot);
         self.save_later();
         Ok(())
@@ -231,11 +278,15 @@ impl Core {
             self.state.lock().unanswered.remove(&first);
         }
         let account = {
-            let record = &mut self.state.lock().record;
+            let state = &mut *self.state.lock();
             for (slot, size) in reservation.slots.iter().zip(sizes) {
-                let Some(blinded_note) = record.blinded_notes.get_mut(slot) else { continue };
+                let Some(blinded_note) = state.record.blinded_notes.get_mut(slot) else { continue };
                 match &outcome {
-                    Ok(_) => blinded_note.paid = Some(*size),
+                    Ok(_) => {
+                        blinded_note.paid = Some(*size);
+                        // The ledger sells a note only once, so no other run has had this one.
+                        state.record.shown.remove(slot);
+                    }
                     Err(
                         CallError::Refused(_) | CallError::Unanswered(RpcError::NotAdmitted(_)),
                     ) => {
@@ -244,12 +295,15 @@ impl Core {
                     Err(_) => {}
                 }
             }
-            let account = outcome?;
-            if let PayingAccount::OneTime(slot) = payer {
-                record
-                    .one_time_accounts
-                    .entry(slot)
-                    .and_modify(|(amount, _)| *amount = account.balance);
+            let (account, checkpoint) = outcome?;
+            match payer {
+                PayingAccount::Account => {
+                    self.take_reading(state, &account, checkpoint, Some(nonce))
+                }
+                PayingAccount::OneTime(slot) => {
+                    let one_time = state.record.one_time_accounts.entry(slot);
+                    one_time.and_modify(|(amount, _)| *amount = account.balance);
+                }
             }
             account
         };
@@ -262,50 +316,65 @@ impl Core {
         Ok(account.balance)
     }
 
+    /// Returns the signer's account afterwards. The record is not told.
     pub(crate) async fn order(
         &self,
         key: &SecretKey,
         order: AccountTx,
-    ) -> Result<AccountState, CallError> {
+    ) -> Result<(AccountState, Checkpoint), CallError> {
         let payee = if let Action::Transfer { to, .. } = order.action { to } else { key.id() };
-        let nonce = order.nonce;
         let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
         let answer = self.uplink_of(payee).submit(order).await?;
-        // Only now is it known that no other copy took the nonce.
-        if key.public() == self.key.public() {
-            self.state.lock().own_nonce = Some(nonce);
-        }
-        Ok(self.record_account(key.id(), &answer)?.0)
+        Ok((self.account_in(&answer)?, answer.checkpoint))
     }
 
-    /// Reads an answer about one account. The record takes it if that is the wallet's own, unless it
-    /// has had a later one: answers can overtake each other.
+    /// Reads an answer about one account. The record takes it if that is the wallet's own.
     pub(crate) fn record_account(
         &self,
         id: AccountId,
         answer: &Answer,
     ) -> Result<Reading, CallError> {
-        let TxResult::Accounts(accounts) = &answer.result else { return Err(CallError::Forged) };
-        let account = accounts.first().ok_or(CallError::Forged)?;
-        self.uplink.observe(answer.checkpoint);
-        let reading = (account.clone(), answer.checkpoint.epoch);
+        let account = self.account_in(answer)?;
         if id == self.key.id() {
-            let mut state = self.state.lock();
-            let version = (answer.checkpoint.height, account.next_nonce);
-            if state.reading.as_ref().is_none_or(|last| last.version <= version) {
-                let before = state.reading.as_ref().map(|last| last.version.1);
-                let is_own = before == state.own_nonce
-                    && before.is_some_and(|before| before + 1 == account.next_nonce);
-                if before.is_some_and(|before| before != account.next_nonce) && !is_own {
-                    state.signs += 1;
-                    self.wake_maintenance.notify_one();
-                }
-                state.record.account = account.balance;
-                state.reading =
-                    Some(OwnReading { reading: reading.clone(), version, at: Instant::now() });
+            self.take_reading(&mut self.state.lock(), &account, answer.checkpoint, None);
+        }
+        Ok((account, answer.checkpoint.epoch))
+    }
+
+    fn account_in(&self, answer: &Answer) -> Result<AccountState, CallError> {
+        let TxResult::Accounts(accounts) = &answer.result else { return Err(CallError::Forged) };
+        self.uplink.observe(answer.checkpoint);
+        accounts.first().cloned().ok_or(CallError::Forged)
+    }
+
+    /// Takes a reading of the wallet's own account, unless it has had a later one: answers can overtake each
+    /// other. `withdrawal` is the nonce of the order that it answers, whose notes are now counted.
+    fn take_reading(
+        &self,
+        state: &mut State,
+        account: &AccountState,
+        checkpoint: Checkpoint,
+        withdrawal: Option<u64>,
+    ) {
+        let version = (checkpoint.height, account.next_nonce, account.balance);
+        if let Some(last) = &state.reading {
+            if version < last.version {
+                return;
+            }
+            let (_, nonce, balance) = last.version;
+            // An emptied account is forgotten in time, and its nonce starts again.
+            let was_used = account.next_nonce != nonce || account.balance < balance;
+            if was_used && (withdrawal, account.next_nonce) != (Some(nonce), nonce + 1) {
+                state.signs += 1;
+                self.wake_maintenance.notify_one();
             }
         }
-        Ok(reading)
+        if account.balance != state.record.account || withdrawal.is_some() {
+            state.overtaken = state.record.incoming().collect();
+        }
+        state.record.account = account.balance;
+        let reading = (account.clone(), checkpoint.epoch);
+        state.reading = Some(OwnReading { reading, version, at: Instant::now() });
     }
 
     /// The wallet's own account, if it was read a moment ago.

@@ -1,5 +1,6 @@
 //! Random histories of one wallet: kills, lost messages, a second device, old and empty disks, long
-//! absences, and one validator of four that hides notes. At the end every unit is found.
+//! absences, and one validator of four that hides notes. Any balance that is given on the way is right,
+//! and at the end every unit is found.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,27 +15,40 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::*;
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::ChangeTo;
+use tollgate_wallet::{Balance, ChangeTo, Wallet};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 use crate::chain::Fate;
 
 #[derive(Clone)]
-struct Dice(Arc<Mutex<StdRng>>);
+struct Dice {
+    rng: Arc<Mutex<StdRng>>,
+    /// Whether messages overtake each other, and the account is read all the time, by commands too.
+    is_disorderly: bool,
+}
 
 impl Dice {
     fn roll(&self, sides: u32) -> u32 {
-        self.0.lock().random_range(0..sides)
+        self.rng.lock().random_range(0..sides)
+    }
+
+    async fn delay(&self) {
+        if self.is_disorderly {
+            let most_ms = [1, 20, 500][self.roll(3) as usize];
+            sleep(Duration::from_millis(self.roll(most_ms).into())).await;
+        }
     }
 }
 
-struct Validator(Uplink);
+struct Validator(Uplink, Dice);
 
 #[async_trait]
 impl Route for Validator {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let request = rpc::decode_request(&request).unwrap();
+        self.1.delay().await;
         let response = self.0.ask(&request, Some).await.or(Err(RpcError::Unreachable))?;
+        self.1.delay().await;
         Ok(rpc::encode(&Reply::Ok(response)).into())
     }
 }
@@ -42,14 +56,14 @@ impl Route for Validator {
 /// Four validators, of which the first lies. The others lose so many messages in 8.
 fn uplink(world: &World, dice: &Dice, losses: u32) -> Uplink {
     let validator = |place| {
-        let dice = dice.clone();
-        let fate = move |request: &Request| match dice.roll(16) {
+        let own_dice = dice.clone();
+        let fate = move |request: &Request| match own_dice.roll(16) {
             _ if place == 0 && matches!(request, Request::Mint(_)) => Fate::HideNotes,
             roll if roll < losses => Fate::LoseRequest,
             roll if roll < 2 * losses => Fate::LoseAnswer,
             _ => Fate::Answer,
         };
-        Arc::new(Validator(world.chain.uplink_with(fate))) as _
+        Arc::new(Validator(world.chain.uplink_with(fate), dice.clone())) as _
     };
     let uplink = Uplink::new(world.chain.network().clone(), Vec::new());
     uplink.set_ranked_routes((0..4).map(validator).collect());
@@ -60,6 +74,51 @@ fn copy_of(folder: &TempDir) -> TempDir {
     let copy = tempfile::tempdir().unwrap();
     std::fs::copy(folder.path().join("wallet"), copy.path().join("wallet")).ok();
     copy
+}
+
+/// What the ledger has for the wallet, and in the gift.
+fn holdings(world: &World) -> (Amount, Amount) {
+    world.chain.ledger(|ledger| {
+        let supply = ledger.supply();
+        let gift = ledger.account(world.gift.account()).balance;
+        let others = gift + ledger.account(world.relay.id()).balance;
+        (supply.accounts + supply.notes + supply.escrow - others, gift)
+    })
+}
+
+/// A balance may lack what has been spent since `start`, or the gift's arrival since then. It must count
+/// everything else, and only once.
+fn check(world: &World, start: (Amount, Amount), balance: Balance, source: &str) {
+    let (at_start, gift_at_start) = start;
+    let (now, gift) = holdings(world);
+    let given = gift_at_start - gift;
+    let is_right = |total| (now..=at_start + given).contains(&total);
+    assert!(
+        is_right(balance.total()) || is_right(balance.total() + given),
+        "{source} gave {balance:?}, which makes {}, where there is {}, and was {}",
+        balance.total().0,
+        now.0,
+        at_start.0
+    );
+}
+
+/// Checks every balance that a running wallet gives.
+async fn watch(world: &World, wallet: &Wallet) {
+    let start = holdings(world);
+    loop {
+        if let Some(balance) = wallet.known_balance() {
+            check(world, start, balance, "a wallet");
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Checks what `wallet balance` gives for a folder.
+async fn inspect(world: &World, dice: &Dice, folder: &TempDir, start: (Amount, Amount)) {
+    let uplink = uplink(world, dice, 0);
+    if let Some(balance) = Wallet::inspect(&world.key, folder.path(), &uplink).await.unwrap() {
+        check(world, start, balance, "a command");
+    }
 }
 
 /// One run of a device, which may be killed at any step.
@@ -86,11 +145,30 @@ async fn run(world: &World, dice: &Dice, folder: &TempDir) {
             wallet.stop().await.unwrap();
         }
     };
-    let life_ms = [100, 1000, 100_000][dice.roll(3) as usize];
-    timeout(Duration::from_millis(dice.roll(life_ms).into()), work).await.ok();
+    let read_all_the_time = async {
+        loop {
+            wallet.refresh().await.ok();
+            dice.delay().await;
+        }
+    };
+    let start = holdings(world);
+    let run_commands = async {
+        loop {
+            inspect(world, dice, folder, start).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let lives_ms = if dice.is_disorderly { [3000, 30_000, 100_000] } else { [100, 1000, 100_000] };
+    let life_ms = lives_ms[dice.roll(3) as usize];
+    tokio::select! {
+        _ = timeout(Duration::from_millis(dice.roll(life_ms).into()), work) => {}
+        () = watch(world, &wallet) => {}
+        () = read_all_the_time, if dice.is_disorderly => {}
+        () = run_commands, if dice.is_disorderly => {}
+    }
 }
 
-async fn history(seed: u64) {
+async fn history(seed: u64, is_disorderly: bool) {
     let params = Params {
         generation_epochs: GENERATION_EPOCHS.into(),
         channel_epochs: 8,
@@ -100,7 +178,7 @@ async fn history(seed: u64) {
         ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
     };
     let mut world = World::under(params, FUNDS).await;
-    let dice = Dice(Arc::new(Mutex::new(StdRng::seed_from_u64(seed))));
+    let dice = Dice { rng: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))), is_disorderly };
     let mut folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut backup = copy_of(&folders[0]);
     for _ in 0..8 {
@@ -117,7 +195,15 @@ async fn history(seed: u64) {
             run(&world, &dice, &folders[device]).await;
         }
         sleep([0, 1, 12, 2 * GENERATION_EPOCHS][dice.roll(4) as usize] * EPOCH).await;
+        if is_disorderly {
+            // What was sent just before a kill has its block.
+            sleep(Duration::from_secs(1)).await;
+            for folder in folders.iter().chain([&backup]) {
+                inspect(&world, &dice, folder, holdings(&world)).await;
+            }
+        }
     }
+    let dice = Dice { is_disorderly: false, ..dice };
     // One device carries on without being told anything, or else only the phrase is left.
     if seed.is_multiple_of(2) {
         world.folder = copy_of(&folders[0]);
@@ -131,12 +217,21 @@ async fn history(seed: u64) {
 }
 
 /// `SEEDS=100..200` runs others.
-#[tokio::test(start_paused = true)]
-async fn every_unit_is_found_after_any_history() {
+async fn histories(is_disorderly: bool) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        history(seed).await;
+        history(seed, is_disorderly).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_unit_is_found_after_any_history() {
+    histories(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_balance_is_right_in_whatever_order_answers_come() {
+    histories(true).await;
 }
