@@ -10,7 +10,14 @@
 //! for free, which whatever funded it has paid for; a free transfer does not pass that right on.
 //!
 //! A deposit has no fee, since wallets exchange notes that way. So an account that only deposits have
-//! funded pays a transfer's fee if it lies untouched for a generation with less than [`Params::KEPT_FREE`].
+//! funded, and that has less than [`Params::KEPT_FREE`], pays a transfer's fee if it lies untouched for
+//!
+//! ```text
+//! generation × balance / KEPT_FREE
+//! ```
+//!
+//! Credit and transactions therefore buy the same memory, however the credit is split. While there is room, an
+//! account that has never been spent from, such as one where a wallet has parked its notes, gets a whole generation.
 
 use tollgate_protocol::{
     AccountId, AccountTx, Amount, Denomination, Digest, Epoch, Generation, Params, Refusal,
@@ -54,6 +61,9 @@ impl Now<'_> {
 }
 
 impl Accounts {
+    /// Up to so many accounts, about 20 MB, there is room.
+    const ROOM: usize = 1 << 18;
+
     /// The sum of all balances.
     pub fn total(&self) -> Amount {
         self.total
@@ -169,7 +179,7 @@ impl Accounts {
             account.balance = account.balance.saturating_sub(fee);
             account.is_paid_for = true;
             if account.balance > Amount::ZERO {
-                self.accounts.insert(account.deadline(now), account);
+                self.accounts.insert(account.deadline(now, false), account);
             }
         }
         self.total -= taken;
@@ -194,10 +204,11 @@ impl Accounts {
     }
 
     fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
+        let is_room = self.accounts.len() < Self::ROOM;
         if let Some(place) = self.accounts.find(&id) {
             let account = self.accounts.at_mut(place);
             change(account);
-            let deadline = account.deadline(now);
+            let deadline = account.deadline(now, is_room);
             self.accounts.set_deadline(place, deadline);
         } else {
             let mut account = Account {
@@ -208,14 +219,15 @@ impl Accounts {
                 is_paid_for: false,
             };
             change(&mut account);
-            self.accounts.insert(account.deadline(now), account);
+            self.accounts.insert(account.deadline(now, is_room), account);
         }
     }
 }
 
 impl Account {
-    fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
+    fn deadline(&self, Now { params, epoch }: Now, is_room: bool) -> Deadline {
         let transactions_expire = epoch.plus(AccountTx::LIFE_EPOCHS);
+        let is_parked = is_room && self.next_nonce == 0;
         match self.balance {
             dust if dust < Denomination::SMALLEST.value() => {
                 let note = Denomination::SMALLEST.value();
@@ -223,7 +235,10 @@ impl Account {
                 transactions_expire.plus(share).into()
             }
             small if small < Params::KEPT_FREE && !self.is_paid_for => {
-                transactions_expire.plus(params.generation_epochs).into()
+                let share = params.generation_epochs.saturating_mul(small.0) / Params::KEPT_FREE.0;
+                transactions_expire
+                    .plus(if is_parked { params.generation_epochs } else { share })
+                    .into()
             }
             _ => Deadline::NEVER,
         }
@@ -243,5 +258,33 @@ impl Record for Digest {
 
     fn key(&self) -> &Self {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whoever moves its credit to new accounts before any is charged gets past a rule about touching.
+    #[test]
+    fn small_accounts_that_are_new_each_time_are_kept_for_nothing_only_while_there_is_room() {
+        let params = Params::for_epoch_ms(600_000);
+        let at = |epoch| Now { params: &params, epoch: Epoch(epoch) };
+        let id = |number: usize| AccountId(Digest::of("test", &(number as u64)).0);
+        let mut accounts = Accounts::default();
+        for number in 0..Accounts::ROOM + 1000 {
+            accounts.deposit(at(0), id(number), Denomination::SMALLEST.value());
+        }
+        let parked = AccountId([1; 32]);
+        let half = Amount(Params::KEPT_FREE.0 / 2);
+        accounts.deposit(at(0), parked, half);
+        let mut pass = |epochs: std::ops::Range<u64>| {
+            for epoch in epochs {
+                accounts.expire(at(epoch + 1), Epoch(epoch), usize::MAX);
+            }
+            (accounts.len(), accounts.balance(parked))
+        };
+        assert_eq!(pass(0..12), (Accounts::ROOM + 1, half));
+        assert_eq!(pass(12..params.generation_epochs / 2).1, half);
     }
 }
