@@ -362,14 +362,16 @@ impl Owner {
         amount: Amount,
     ) -> anyhow::Result<()> {
         let payment = Action::Transfer { to, amount };
-        let left = orders.submit(&self.key, payment, Event::Sent { amount, to }).await?.balance;
-        let text = format!(
-            "Sent {amount} to {}. After any fee, the account has {left} left.",
-            to.to_bech32m()
-        );
-        self.output
-            .show(&json!({ "to": to, "amount": amount, "balance": left }), text)
-            .context("it was sent")
+        let report = |&AccountState { balance: left, .. }: &AccountState| {
+            let text = format!(
+                "Sent {amount} to {}. After any fee, the account has {left} left.",
+                to.to_bech32m()
+            );
+            let value = json!({ "to": to, "amount": amount, "balance": left });
+            self.output.show(&value, text).context("it was sent")
+        };
+        let event = Event::Sent { amount, to };
+        orders.submit_and_report(&self.key, payment, event, report).await.map(drop)
     }
 
     /// It sends nothing unless every line is sound and the account covers them all.

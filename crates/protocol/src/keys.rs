@@ -99,6 +99,14 @@ impl SecretKey {
         Self::new(self.seed(), Some(generation), expanded)
     }
 
+    /// The same key, with signatures of its own: no other copy signs a statement to the same bytes. The nonce
+    /// prefix is hashed with noise, as in hedged EdDSA, so it is as safe as before whatever the noise is.
+    pub fn hedged(&self, noise: [u8; 32]) -> Self {
+        let hash_prefix = self.derive("tollgate/hedged-nonce/1", &(self.0.generation, noise));
+        let expanded = ExpandedSecretKey { scalar: self.0.expanded.scalar, hash_prefix };
+        Self::new(self.0.seed, self.0.generation, expanded)
+    }
+
     /// The bytes to keep secret.
     ///
     /// # Panics

@@ -63,11 +63,23 @@ pub(super) struct Entry {
     /// The network and the signed transaction, encoded, in hexadecimal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<String>,
+    /// Whether it ended without its own command saying how. The same request then gets this for its answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unreported: bool,
 }
+
+/// How long a payment that is asked for again may be taken for a repeat.
+pub(super) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The credit has moved whether or not this can be written, so a failure is only logged.
 pub fn record(key_file: &Path, event: Event) {
-    let entry = Entry { time_ms: clock::now(), event, outcome: Outcome::Done, order: None };
+    let entry = Entry {
+        time_ms: clock::now(),
+        event,
+        outcome: Outcome::Done,
+        order: None,
+        is_unreported: false,
+    };
     if let Err(error) = append(key_file, &entry) {
         tracing::warn!("this will be missing from `tollgate wallet history`: {error}");
     }
@@ -81,7 +93,6 @@ pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
 
 /// What this machine has done with the key in the last 24 hours.
 pub(super) fn last_day(key_file: &Path) -> Result<Vec<Entry>, FileError> {
-    const DAY_MS: u64 = 24 * 60 * 60 * 1000;
     let since = Timestamp(clock::now().0.saturating_sub(DAY_MS));
     Ok(read(key_file)?.into_iter().filter(|entry| entry.time_ms >= since).collect())
 }
@@ -96,7 +107,10 @@ pub fn show(
     let params = uplink.network().params();
     let mut entries = read(key_file)?;
     entries.retain(|entry| entry.event != Event::Other && entry.outcome != Outcome::NotDone);
-    entries.iter_mut().for_each(|entry| entry.order = None);
+    for entry in &mut entries {
+        entry.order = None;
+        entry.is_unreported = false;
+    }
     for channel in data.map(Wallet::saved_channels).transpose()?.unwrap_or_default() {
         let time_ms = uplink.start_of(params.opening(channel.expires)).unwrap_or_default();
         let relay = channel.relay;
@@ -106,6 +120,7 @@ pub fn show(
             event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
             outcome: Outcome::Done,
             order: None,
+            is_unreported: false,
         });
     }
     entries.sort_by_key(|entry| entry.time_ms);

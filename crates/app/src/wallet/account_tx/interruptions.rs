@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tollgate_ledger::{Block, Ledger};
 use tollgate_protocol::rpc::{self, Reply, Request, Response};
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{Allocation, Params, Timestamp};
+use tollgate_protocol::{Allocation, Params};
 use tollgate_uplink::Route;
 use tollgate_wallet::Gift;
 
@@ -184,6 +184,93 @@ async fn a_send_that_is_repeated_after_a_kill_pays_once_and_the_next_pays_again(
         world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
         assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_is_repeated_after_other_commands_pays_once_and_the_next_pays_again() {
+    let world = World::new();
+    world.kill_a_send(Fate::AnswerLost).await;
+    world.check_list().await.unwrap_err();
+    world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
+    for is_forgotten in [true, false] {
+        let world = World::new();
+        world.kill_a_send(Fate::AnswerLost).await;
+        if is_forgotten {
+            world.outlive_transactions();
+        }
+        world.check_list().await.unwrap_err();
+        if !is_forgotten {
+            let entry = history::read(&world.key_file()).unwrap().pop().unwrap();
+            let time_ms = Timestamp(entry.time_ms.0 - 2 * history::DAY_MS);
+            history::append(&world.key_file(), &Entry { time_ms, ..entry }).unwrap();
+        }
+        let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
+        assert!(told.contains("run this again"), "{told}");
+        assert_eq!(world.balance(FRIEND), AMOUNT);
+        world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+        assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_a_killed_command_took_is_not_called_spent_after_another_command() {
+    let world = World::new();
+    let gift = Gift::new(AMOUNT);
+    world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
+    let take = async {
+        let uplink = world.uplink(Fate::AnswerLost);
+        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await?;
+        let payment = Action::Transfer { to: world.key.id(), amount: AMOUNT };
+        orders.submit(&gift.key(), payment, Event::Redeemed { amount: AMOUNT }).await
+    };
+    timeout(Duration::from_secs(5), take).await.unwrap_err();
+    world.check_list().await.unwrap();
+    for taken in [Some(AMOUNT), None] {
+        let uplink = world.uplink(Fate::Answered);
+        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
+        assert_eq!(orders.taken_from(gift.account()).await.unwrap(), taken);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn as_many_sends_succeed_as_are_paid_though_the_end_of_one_cannot_be_recorded() {
+    let world = World::new();
+    let file = world.key_file().with_extension("history");
+    let aside = world.folder.path().join("aside");
+    let fill_the_disk = async {
+        while world.kept.lock().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        std::fs::rename(&file, &aside).unwrap();
+        std::fs::create_dir(&file).unwrap();
+    };
+    let (first, ()) = tokio::join!(world.send(Fate::Answered, FRIEND, AMOUNT), fill_the_disk);
+    std::fs::remove_dir(&file).unwrap();
+    std::fs::rename(&aside, &file).unwrap();
+    let second = world.send(Fate::Answered, FRIEND, AMOUNT).await;
+    let successes = [first, second].into_iter().flatten().count() as u64;
+    assert_eq!((world.balance(FRIEND), successes), (AMOUNT, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_sends_from_two_copies_of_a_key_are_both_paid() {
+    let world = World::new();
+    let send = async |name| {
+        let uplink = world.uplink(Fate::Answered);
+        let mut orders = Orders::take_turn(&uplink, &world.folder.path().join(name)).await?;
+        let payment = Action::Transfer { to: FRIEND, amount: AMOUNT };
+        orders.submit(&world.key, payment, Event::Sent { amount: AMOUNT, to: FRIEND }).await
+    };
+    tokio::try_join!(send("one.key"), send("other.key")).unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
 }
 
 #[tokio::test(start_paused = true)]
