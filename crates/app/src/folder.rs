@@ -21,6 +21,15 @@ pub struct Home {
     pub network: Option<PathBuf>,
 }
 
+/// The files of a relay or a prober.
+pub struct NodeFiles {
+    pub role: &'static str,
+    pub key: PathBuf,
+    pub network: PathBuf,
+    /// The folder with a prober's notes and channels. A relay has none.
+    pub wallet: Option<PathBuf>,
+}
+
 impl Home {
     /// The folder that paths are relative to, and the configuration as its file has it.
     pub fn read(&self) -> anyhow::Result<(PathBuf, Config)> {
@@ -47,13 +56,13 @@ impl Home {
         Ok((folder, config))
     }
 
-    /// The key, network file and role of the relay or prober that is set up in the current folder,
-    /// unless a flag names other files.
-    pub fn node_here(&self) -> anyhow::Result<Option<(PathBuf, PathBuf, &'static str)>> {
+    /// The relay or prober that is set up in the current folder, unless a flag names other files.
+    pub fn node_here(&self) -> anyhow::Result<Option<NodeFiles>> {
         #[derive(serde::Deserialize)]
         struct Files {
             key: Option<PathBuf>,
             network: Option<PathBuf>,
+            data: Option<PathBuf>,
         }
         if self.is_named() {
             return Ok(None);
@@ -62,10 +71,12 @@ impl Home {
             match tollgate_config::load(Path::new(&format!("{role}.toml"))) {
                 Err(error) if error.is_missing() => {}
                 files => {
-                    let Files { key, network } = files?;
+                    let Files { key, network, data } = files?;
                     let key = key.unwrap_or_else(|| format!("{role}.key").into());
                     let network = self.network.clone().or(network);
-                    return Ok(Some((key, network.unwrap_or_else(|| "network.toml".into()), role)));
+                    let network = network.unwrap_or_else(|| "network.toml".into());
+                    let wallet = (role == "prober").then(|| data.unwrap_or_else(|| "data".into()));
+                    return Ok(Some(NodeFiles { role, key, network, wallet }));
                 }
             }
         }

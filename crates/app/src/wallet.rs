@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::{Access, Config};
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
@@ -25,7 +25,7 @@ use tollgate_wallet::{Balance, Gift, Invitation, Link, Wallet, WalletError, key_
 use self::account_tx::{Orders, Unconfirmed};
 use self::history::Event;
 use self::recipient::Recipient;
-use crate::folder::Home;
+use crate::folder::{Home, NodeFiles};
 use crate::output::{Output, spinner};
 
 /// See, send, give, back up and stake credit.
@@ -102,7 +102,8 @@ enum Command {
         #[command(subcommand)]
         role: Stake,
     },
-    /// Move a prober's pay from its bond, where it counts as stake, to its account.
+    /// Move a prober's pay from its bond, where it counts as stake, to its account. In the folder of one that has
+    /// stopped, also move its notes and its channels' change there.
     Collect,
     /// Leave a role. The stake comes back after the unbonding delay.
     Unstake {
@@ -231,18 +232,25 @@ pub(crate) fn install_key(key: &SecretKey, path: &Path) -> anyhow::Result<()> {
 async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { command, home, key } = arguments;
     let mut config = home.load()?;
-    let mut is_clients = key.is_none();
+    let mut probers_data = None;
+    let mut clients_data = None;
     if let Some(key) = key {
+        let is_named = |node: &NodeFiles| node.key.canonicalize().ok() == key.canonicalize().ok();
+        probers_data =
+            home.node_here().ok().flatten().filter(is_named).and_then(|node| node.wallet);
         config.key = key;
-    } else if let Some((key, network, role)) = home.node_here()? {
+    } else if let Some(NodeFiles { role, key, network, wallet }) = home.node_here()? {
         crate::output::error_line(format_args!("Using the key of the {role} in this folder."));
         config.key = key;
         config.network = Some(network);
-        is_clients = false;
+        probers_data = wallet;
+    } else {
+        clients_data = Some(config.data.as_path());
     }
+    let data = clients_data.or(probers_data.as_deref());
     let owner = async || Owner::of(&config, output).await;
     match command {
-        Command::Balance => owner().await?.balance(is_clients.then_some(&config.data)).await,
+        Command::Balance => owner().await?.balance(data).await,
         Command::History => {
             let owner = owner().await?;
             retry("Reading the ledger's time", || owner.uplink().tip()).await?;
@@ -252,8 +260,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             {
                 tracing::warn!("{error:#}");
             }
-            let data = is_clients.then_some(config.data.as_path());
-            history::show(&config.key, data, owner.uplink(), output)
+            history::show(&config.key, clients_data, owner.uplink(), output)
         }
         Command::Send { to, amount } => {
             let owner = owner().await?;
@@ -283,9 +290,9 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             let advice = "Write these words on paper. Whoever has them has your credit.";
             output.show(&json!({ "phrase": phrase }), format_args!("{phrase}\n\n{advice}"))
         }
-        Command::Restore => restore(&config, is_clients, output).await,
+        Command::Restore => restore(&config, data, output).await,
         Command::Stake { role } => owner().await?.stake(role).await,
-        Command::Collect => owner().await?.collect().await,
+        Command::Collect => owner().await?.collect(probers_data.as_deref()).await,
         Command::Unstake { role } => owner().await?.unstake(role).await,
         Command::Approve { subject: Subject::Validator { id } } => {
             owner().await?.vote(Action::Approve(id), "approve", id).await
@@ -315,7 +322,7 @@ impl Owner {
         })
     }
 
-    /// `data` is the client's folder, whose book has the notes and channels.
+    /// `data` is the client's or the prober's folder, whose record has the notes and channels.
     async fn balance(&self, data: Option<&Path>) -> anyhow::Result<()> {
         let id: AccountId = self.key.id();
         let account = retry("Reading the account", || self.uplink().account(id)).await?;
@@ -328,16 +335,17 @@ impl Owner {
         };
         let Some(balance) = retry("Checking the wallet's file", inspect).await?? else {
             bail!(
-                "the balance is not known yet, since this folder's data is behind the ledger; a client that is \
-                 running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
+                "the balance is not known yet, since this folder's data is behind the ledger; a client or prober \
+                 that is running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
                  besides any notes and channels",
                 id.to_bech32m(),
                 account.balance
             );
         };
+        let scope = if data.is_some() { " in all" } else { ", besides any notes and channels" };
         let mut lines = vec![
             format!("Account {}", id.to_bech32m()),
-            format!("{:>10}  of credit in all", balance.total()),
+            format!("{:>10}  of credit{scope}", balance.total()),
         ];
         let parts = [
             (balance.account, "in the account, which is what can be sent"),
@@ -492,13 +500,46 @@ impl Owner {
         self.show_bonds(&self.order(action).await?)
     }
 
-    async fn collect(&self) -> anyhow::Result<()> {
+    async fn collect(&self, data: Option<&Path>) -> anyhow::Result<()> {
         let id = self.key.id();
-        let before = retry("Reading the account", || self.uplink().account(id)).await?;
-        let has_earned = before.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
-        ensure!(has_earned, "this account has no prober's pay to collect");
-        let account = self.order(Action::Collect).await?;
-        self.output.show(&account, format_args!("Collected. The account has {}.", account.balance))
+        let float = match data {
+            Some(data) => self.collect_float(data).await?,
+            None => None,
+        };
+        let mut account = retry("Reading the account", || self.uplink().account(id)).await?;
+        let has_earned = account.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
+        ensure!(has_earned || float.is_some(), "this account has no prober's pay to collect");
+        if has_earned {
+            account = self.order(Action::Collect).await?;
+        }
+        let mut text = format!("Collected. The account has {}.", account.balance);
+        let locked = float.map_or(Amount::ZERO, |float| float.total() - float.account);
+        if locked > Amount::ZERO {
+            text += &format!(" Another {locked} is not free yet; run this again in a few days.");
+        }
+        self.output.show(&account, text)
+    }
+
+    /// Moves what a prober has in notes and closed channels to its account, unless it is running.
+    async fn collect_float(&self, data: &Path) -> anyhow::Result<Option<Balance>> {
+        const TIMEOUT: Duration = Duration::from_secs(300);
+        let wallet = match Wallet::open(self.key.clone(), data, self.uplink().clone()) {
+            Err(WalletError::File(error)) if matches!(error.problem, Problem::InUse) => {
+                return Ok(None);
+            }
+            wallet => wallet?,
+        };
+        let _progress = spinner("Collecting notes and change");
+        let collect = async {
+            while wallet.known_balance().is_none() {
+                sleep(Duration::from_millis(50)).await;
+            }
+            wallet.sweep_to_own_account().await
+        };
+        let collected = timeout(TIMEOUT, collect).await.context("the ledger did not answer");
+        wallet.stop().await?;
+        collected.and_then(|swept| Ok(swept?)).context("run this again, or notes could expire")?;
+        Ok(Some(wallet.balance()))
     }
 
     async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
@@ -537,25 +578,25 @@ impl Owner {
     }
 }
 
-async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::Result<()> {
+async fn restore(config: &Config, data: Option<&Path>, output: Output) -> anyhow::Result<()> {
     if std::io::stdin().is_terminal() {
         crate::output::error_line("Type the 24 words, then press Enter and Ctrl-D.");
     }
     let key = key_of(&std::io::read_to_string(std::io::stdin())?)?;
     install_key(&key, &config.key)?;
-    if is_clients {
-        Wallet::restore_later(&config.data)?;
+    if let Some(data) = data {
+        Wallet::restore_later(data)?;
     }
-    if !is_clients || (config.network.is_none() && config.invite.is_none()) {
+    let Some(data) = data.filter(|_| config.network.is_some() || config.invite.is_some()) else {
         let advice = "A client finds its notes and channels when it next starts.";
         let id: AccountId = key.id();
         return output.show(
             &json!({ "account": id }),
             format_args!("Restored account {}.\n{advice}", id.to_bech32m()),
         );
-    }
+    };
     let owner = Owner::of(config, output).await?;
-    let wallet = Wallet::open(key, &config.data, owner.uplink().clone())?;
+    let wallet = Wallet::open(key, data, owner.uplink().clone())?;
     // The wallet has been told to restore itself, and each try goes on from what the last one found.
     let catch_up = async || match wallet.catch_up().await {
         Err(WalletError::Ledger(error)) => Err(error),
@@ -566,7 +607,7 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
     crate::sweep::sweep_notes(&wallet).await;
     wallet.stop().await?;
     drop(wallet);
-    owner.balance(Some(&config.data)).await
+    owner.balance(Some(data)).await
 }
 
 fn read_key(config: &Config) -> anyhow::Result<SecretKey> {

@@ -21,12 +21,13 @@ use crate::withdraw::CONCURRENT_WITHDRAWALS;
 
 impl Core {
     /// Ends all withdrawing, and parks every note, those that are still on their way included.
-    pub(crate) async fn park(&self) -> Result<(), WalletError> {
+    /// `destination` says whether they are to be notes again, or go to the wallet's account.
+    pub(crate) async fn park(&self, destination: ChangeTo) -> Result<(), WalletError> {
         self.stop.cancel();
         for _ in 0..ATTEMPTS {
             // Those in hand go first, since the process may not wait for the rest.
             loop {
-                match self.deposit(one_accounts_worth, ChangeTo::Notes).await {
+                match self.deposit(one_accounts_worth, destination).await {
                     Ok(Some(_)) => {}
                     Ok(None) | Err(WalletError::Ledger(CallError::Refused(_))) => break,
                     Err(error) => return Err(error),

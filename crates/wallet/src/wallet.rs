@@ -421,7 +421,12 @@ impl Wallet {
     /// Ends the background task, and leaves the notes in one-time accounts, where they cannot expire.
     /// For before a long absence: the wallet takes them out again when it is next opened.
     pub async fn sweep_to_accounts(&self) -> Result<(), WalletError> {
-        self.core.park().await
+        self.core.park(ChangeTo::Notes).await
+    }
+
+    /// The same, into the wallet's own account, from which they can be sent.
+    pub async fn sweep_to_own_account(&self) -> Result<(), WalletError> {
+        self.core.park(ChangeTo::Account).await
     }
 
     /// Ends the background task and saves the newest totals. Without it nothing is lost but time.

@@ -295,6 +295,41 @@ fn a_relay_that_is_restored_from_its_key_takes_back_no_secret_that_it_has_given_
 }
 
 #[test]
+fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_its_account() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    // A prober's stock comes and goes, so the wallet is a client's, which always has one.
+    let node = net.client();
+    let folder = node.data.parent().unwrap();
+    let config = format!("key = 'wallet.key'\nnetwork = '{}'", net.path("network.toml").display());
+    fs::write(folder.join("prober.toml"), config).unwrap();
+    let here = |command: &str| -> Value {
+        let mut program = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        let done =
+            program.args(["--json", "wallet", command]).current_dir(folder).output().unwrap();
+        assert!(done.status.success(), "{command}: {}", String::from_utf8_lossy(&done.stderr));
+        serde_json::from_slice(&done.stdout).unwrap()
+    };
+    let number = |value: &Value| value.as_u64().unwrap();
+    let shown = wait("a channel and a stock of notes", || {
+        let balance = node.get("/v1/status")?["balance"].take();
+        (number(&balance["channels"]) > COSTS && number(&balance["notes"]) > 128 << 20)
+            .then_some(balance)
+    });
+    let total: u64 = shown.as_object().unwrap().values().map(number).sum();
+    let balance = || {
+        let balance = here("balance");
+        assert!(number(&balance["total"]).abs_diff(total) < COSTS, "{balance} after {shown}");
+        balance
+    };
+    balance();
+    net.stop(&node, Signal::TERM);
+    assert!(number(&balance()["where"]["returning"]) > 0);
+    here("collect");
+    let after = balance();
+    assert_eq!((&after["where"]["notes"], &after["where"]["returning"]), (&0.into(), &0.into()));
+}
+
+#[test]
 fn stake_is_bonded_and_set_to_return() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);
