@@ -388,7 +388,8 @@ impl Owner {
         let mut orders = self.orders().await?;
         orders.update_history().await.context("nothing new was sent")?;
         if !again {
-            list::ensure_unsent(&transfers, &history::last_day(&self.key_file)?)?;
+            let last_day = history::last_day(&self.key_file, self.uplink().network().id())?;
+            list::ensure_unsent(&transfers, &last_day)?;
         }
         self.ensure_funds(transfers.iter().map(|transfer| transfer.amount)).await?;
         for list::Transfer { line, to, amount } in transfers {

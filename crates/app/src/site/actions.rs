@@ -161,7 +161,8 @@ async fn take(site: Arc<Site>, client: Arc<Client>, text: String) -> anyhow::Res
     if let Some(gift) = link.gift() {
         let amount = client.wallet().redeem(gift).await?;
         if amount > Amount::ZERO {
-            history::record(&site.wallet_key, history::Event::Redeemed { amount });
+            let network = client.wallet().network().id();
+            history::record(&site.wallet_key, network, history::Event::Redeemed { amount });
         }
     }
     Ok(())

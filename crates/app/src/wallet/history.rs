@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tollgate_platform::clock;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{AccountId, Amount, ByteCount, RelayId, Timestamp};
+use tollgate_protocol::{AccountId, Amount, ByteCount, NetworkId, RelayId, Timestamp};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::Wallet;
 
@@ -56,6 +56,9 @@ pub(super) enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub time_ms: Timestamp,
+    /// One key can be used on several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub network: Option<NetworkId>,
     #[serde(flatten)]
     pub event: Event,
     #[serde(default)]
@@ -72,9 +75,10 @@ pub(super) struct Entry {
 pub(super) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The credit has moved whether or not this can be written, so a failure is only logged.
-pub fn record(key_file: &Path, event: Event) {
+pub fn record(key_file: &Path, network: NetworkId, event: Event) {
     let entry = Entry {
         time_ms: clock::now(),
+        network: Some(network),
         event,
         outcome: Outcome::Done,
         order: None,
@@ -92,9 +96,9 @@ pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
 }
 
 /// What this machine has done with the key in the last 24 hours.
-pub(super) fn last_day(key_file: &Path) -> Result<Vec<Entry>, FileError> {
+pub(super) fn last_day(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
     let since = Timestamp(clock::now().0.saturating_sub(DAY_MS));
-    Ok(read(key_file)?.into_iter().filter(|entry| entry.time_ms >= since).collect())
+    Ok(read(key_file, network)?.into_iter().filter(|entry| entry.time_ms >= since).collect())
 }
 
 /// `data` is the client's folder. The uplink must have seen a checkpoint, to date its channels by.
@@ -105,9 +109,10 @@ pub fn show(
     output: Output,
 ) -> anyhow::Result<()> {
     let params = uplink.network().params();
-    let mut entries = read(key_file)?;
+    let mut entries = read(key_file, uplink.network().id())?;
     entries.retain(|entry| entry.event != Event::Other && entry.outcome != Outcome::NotDone);
     for entry in &mut entries {
+        entry.network = None;
         entry.order = None;
         entry.is_unreported = false;
     }
@@ -117,6 +122,7 @@ pub fn show(
         let signed_bytes = channel.signed_bytes;
         entries.push(Entry {
             time_ms,
+            network: None,
             event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
             outcome: Outcome::Done,
             order: None,
@@ -158,8 +164,8 @@ impl Entry {
     }
 }
 
-/// The last line about each transaction.
-pub(super) fn read(key_file: &Path) -> Result<Vec<Entry>, FileError> {
+/// The last line about each transaction on one network.
+pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
     let path = file_of(key_file);
     let bytes = match std::fs::read(&path).map_err(FileError::at(&path)) {
         Err(error) if error.is_missing() => Vec::new(),
@@ -168,6 +174,9 @@ pub(super) fn read(key_file: &Path) -> Result<Vec<Entry>, FileError> {
     let mut entries = Vec::new();
     let mut places = BTreeMap::new();
     for entry in bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Entry>) {
+        if entry.network.is_some_and(|other| other != network) {
+            continue;
+        }
         let place = entry.order.clone().map(|order| *places.entry(order).or_insert(entries.len()));
         match place.and_then(|place| entries.get_mut(place)) {
             Some(earlier) => *earlier = entry,
@@ -189,13 +198,14 @@ mod tests {
     fn a_line_that_was_cut_short_hides_no_other() {
         let folder = tempfile::tempdir().unwrap();
         let key_file = folder.path().join("wallet.key");
-        assert!(read(&key_file).unwrap().is_empty());
+        let network = NetworkId([1; 32]);
+        assert!(read(&key_file, network).unwrap().is_empty());
         let sent = || Event::Sent { amount: Amount(5), to: AccountId([7; 32]) };
-        record(&key_file, sent());
+        record(&key_file, network, sent());
         files::append(&file_of(&key_file), b"\n{\"time_ms\":1,\"ev\xff").unwrap();
-        record(&key_file, Event::Gave { amount: Amount(6) });
+        record(&key_file, network, Event::Gave { amount: Amount(6) });
         let events: Vec<_> =
-            read(&key_file).unwrap().into_iter().map(|entry| entry.event).collect();
+            read(&key_file, network).unwrap().into_iter().map(|entry| entry.event).collect();
         assert_eq!(events, [sent(), Event::Gave { amount: Amount(6) }]);
     }
 }

@@ -89,6 +89,10 @@ impl World {
         self.ledger.lock().0.account(account).balance
     }
 
+    fn network(&self) -> NetworkId {
+        self.authority.network().id()
+    }
+
     fn key_file(&self) -> PathBuf {
         self.folder.path().join("wallet.key")
     }
@@ -121,7 +125,7 @@ impl World {
         let uplink = self.uplink(Fate::Answered);
         Orders::take_turn(&uplink, &self.key_file()).await?.update_history().await?;
         let lines = list::parse(&format!("{FRIEND} {}B", AMOUNT.0))?;
-        list::ensure_unsent(&lines, &history::last_day(&self.key_file())?)
+        list::ensure_unsent(&lines, &history::last_day(&self.key_file(), self.network())?)
     }
 }
 
@@ -155,11 +159,21 @@ async fn a_list_that_was_killed_names_the_line_that_ran_unheard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_line_that_was_paid_on_another_network_is_not_named_as_sent() {
+    let (rehearsal, world) = (World::new(), World::new());
+    rehearsal.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    let [from, to] = [&rehearsal, &world].map(|it| it.key_file().with_extension("history"));
+    std::fs::copy(from, to).unwrap();
+    rehearsal.check_list().await.unwrap_err();
+    world.check_list().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
     let world = World::new();
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
     let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(2)).unwrap();
-    let history = history::last_day(&world.key_file()).unwrap();
+    let history = history::last_day(&world.key_file(), world.network()).unwrap();
     let told = list::ensure_unsent(&lines, &history).unwrap_err().to_string();
     assert!(told.contains("last day: 1;") && told.ends_with("so keep them: 2"), "{told}");
 }
@@ -208,7 +222,7 @@ async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
         }
         world.check_list().await.unwrap_err();
         if !is_forgotten {
-            let entry = history::read(&world.key_file()).unwrap().pop().unwrap();
+            let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
             let time_ms = Timestamp(entry.time_ms.0 - 2 * history::DAY_MS);
             history::append(&world.key_file(), &Entry { time_ms, ..entry }).unwrap();
         }
