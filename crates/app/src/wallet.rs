@@ -256,7 +256,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             retry("Reading the ledger's time", || owner.uplink().tip()).await?;
             // The history can be read while another command runs, or in a folder that cannot be written.
             if let Ok(Some(mut orders)) = Orders::if_free(owner.uplink(), &config.key)
-                && let Err(error) = orders.update_history().await
+                && let Err(error) = orders.settle().await
             {
                 tracing::warn!("{error:#}");
             }
@@ -386,10 +386,8 @@ impl Owner {
     async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
         let transfers = list::parse(&std::fs::read_to_string(file).map_err(FileError::at(file))?)?;
         let mut orders = self.orders().await?;
-        orders.update_history().await.context("nothing new was sent")?;
         if !again {
-            let last_day = history::last_day(&self.key_file, self.uplink().network().id())?;
-            list::ensure_unsent(&transfers, &last_day)?;
+            orders.ensure_unsent(&transfers).await?;
         }
         self.ensure_funds(transfers.iter().map(|transfer| transfer.amount)).await?;
         for list::Transfer { line, to, amount } in transfers {

@@ -14,6 +14,12 @@ pub(super) struct Transfer {
     pub amount: Amount,
 }
 
+impl Transfer {
+    pub fn event(&self) -> Event {
+        Event::Sent { amount: self.amount, to: self.to.account }
+    }
+}
+
 /// Reads an account and an amount from each line. `#` starts a comment. One bad line fails them all.
 pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Transfer>> {
     let mut transfers = Vec::new();
@@ -36,18 +42,17 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Transfer>> {
 
 /// A transfer cannot be taken back, so a list that is run twice, or again after it stopped, is refused.
 pub(super) fn ensure_unsent(transfers: &[Transfer], history: &[Entry]) -> anyhow::Result<()> {
-    let event_of = |line: &Transfer| Event::Sent { amount: line.amount, to: line.to.account };
     // A list may have equal lines, and one payment accounts for only one of them.
     let mut unsent: Vec<_> = transfers.iter().collect();
     let [sent, doubtful] = [Outcome::Done, Outcome::Unknown].map(|outcome| {
         let payments = history.iter().filter(|entry| entry.outcome == outcome);
         let line_of = |entry: &Entry| {
-            let place = unsent.iter().position(|line| event_of(line) == entry.event)?;
+            let place = unsent.iter().position(|line| line.event() == entry.event)?;
             Some(unsent.remove(place))
         };
         payments.filter_map(line_of).collect::<Vec<_>>()
     });
-    unsent.retain(|line| sent.iter().chain(&doubtful).any(|it| event_of(it) == event_of(line)));
+    unsent.retain(|line| sent.iter().chain(&doubtful).any(|it| it.event() == line.event()));
     let alike = match numbers(unsent) {
         lines if lines.is_empty() => lines,
         lines => format!(

@@ -13,7 +13,7 @@ use tollgate_uplink::Route;
 use tollgate_wallet::Gift;
 
 use super::*;
-use crate::wallet::{fund, list};
+use crate::wallet::fund;
 
 const FRIEND: AccountId = AccountId([1; 32]);
 const OTHER: AccountId = AccountId([2; 32]);
@@ -122,10 +122,19 @@ impl World {
 
     /// What `send-list` would say of a line for that payment.
     async fn check_list(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.check_equal_lines(1).await
+    }
+
+    async fn check_equal_lines(self: &Arc<Self>, count: usize) -> anyhow::Result<()> {
         let uplink = self.uplink(Fate::Answered);
-        Orders::take_turn(&uplink, &self.key_file()).await?.update_history().await?;
-        let lines = list::parse(&format!("{FRIEND} {}B", AMOUNT.0))?;
-        list::ensure_unsent(&lines, &history::last_day(&self.key_file(), self.network())?)
+        let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(count))?;
+        Orders::take_turn(&uplink, &self.key_file()).await?.ensure_unsent(&lines).await
+    }
+
+    /// What `wallet history` does first.
+    async fn look_at_history(self: &Arc<Self>) {
+        let uplink = self.uplink(Fate::Answered);
+        Orders::take_turn(&uplink, &self.key_file()).await.unwrap().settle().await.unwrap();
     }
 }
 
@@ -169,6 +178,29 @@ async fn a_line_that_was_paid_on_another_network_is_not_named_as_sent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_line_that_runs_after_it_was_named_as_unsent_is_not_paid_again() {
+    let world = World::new();
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    world.kill_a_send(Fate::RequestLost).await;
+    let told = world.check_equal_lines(2).await.unwrap_err().to_string();
+    assert!(told.ends_with("so keep them: 2"), "{told}");
+    world.replay();
+    world.look_at_history().await;
+    // With `--again`, a line is an ordinary `send`.
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_was_named_as_sent_is_paid_twice_if_that_is_asked_for() {
+    let world = World::new();
+    world.kill_a_send(Fate::AnswerLost).await;
+    world.check_list().await.unwrap_err();
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
     let world = World::new();
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
@@ -204,7 +236,7 @@ async fn a_send_that_is_repeated_after_a_kill_pays_once_and_the_next_pays_again(
 async fn a_send_that_is_repeated_after_other_commands_pays_once_and_the_next_pays_again() {
     let world = World::new();
     world.kill_a_send(Fate::AnswerLost).await;
-    world.check_list().await.unwrap_err();
+    world.look_at_history().await;
     world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
     assert_eq!(world.balance(FRIEND), AMOUNT);
@@ -220,7 +252,7 @@ async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
         if is_forgotten {
             world.outlive_transactions();
         }
-        world.check_list().await.unwrap_err();
+        world.look_at_history().await;
         if !is_forgotten {
             let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
             let time_ms = Timestamp(entry.time_ms.0 - 2 * history::DAY_MS);
