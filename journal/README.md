@@ -152,7 +152,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [W17](bug-w17-gift-without-its-link.md) | A gift whose answer is lost is paid for, and its link never shown | Fixed |
 | [W18](bug-w18-backup-to-a-full-disk.md) | `wallet backup` exits with 0 when it could not write the phrase | Fixed |
 | [K21](bug-k21-stranded-deposit.md) | A lost copy's deposit stays in an account that the survivor has finished with | Fixed |
-| [P11](bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | **Partly fixed** |
+| [P11](bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | Fixed |
 | [C3](bug-c3-empty-wallet-with-credit.md) | A client with credit goes on saying "empty wallet" | Fixed |
 | [C4](bug-c4-status-of-another-relay.md) | `relay status` shows another relay's state and account | Fixed |
 | [W20](bug-w20-key-in-the-way.md) | A key whose gift got no answer blocks restoring a phrase on the page | Fixed |
@@ -186,7 +186,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [K11](bug-k11-approvals-never-expire.md) | Approvals never expire, so waiting nominees can become a third | Fixed |
 | [K14](bug-k14-restart-trusts-one-file.md) | A restart of the network trusts one survivor's file | Fixed |
 | [K17](bug-k17-snapshot-overtaken.md) | A wiped validator may never finish a large snapshot | Fixed |
-| [K12](bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | **Partly fixed** |
+| [K12](bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | Fixed |
 | [V7](bug-v7-slow-backfill.md) | A slow liar stalls the backfill of old epochs | Fixed |
 | [O3](bug-o3-copies-are-charged.md) | Each copy of a good payment is charged | Fixed |
 | [V8](bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
@@ -256,7 +256,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N32](bug-n32-survivors-never-agree.md) | A validator that missed an epoch cannot get its certificate without a quorum | Fixed |
 | [N33](bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
 | [N34](bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
-| [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | **Open** |
+| [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | Fixed |
 | [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | Fixed |
 | [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | Fixed |
 | [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
@@ -284,6 +284,12 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N84](bug-n84-relay-stuck-at-a-pruned-epoch.md) | A relay that meets a pruned epoch stops following its pay, and is barred | Fixed |
 | [N92](bug-n92-closed-socket-reset.md) | An exit's kernel resets the end of an upload to a slow site | Fixed |
 | [N93](bug-n93-probed-twice-after-an-outage.md) | After an outage a prober probes twice on one allowance, and the relay is paid the excess | Fixed |
+| [N69](bug-n69-repeat-after-another-command.md) | An interrupted `send` pays twice if another command runs before its repeat | Fixed |
+| [N70](bug-n70-sent-but-not-recorded.md) | After a full disk, two sends succeed and one is paid | Fixed |
+| [N71](bug-n71-equal-sends-from-two-copies.md) | Equal sends from two copies of a key both succeed, and one is paid | Fixed |
+| [N72](bug-n72-probers-float-not-shown.md) | A prober's notes and channels are left out of its balance, and stranded when it leaves | Fixed |
+| [N75](bug-n75-another-networks-payments.md) | `send-list` and `wallet history` count payments made on another network | Fixed |
+| [N82](bug-n82-credit-given-away-is-shown.md) | A running client shows credit that a command has given away | Fixed |
 
 ## Old words
 

@@ -13,5 +13,5 @@
 - **Cost.** `/v1/status` answers 503 for up to 4 s after a start, and throughout an outage that a client starts in. A start after a kill exchanges all of its notes, and its first opening waits for that, as after a clean stop.
   With no client running, `wallet balance` takes about 4 s, and its timing can link the account to the open channels, as a start's can. With one running it may wait 30 s, and asks about none.
   On a network that is over a year old, a key with no record needs a start or `wallet restore` before `wallet balance` answers.
-  No wallet can know of traffic that the ledger has not heard of, and a running one learns of a copy's spending only when either next uses the ledger in the other's way ([limits](../docs/client.md#limits)).
+  No wallet can know of traffic that the ledger has not heard of, and a running one learns of a copy's spending only later ([limits](../docs/client.md#limits)).
 - **Tries at breaking it.** The random histories broke two cheaper fixes. Exchanging only the oldest note of each size misses a copy that lost that exchange and spent the next note. And finding a clean stop's parked notes untouched does not show that its channels are.

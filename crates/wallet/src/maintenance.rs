@@ -114,6 +114,11 @@ impl Maintenance<'_> {
     async fn run_jobs(&mut self) -> Result<(), WalletError> {
         let core = self.core;
         let mut trouble = Ok(());
+        let payments = core.state.lock().unread_payments;
+        if payments > 0 {
+            core.read_account(core.key.id()).await?;
+            core.state.lock().unread_payments -= payments;
+        }
         carry_on(&mut trouble, core.conclude_abandoned().await)?;
         carry_on(&mut trouble, core.collect_pending().await)?;
         carry_on(&mut trouble, core.catch_up().await)?;

@@ -71,6 +71,8 @@ pub(crate) struct State {
     pub overtaken: BTreeSet<KeySlot>,
     /// One-time accounts that this run has begun to empty into the account.
     pub transfers: BTreeSet<KeySlot>,
+    /// How often a command has been said to have used the account since the last reading of it began.
+    pub unread_payments: u32,
     /// Whether the key was made for this run, and so has no past.
     pub is_new_key: bool,
     /// Withdrawals that were sent and may yet run, under their first slot.
@@ -85,7 +87,8 @@ impl State {
     pub fn known_balance(&self) -> Option<Balance> {
         let may_count_twice = self.record.incoming().any(|slot| self.overtaken.contains(&slot));
         let may_leave_out = self.signs > 0 || self.record.needs_checking();
-        (self.is_checked && !may_count_twice && !may_leave_out).then(|| self.record.balance())
+        let is_current = self.is_checked && self.unread_payments == 0;
+        (is_current && !may_count_twice && !may_leave_out).then(|| self.record.balance())
     }
 
     /// How many channels of each size to keep notes for.

@@ -108,6 +108,7 @@ impl Wallet {
                 is_checked: false,
                 overtaken: BTreeSet::new(),
                 transfers: BTreeSet::new(),
+                unread_payments: 0,
                 is_new_key: false,
                 unanswered: BTreeMap::new(),
                 saved_channels: Default::default(),
@@ -332,6 +333,13 @@ impl Wallet {
     /// Has the account read again before long. However often this is called, it costs little.
     pub fn refresh_later(&self) {
         self.core.refresh_later();
+    }
+
+    /// Says that a command may have just used the account. No balance is [known](Self::known_balance) until the
+    /// account has been read again, which is done at once.
+    pub fn doubt_account(&self) {
+        self.core.state.lock().unread_payments += 1;
+        self.core.wake_maintenance.notify_one();
     }
 
     /// Tells the wallet of each total that a tunnel signs, and then tells `next`.

@@ -34,6 +34,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
     };
     let status = async |Running(client)| {
+        client.wallet().refresh_later();
         let status = client.status();
         let is_whole = status.balance.is_some();
         (if is_whole { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(status))

@@ -12,7 +12,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::middleware::map_request_with_state;
 use axum::routing::get;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -23,6 +24,7 @@ use tollgate_runtime::net::TcpListener;
 pub use self::state::Join;
 use self::state::Site;
 use self::visitor::Visitor;
+use crate::wallet::history;
 
 /// The server, until it is dropped.
 pub struct Server {
@@ -44,6 +46,7 @@ impl Server {
             owners_address: owners_listener.local_addr()?,
             key: page_key(config),
             wallet_key: config.key.clone(),
+            history_version: history::version(&config.key).into(),
             client: OnceLock::new(),
             joins: sender,
             invitation: Default::default(),
@@ -94,6 +97,10 @@ fn routes(site: &Arc<Site>) -> Router {
         Some(client) => home::render(&visitor, client),
         None => actions::join_page(&visitor, "", None),
     };
+    let heed_commands = async |State(site): State<Arc<Site>>, request: Request| {
+        site.heed_commands().await;
+        request
+    };
     Router::new()
         .route("/", get(home).post(actions::join))
         .route("/redeem", get(actions::redeem_form).post(actions::redeem))
@@ -101,6 +108,7 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/backup", get(actions::backup_form).post(actions::backup))
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
+        .layer(map_request_with_state(site.clone(), heed_commands))
 }
 
 /// Listens at one of about 2^38 loopback addresses and ports.

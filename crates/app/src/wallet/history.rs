@@ -186,6 +186,11 @@ pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, Fi
     Ok(entries)
 }
 
+/// A number that changes whenever a command begins or ends a transaction.
+pub fn version(key_file: &Path) -> u64 {
+    std::fs::metadata(file_of(key_file)).map_or(0, |file| file.len())
+}
+
 fn file_of(key_file: &Path) -> PathBuf {
     key_file.with_extension("history")
 }

@@ -330,6 +330,22 @@ fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_i
 }
 
 #[test]
+fn a_running_client_does_not_show_credit_that_a_command_has_given_away() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let shown = || -> u64 {
+        let status = net.client().read("/v1/status");
+        status["balance"].as_object().unwrap().values().map(|part| part.as_u64().unwrap()).sum()
+    };
+    for _ in 0..3 {
+        let before = shown();
+        wallet(&owner, &["gift", "1GB"]);
+        let after = shown();
+        assert!((before - after).abs_diff(GB) < COSTS, "{before}, and then {after}");
+    }
+}
+
+#[test]
 fn stake_is_bonded_and_set_to_return() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);
