@@ -135,3 +135,22 @@ fn outages_that_follow_closely_share_one_extension() {
         [(61, 86), (33, 73)]
     );
 }
+
+#[test]
+fn the_last_of_several_outages_is_paid_within_an_epoch_of_its_end() {
+    for epoch_ms in EPOCHS_MS {
+        let params = Params::for_epoch_ms(epoch_ms);
+        for outages in series(epoch_ms, 3, 3 * EPOCH / 4, 34) {
+            assert!(night(&params, &outages).catch_ups[2] <= EPOCH, "{outages:?}");
+        }
+    }
+}
+
+// An open bug: journal/bug-n47-backlog-behind-later-outages.md.
+#[test]
+#[should_panic(expected = "a backlog waited over an epoch")]
+fn a_backlog_is_paid_within_an_epoch_though_more_outages_follow() {
+    let outages = [(161, 41), (52, 41), (35, 41)];
+    let Night { catch_ups, .. } = night(&Params::for_epoch_ms(EPOCHS_MS[0]), &outages);
+    assert!(catch_ups.iter().all(|ticks| *ticks <= EPOCH), "a backlog waited over an epoch");
+}
