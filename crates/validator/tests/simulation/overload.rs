@@ -1,11 +1,18 @@
 //! What a stall leaves behind must not outlast it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
+use tollgate_engine::Host;
 use tollgate_engine::simulation::{NetworkFaults, Simulation};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::Request;
-use tollgate_protocol::{AccountTx, Action, Amount, Epoch, Query, Signed, Transaction, TxResult};
+use tollgate_protocol::{
+    AccountTx, Action, Amount, Epoch, Query, Signed, Transaction, TxResult, ValidatorId,
+};
 
 use crate::IN_CALM;
 use crate::clients::Clients;
@@ -83,4 +90,76 @@ fn a_transaction_whose_sender_hung_up_while_it_queued_is_not_logged_until_it_is_
         assert!(cluster.hosts[0].ask(Request::Submit(transfer)).await.is_some());
         assert_eq!(nonce().await, 1);
     });
+}
+
+/// A validator's CPU, on which each message takes its turn. That is all the work that is modelled.
+struct Starved {
+    host: Arc<dyn Host>,
+    cost: Arc<Mutex<Duration>>,
+    busy_until: Mutex<Duration>,
+}
+
+impl Interceptor for Starved {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let now = self.host.uptime();
+        let mut busy_until = self.busy_until.lock();
+        for &peer in to {
+            *busy_until = now.max(*busy_until) + *self.cost.lock();
+            let turn = self.host.sleep(*busy_until - now);
+            let wire = wire.clone();
+            let body = body.clone();
+            self.host.spawn(Box::pin(async move {
+                turn.await;
+                wire.send(topic, &[peer], body);
+            }));
+        }
+    }
+}
+
+/// How long an epoch takes to settle among six validators, when a message costs so much and the leader dies.
+fn settling_when_starved(message_ms: u64) -> Duration {
+    let story = async |simulation: Simulation| {
+        let mut cluster = Cluster::new(&simulation, 6);
+        let cost = Arc::<Mutex<Duration>>::default();
+        for number in 0..6 {
+            let busy_until = Mutex::default();
+            let starved = Starved { host: simulation.host(), cost: cost.clone(), busy_until };
+            cluster.interceptor = Some(Arc::new(starved));
+            cluster.add(number, false);
+        }
+        let sites = &cluster.hosts;
+        simulation
+            .expect("a start", IN_CALM, || sites.iter().all(|site| site.machine.is_well()))
+            .await;
+        simulation.expect("an epoch", IN_CALM, || sites[0].status().settled_epoch.is_some()).await;
+        *cost.lock() = Duration::from_millis(message_ms);
+        let ending = sites[0].status();
+        simulation
+            .wait(Duration::from_millis(ending.epoch_ends_ms.ms_since(simulation.host().now())))
+            .await;
+        let leader = sites[0].status().leader;
+        let (dead, alive): (Vec<_>, Vec<_>) =
+            sites.iter().partition(|site| Some(site.machine.id()) == leader);
+        dead[0].machine.kill();
+        let began = simulation.host().uptime();
+        let waited = || simulation.host().uptime() - began;
+        let is_over =
+            || alive[0].status().settled_epoch >= Some(ending.epoch) || waited() > IN_CALM;
+        simulation.expect("an end", 2 * IN_CALM, is_over).await
+    };
+    Simulation::run(1, story).0
+}
+
+#[test]
+fn validators_that_send_250_messages_a_second_settle_within_30_s_of_their_leaders_death() {
+    let waited = settling_when_starved(4);
+    assert!(waited <= Duration::from_secs(30), "pay was {waited:?} late");
+}
+
+// An open bug: journal/bug-n34-starved-validators.md.
+#[test]
+#[should_panic(expected = "starved validators paid late")]
+fn validators_that_send_50_messages_a_second_settle_within_30_s_of_their_leaders_death() {
+    let waited = settling_when_starved(20);
+    assert!(waited <= Duration::from_secs(30), "starved validators paid late: {waited:?}");
 }
