@@ -11,6 +11,7 @@
 //!
 //! A tenth of the roster may collude, and in a quiet epoch it could be the bulk. So the last tenth to
 //! claim moves the cutoff by at most half a grace for each fiftieth of the roster: 5 s in all.
+//! While the log is slow, even a lone claim may be late by as much as the log is, within those 5 s.
 //!
 //! A sender is waited for only while all that it has here fits its quota, which is what an honest
 //! one can have to say. So a flood holds nothing open. Others can forge a sender's name or replay
@@ -86,6 +87,8 @@ struct Closing {
     served: BTreeSet<RelayId>,
     /// When the first claims of each reached the mempool, in order.
     served_at: Vec<Duration>,
+    /// The longest that any of those then took to be executed.
+    latency: Duration,
     /// When an honest validator was last surely behind.
     agreed: Duration,
     /// When each peer last said that it was.
@@ -137,11 +140,13 @@ impl Backlog {
     }
 
     /// A block held new claims of these bonded relays, in batches that came here at these times.
-    pub fn served(&mut self, claimants: &[(RelayId, Duration)]) {
+    pub fn served(&mut self, claimants: &[(RelayId, Duration)], now: Duration) {
         let Some(closing) = &mut self.closing else { return };
         for &(relay, arrived) in claimants {
             if closing.served.insert(relay) {
                 closing.served_at.push(arrived);
+                let latency = now.saturating_sub(arrived.max(closing.began));
+                closing.latency = closing.latency.max(latency);
             }
         }
         closing.served_at.sort();
@@ -157,6 +162,7 @@ impl Backlog {
                 began: now,
                 served: BTreeSet::new(),
                 served_at: Vec::new(),
+                latency: Duration::ZERO,
                 agreed: now,
                 peers: BTreeMap::new(),
             });
@@ -214,7 +220,9 @@ impl Closing {
         let suspects = self.served_at.len().min(self.colluders);
         let earlier = &self.served_at[..self.served_at.len() - suspects];
         let from = earlier.last().map_or(self.began, |arrived| self.began.max(*arrived));
-        from + self.grace.mul_f64(COLLUDERS_GRACES * suspects as f64 / self.colluders as f64)
+        let most = self.grace.mul_f64(COLLUDERS_GRACES);
+        let for_crowd = from + most.mul_f64(suspects as f64 / self.colluders as f64);
+        for_crowd.max(self.began + most.min(self.grace / 2 + self.latency))
     }
 }
 
@@ -264,7 +272,7 @@ mod tests {
                 pending.push((executed(now), backlog.arrive(claims(relay, 1), true, ms(now))));
             }
             for (_, ticket) in pending.extract_if(.., |(due, _)| *due <= now) {
-                backlog.served(&[(RelayId(ticket.sender.0), ticket.arrived)]);
+                backlog.served(&[(RelayId(ticket.sender.0), ticket.arrived)], ms(now));
                 backlog.leave(ticket);
             }
             if backlog.drained(1, ms(now)).is_some() {
@@ -299,9 +307,7 @@ mod tests {
         assert_eq!(drained_ms(a_twentieth_each, |arrived| 2 * arrived), 2_800);
     }
 
-    /// Open: `journal/bug-n3-late-claim-on-a-large-roster.md`.
     #[test]
-    #[should_panic(expected = "the late claim was not waited for")]
     fn in_congestion_a_late_claim_counts_on_a_large_roster_too() {
         let one_early_one_late = |tick| match tick {
             9 | 14 => tick..tick + 1,
@@ -309,6 +315,21 @@ mod tests {
         };
         let drained = drained_ms(one_early_one_late, |arrived| 2 * arrived);
         assert_eq!(drained, 2_800, "the late claim was not waited for");
+    }
+
+    #[test]
+    fn however_slow_the_log_a_tenth_of_the_relays_move_the_cutoff_by_5_s_at_most() {
+        for latency in [500, 2_000, 8_000] {
+            for pace in [1, 5, 40] {
+                let senders =
+                    |tick: u64| (pace * tick).min(1_000 - pace)..(pace * (tick + 1)).min(1_000);
+                let drained = drained_ms(senders, |arrived| arrived + latency);
+                assert!(
+                    drained <= 5_000 + latency,
+                    "{drained} ms, at {latency} ms and {pace} a tick"
+                );
+            }
+        }
     }
 
     #[test]

@@ -236,7 +236,7 @@ impl Cursor<'_> {
         self.log.acknowledge(&ledger.nominees());
         self.publish(&ledger);
         log_upgrade(context, &before, &checkpoint);
-        admission.backlog(|backlog| backlog.served(&claimants));
+        admission.backlog(|backlog| backlog.served(&claimants, context.now()));
 
         self.unsaved_bytes += payload.size() as u64;
         if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
