@@ -27,7 +27,7 @@ use crate::reachability::{CheckLimit, Host, last_prefix};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
-use crate::settle::claims::Claimer;
+use crate::settle::claims::{Books, Claimer};
 use crate::settle::payouts::Payouts;
 use crate::settle::store::Store;
 use crate::status::{self, Status};
@@ -124,8 +124,7 @@ pub fn start_with(
     let claimer = Claimer {
         key: key.clone(),
         uplink: uplink.clone(),
-        sessions: sessions.clone(),
-        earnings: earnings.clone(),
+        store: Books { sessions: sessions.clone(), earnings: earnings.clone() },
     };
     let payouts = Payouts {
         id,

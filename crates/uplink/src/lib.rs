@@ -15,6 +15,7 @@ mod clock;
 mod direct;
 mod follow;
 mod oblivious;
+mod pacing;
 mod seeds;
 pub mod tls;
 mod uplink;

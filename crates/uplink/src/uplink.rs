@@ -21,7 +21,8 @@ use tollgate_protocol::{
 };
 
 use crate::clock::LedgerClock;
-use crate::{CallError, Direct, work};
+use crate::pacing::Pacing;
+use crate::{Answer, Backoff, CallError, Direct, work};
 
 /// A way to get a request to some validator.
 #[async_trait]
@@ -41,6 +42,7 @@ pub trait Route: Send + Sync + 'static {
 pub struct Uplink {
     inner: Arc<Inner>,
     hedge_delay: Duration,
+    pacing: Option<Arc<Pacing>>,
 }
 
 struct Inner {
@@ -82,7 +84,7 @@ impl Uplink {
 
     /// The same uplink, giving each route this long before it asks the next as well.
     pub fn with_hedge_delay(&self, hedge_delay: Duration) -> Self {
-        Self { inner: self.inner.clone(), hedge_delay }
+        Self { hedge_delay, ..self.clone() }
     }
 
     /// Replaces the routes. Calls under way keep the old ones.
@@ -147,6 +149,24 @@ impl Uplink {
         self.ask_after(0, request, accept).await
     }
 
+    /// Like [`Self::submit`], but it goes on for as long as any validator says that it is behind. Each of those is
+    /// asked again after pauses of its own, and the others as promptly as ever.
+    pub async fn submit_while_behind(
+        &self,
+        transaction: Transaction,
+        backoff: Backoff,
+    ) -> Result<Answer, CallError> {
+        let pacing = Arc::new(Pacing::new(backoff));
+        let paced = Self { pacing: Some(pacing.clone()), ..self.clone() };
+        loop {
+            match paced.submit(transaction.clone()).await {
+                Err(CallError::Unanswered(_) | CallError::Forged)
+                    if pacing.is_worth_repeating(self.routes().len(), self.max_liars()) => {}
+                answer => return answer,
+            }
+        }
+    }
+
     /// Forwards a user's sealed request, and returns the sealed answer.
     pub async fn forward(&self, sealed: Sealed) -> Result<Response, CallError> {
         let skip = usize::from(sealed.skip);
@@ -174,8 +194,19 @@ impl Uplink {
         let first = self.inner.preferred.load(Relaxed) + skip;
         let mut untried = (first..first + routes.len()).map(|index| index % routes.len());
         let ask = |index: usize| {
-            let reply = exchange(&*routes[index], request.clone());
-            async move { (index, reply.await) }
+            let route = &*routes[index];
+            let request = request.clone();
+            async move {
+                if let Some(pacing) = &self.pacing {
+                    pacing.ready(index).await;
+                }
+                let began = Instant::now();
+                let reply = exchange(route, request).await;
+                if let Some(pacing) = &self.pacing {
+                    pacing.handle_reply(index, began, &reply);
+                }
+                (index, reply)
+            }
         };
         let mut asked = FuturesUnordered::new();
         let mut asked_again = FuturesUnordered::new();
@@ -348,7 +379,7 @@ impl Uplink {
         let routes = Mutex::new(shuffled(routes));
         let validators = Mutex::new(network.genesis().validators.clone());
         let inner = Inner { network, routes, validators, preferred, clock };
-        Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY }
+        Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }
     }
 
     fn notice_in(&self, tip: &Checkpoint) -> Option<UpgradeNotice> {
@@ -389,7 +420,7 @@ fn is_transient(error: &CallError) -> bool {
 }
 
 /// Whether a route has said no, which it cannot prove.
-fn is_denial(error: &CallError) -> bool {
+pub(crate) fn is_denial(error: &CallError) -> bool {
     use RpcError::{Forbidden, NotAdmitted, NotFound};
     matches!(error, CallError::Unanswered(NotFound | Forbidden | NotAdmitted(_)))
 }

@@ -1,7 +1,7 @@
 //! The full form: real validators, under the load of a world too large to run for real.
 //!
 //! Every user, relay and prober is a task that sends really signed messages. The real [`Payer`] signs
-//! each receipt and the real [`ChannelCredit`] takes it; the real [`PendingClaims`] decides what is submitted when;
+//! each receipt and the real [`ChannelCredit`] takes it; the real [`Claimer`] submits them;
 //! probers keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
 //! verified by the real uplink and put on the checker's record.
 //!
@@ -10,7 +10,7 @@
 //!
 //! [`Payer`]: tollgate_transport::Payer
 //! [`ChannelCredit`]: tollgate_session::relay::ChannelCredit
-//! [`PendingClaims`]: tollgate_relay::PendingClaims
+//! [`Claimer`]: tollgate_relay::Claimer
 //! [`Plan`]: tollgate_prober::Plan
 
 mod attackers;

@@ -169,7 +169,7 @@ impl Payouts {
         loop {
             // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
             if std::mem::take(&mut halted) {
-                self.sessions.with(|sessions| sessions.claims.flush());
+                self.sessions.with(|sessions| sessions.claims.handle_slow_answer());
             }
             match uplink.payout(epoch, self.id).await {
                 Ok((payout, summary)) => return (Some(payout), summary),

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed step should fail its test")]
 
+mod backoff;
 mod carrying;
 mod first_hops;
 mod floods;

@@ -10,6 +10,9 @@
 //! - at the end, everything that is left;
 //! - when an answer comes after a hold-up, everything again: a grace that was held up too may be waiting.
 //!
+//! While a batch is unanswered, only an epoch's end sends another. Every other sweep waits for the answer, as
+//! in Nagle's algorithm. So slow validators get fewer and fuller batches, and a stall leaves them no pile.
+//!
 //! A receipt is dropped only when a certificate covers it. All times are the ledger's.
 
 use std::collections::BTreeMap;
@@ -91,6 +94,8 @@ pub struct PendingClaims {
     is_held_up: bool,
     /// Batches that have not been answered.
     in_flight: usize,
+    /// Whether everything is to be sent once those have been.
+    is_flush_waiting: bool,
 }
 
 #[derive(Debug)]
@@ -112,6 +117,8 @@ enum Sweep {
     Ripe,
     Quiet,
     All,
+    /// All, at an epoch's end.
+    End,
 }
 
 impl PendingClaims {
@@ -135,6 +142,7 @@ impl PendingClaims {
             answer_due: None,
             is_held_up: false,
             in_flight: 0,
+            is_flush_waiting: false,
         }
     }
 
@@ -170,28 +178,32 @@ impl PendingClaims {
         self.entry(channel, time).unsaved.close = true;
     }
 
-    /// Makes everything due, because the relay is stopping or the ledger has.
+    /// Makes everything due, because the relay is stopping.
     pub fn flush(&mut self) {
         self.sweep(Sweep::All, self.swept);
     }
 
-    /// The last answer was slow, so a grace may be waiting for what has come since. That is sent only
-    /// when nothing else is on its way. If each slow answer brought a new batch, no backlog would shrink.
+    /// The ledger was slow or had halted, so a grace may be waiting for what has come since. That is sent
+    /// once nothing else is on its way. If each slow answer brought a new batch, no backlog would shrink.
     pub fn handle_slow_answer(&mut self) {
-        if self.in_flight == 0 {
-            self.flush();
-        }
+        self.is_flush_waiting = true;
     }
 
     /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
     /// [`Self::handle_failure`].
     pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {
         self.is_held_up |= self.answer_due.is_some_and(|due| due <= time.now);
+        let is_idle = self.in_flight == 0;
+        if is_idle && std::mem::take(&mut self.is_flush_waiting) {
+            self.flush();
+        }
         let passed = self.sweeps(time).filter(|(at, _)| self.swept < *at && *at <= time.now);
-        if let Some(sweep) = passed.map(|(_, sweep)| sweep).max() {
+        if let Some(sweep) = passed.map(|(_, sweep)| sweep).max()
+            && (is_idle || sweep == Sweep::End)
+        {
             self.sweep(sweep, time.now);
             self.swept = time.now;
-            if sweep == Sweep::All && !self.due.is_empty() {
+            if sweep >= Sweep::All && !self.due.is_empty() {
                 self.answer_due = Some(time.now.plus_ms(self.epoch_ms / 20));
             }
         }
@@ -323,7 +335,7 @@ impl PendingClaims {
         let last_calls = [20_000 - phase * 12, 5_000 - phase * 7 / 2]
             .map(|lead_ms| (Timestamp(time.epoch_ends.0.saturating_sub(lead_ms)), Sweep::All));
         let last_calls = last_calls.into_iter().filter(move |_| length >= Self::LONG_EPOCH_MS);
-        ripe.chain([(start, Sweep::All), quiet, (time.epoch_ends, Sweep::All)]).chain(last_calls)
+        ripe.chain([(start, Sweep::End), quiet, (time.epoch_ends, Sweep::End)]).chain(last_calls)
     }
 
     fn sweep(&mut self, sweep: Sweep, now: Timestamp) {
@@ -334,7 +346,7 @@ impl PendingClaims {
             let is_wanted = match sweep {
                 Sweep::Ripe => is_ripe,
                 Sweep::Quiet => is_ripe || quiet_ms >= self.epoch_ms / 50,
-                Sweep::All => true,
+                Sweep::All | Sweep::End => true,
             };
             let is_sent =
                 receipt.zip(entry.sent).is_some_and(|(newest, sent)| newest.total == sent);
@@ -446,6 +458,7 @@ mod tests {
         let last = book.poll_claims(at(EPOCH_MS)).unwrap();
         book.handle_receipt(receipt(1, 9), ByteCount(4), at(EPOCH_MS + 1_000));
         book.handle_close(ChannelId([1; 32]), at(EPOCH_MS + 1_000));
+        book.flush();
         let next = book.poll_claims(at(EPOCH_MS + EPOCH_MS / 4)).unwrap();
         let since = [last, next].map(|claims| book.handle_saved(&claims, &[]).since);
         assert_eq!(since, [Some(Epoch(0)), Some(Epoch(1))]);
@@ -504,9 +517,7 @@ mod tests {
         assert_eq!(brings_another, [false, false, true]);
     }
 
-    // An open bug: journal/bug-o1-retries-keep-validators-overloaded.md.
     #[test]
-    #[should_panic(expected = "batches for one channel wait at the validators")]
     fn a_stall_leaves_no_pile_of_batches_for_the_validators_to_work_through() {
         let mut book = book(1);
         let much = PendingClaims::MUCH_AT_STAKE;
@@ -516,6 +527,37 @@ mod tests {
             unanswered += usize::from(book.poll_claims(at(1000 * second)).is_some());
         }
         assert!(unanswered <= 2, "{unanswered} batches for one channel wait at the validators");
+    }
+
+    #[test]
+    fn a_batch_that_is_never_answered_keeps_no_receipt_from_any_epochs_end() {
+        let mut book = book(1);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+        book.poll_claims(at(EPOCH_MS / 2)).unwrap();
+        for epoch in 1..20 {
+            book.handle_receipt(receipt(2, epoch), ByteCount(1), at(epoch * EPOCH_MS - 1));
+            let last = book.poll_claims(at(epoch * EPOCH_MS)).unwrap();
+            assert_eq!(last.receipts, [receipt(2, epoch)]);
+        }
+    }
+
+    #[test]
+    fn what_waited_for_an_answer_leaves_as_soon_as_it_comes() {
+        let waits: [fn(&mut PendingClaims); 2] = [
+            |book| book.handle_close(ChannelId([2; 32]), at(0)),
+            PendingClaims::handle_slow_answer,
+        ];
+        for wait in waits {
+            let mut book = book(1);
+            book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+            let first = book.poll_claims(at(EPOCH_MS / 2)).unwrap();
+            let later = at(EPOCH_MS * 3 / 4);
+            book.handle_receipt(receipt(2, 7), ByteCount(7), later);
+            wait(&mut book);
+            assert_eq!(book.poll_claims(later), None);
+            book.handle_saved(&first, &[]);
+            assert_eq!(book.poll_claims(later).unwrap().receipts, [receipt(2, 7)]);
+        }
     }
 
     #[test]

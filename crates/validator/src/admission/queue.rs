@@ -3,6 +3,9 @@
 //! Each queue has its own room and its own threads, and is fair among its senders. Queues never share
 //! a batch, so a forgery slows the batch verification of its own queue only, and not for long: its
 //! sender soon moves to the slow queue.
+//!
+//! After a stall every validator has the same transactions waiting. If all took them in one order, each would be
+//! sealed by all at once. So a turn's length is stretched by up to 2 times, differently at each validator.
 
 use std::time::Duration;
 
@@ -62,6 +65,8 @@ pub struct Queue {
     queue: FairQueue<Sender, Waiting>,
     cost_us: u64,
     next_partial: Duration,
+    /// Secret, or a sender could search for transactions whose turns are short.
+    salt: u128,
 }
 
 impl Class {
@@ -119,16 +124,18 @@ impl Waiting {
 }
 
 impl Queue {
-    pub fn new(class: Class) -> Self {
+    pub fn new(class: Class, salt: u128) -> Self {
         let queue = FairQueue::new(class.capacity_bytes());
-        Self { queue, cost_us: 0, next_partial: Duration::ZERO }
+        Self { queue, cost_us: 0, next_partial: Duration::ZERO, salt }
     }
 
     /// Queues a transaction, unless its sender has had its share of the room.
     pub fn push(&mut self, waiting: Waiting) -> bool {
         let cost = waiting.cost_us;
         let size = waiting.encoded.capacity() + OVERHEAD_BYTES;
-        let queued = self.queue.push(waiting.sender, size, cost, waiting).is_ok();
+        let [jitter, ..] = Digest::of("tollgate/turn/1", &(self.salt, waiting.digest)).0;
+        let turn = cost * (256 + u64::from(jitter));
+        let queued = self.queue.push(waiting.sender, size, turn, waiting).is_ok();
         self.cost_us += if queued { cost } else { 0 };
         queued
     }
@@ -167,5 +174,30 @@ impl Queue {
             }
         }
         taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::Query;
+
+    use super::*;
+
+    #[test]
+    fn validators_with_the_same_backlog_begin_with_different_transactions() {
+        let query = Transaction::query(Query::Accounts(Vec::new()));
+        let first_batch = |salt| {
+            let mut queue = Queue::new(Class::Staked, salt);
+            for relay in 0..1_000 {
+                let digest = Digest::of("test", &relay);
+                let sender = Sender::Staked(PublicKey(digest.0));
+                let waiting = Waiting::new(&query, Vec::new(), digest, sender);
+                assert!(queue.push(Waiting { cost_us: BATCH_COST_US / 50, ..waiting }));
+            }
+            Vec::from_iter(queue.take(Duration::ZERO, Some).iter().map(|waiting| waiting.digest))
+        };
+        let [one, other] = [1, 2].map(first_batch);
+        let shared = one.iter().filter(|digest| other.contains(digest)).count();
+        assert!(shared <= 10, "{shared} of {} would be logged twice", one.len());
     }
 }

@@ -45,6 +45,8 @@ pub struct Pool<T> {
     me: ValidatorId,
     pending: BTreeMap<Digest, Pending<T>>,
     loads: BTreeMap<ValidatorId, Load>,
+    /// When each of this validator's own was sealed, by its `arrival`.
+    sealed: BTreeMap<u64, Duration>,
     /// A peer's word can come before the batch does, so it is kept apart.
     holdings: BTreeMap<ValidatorId, RecentDigests>,
     /// For a transaction, the first waiting batch that holds it.
@@ -108,6 +110,7 @@ impl<T> Pool<T> {
             me,
             pending,
             loads,
+            sealed: BTreeMap::new(),
             holdings,
             carriers,
             arrivals: 0,
@@ -150,6 +153,9 @@ impl<T> Pool<T> {
         self.arrivals += 1;
         let eager = eager && size as usize <= EAGER_BYTES;
         let arrival = self.arrivals;
+        if origin == self.me {
+            self.sealed.insert(arrival, now);
+        }
         let contents = if origin == self.me { Vec::new() } else { batch.contents() };
         for transaction in &contents {
             self.carriers.entry(*transaction).or_insert(batch.digest);
@@ -192,13 +198,18 @@ impl<T> Pool<T> {
     /// to be checked here, since an honest peer has found it valid. Another that has only just come may be a
     /// liar's bait, and is relied on only while the log is so busy that its transactions would be waiting anyway.
     /// Nor is any relied on for longer than an honest origin's would wait, since a liar's may be far beyond its share.
+    ///
+    /// Those limits are for a log that keeps up. In overload every batch outlasts them, and each validator would
+    /// log its own copy of every transaction. So any batch may also wait twice as long as this validator's own do.
     pub fn is_reliable(&self, batch: Digest, committee: &Committee, now: Duration) -> bool {
+        let own_wait = self.sealed.values().next().map(|oldest| now.saturating_sub(*oldest));
         self.pending.get(&batch).is_some_and(|pending| {
             let due = pending.arrival_height + committee.members().len() as u64 + PIPELINE_BLOCKS;
-            self.height <= due
+            let is_on_course = self.height <= due
                 && ((pending.eager && pending.is_ready())
                     || self.is_available(pending, committee)
-                    || (now < pending.arrived + AVAILABLE_WITHIN && self.is_busy()))
+                    || (now < pending.arrived + AVAILABLE_WITHIN && self.is_busy()));
+            is_on_course || own_wait.is_some_and(|wait| now < pending.arrived + 2 * wait)
         })
     }
 
@@ -303,7 +314,9 @@ impl<T> Pool<T> {
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<T> {
-        let Pending { origin, size, contents, companion, .. } = self.pending.remove(&digest)?;
+        let Pending { origin, size, arrival, contents, companion, .. } =
+            self.pending.remove(&digest)?;
+        self.sealed.remove(&arrival);
         for transaction in contents {
             if self.carriers.get(&transaction) == Some(&digest) {
                 self.carriers.remove(&transaction);
@@ -482,6 +495,21 @@ mod tests {
             table.pool.is_reliable(bait, &table.committee, Duration::ZERO)
         };
         assert_eq!([4, 20].map(&mut is_reliable_at), [true, false]);
+    }
+
+    #[test]
+    fn a_batch_that_is_no_slower_than_this_validators_own_is_relied_on_until_they_get_through() {
+        let mut table = Table::new();
+        let own = table.add(0, 500_000, false, &[]);
+        let peers = table.add(1, 500_000, false, &[1]);
+        table.pool.advance(40, table.ids[1]);
+        let later = 5 * AVAILABLE_WITHIN;
+        assert!(table.pool.is_reliable(peers, &table.committee, later), "it would be logged twice");
+
+        table.pool.remove(own);
+        let newer = Batch::new(table.ids[0], 40, &[vec![0; 100]]);
+        table.pool.insert(&newer, true, later - AVAILABLE_WITHIN, ());
+        assert!(!table.pool.is_reliable(peers, &table.committee, later));
     }
 
     #[test]

@@ -1,0 +1,176 @@
+//! How claims are sent and repeated when validators are slow, behind, down or lying, on virtual time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{
+    ByteCount, Checkpoint, Claims, Digest, Epoch, Outcome, Params, Receipt, Refusal, SecretKey,
+    Signed, Timestamp, Transaction, TxResult, Version,
+};
+use tollgate_relay::{Claimer, LedgerTime, PendingClaims, ReceiptStore, submit_claims};
+use tollgate_uplink::{Route, Uplink};
+
+const EPOCH_MS: u64 = 600_000;
+
+/// Gives one error, after a delay, until it recovers.
+struct Validator {
+    error: RpcError,
+    delay: Duration,
+    recovers: Option<Instant>,
+    asked: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl Route for Validator {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.asked.fetch_add(1, Relaxed);
+        if self.recovers.is_none_or(|at| Instant::now() < at) {
+            sleep(self.delay).await;
+            return Err(self.error.clone());
+        }
+        Ok(acknowledge(&request, Some(Epoch(0))))
+    }
+}
+
+/// Saves everything after a delay, and counts the batches.
+struct SlowValidator {
+    delay: Duration,
+    settled: Option<Epoch>,
+    batches: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl Route for SlowValidator {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.batches.fetch_add(1, Relaxed);
+        sleep(self.delay).await;
+        Ok(acknowledge(&request, self.settled))
+    }
+}
+
+/// A relay's receipts, from the start of epoch 1 on.
+struct Store {
+    began: Instant,
+    pending: Mutex<PendingClaims>,
+}
+
+impl Store {
+    fn now(&self) -> LedgerTime {
+        let now = Timestamp(EPOCH_MS + self.began.elapsed().as_millis() as u64);
+        LedgerTime { now, epoch: Epoch(1), epoch_ends: Timestamp(2 * EPOCH_MS) }
+    }
+}
+
+impl ReceiptStore for &Store {
+    fn time(&self, _: &Uplink) -> Option<LedgerTime> {
+        Some(self.now())
+    }
+
+    fn with_pending<R>(&self, act: impl FnOnce(&mut PendingClaims) -> R) -> R {
+        act(&mut self.pending.lock())
+    }
+
+    fn handle_saved(&self, claims: &Claims, _: Epoch, refused: &[(u16, Refusal)], _: ByteCount) {
+        self.pending.lock().handle_saved(claims, refused);
+    }
+}
+
+/// The proof that a request's claims were saved in epoch 1.
+fn acknowledge(request: &[u8], settled: Option<Epoch>) -> Bytes {
+    let Ok(Request::Submit(claims)) = rpc::decode_request(request) else { unreachable!() };
+    let result = TxResult::Saved { epoch: Epoch(1), refused: Vec::new(), total: ByteCount(0) };
+    let checkpoint = Checkpoint {
+        height: 1,
+        time: Timestamp(EPOCH_MS),
+        epoch: Epoch(1),
+        epoch_ends: Timestamp(2 * EPOCH_MS),
+        settled,
+        outcomes: Digest::ZERO,
+        version: Version::FIRST,
+        upgrade_at: None,
+    };
+    let outcome = Outcome { transaction: claims.digest(), result };
+    let proof = Authority::default().prove(outcome, checkpoint);
+    rpc::encode(&rpc::Reply::Ok(Response::Proof(proof))).into()
+}
+
+/// How many batches a relay sends in five minutes, while one user signs for a byte a second.
+async fn batches_sent(answer_s: u64, settled: Option<Epoch>) -> usize {
+    let delay = Duration::from_secs(answer_s);
+    let validator = Arc::new(SlowValidator { delay, settled, batches: AtomicUsize::new(0) });
+    let network = Authority::default().network().clone();
+    let key = SecretKey::generate();
+    let pending = PendingClaims::new(key.id(), &Params::for_epoch_ms(EPOCH_MS), Vec::new());
+    let store = Store { began: Instant::now(), pending: Mutex::new(pending) };
+    let uplink = Uplink::new(network.clone(), vec![validator.clone()]);
+    let user = SecretKey::generate();
+    let signing = async {
+        for total in 1..300 {
+            let receipt = *Receipt::sign(network.id(), &user, ByteCount(total));
+            store.pending.lock().handle_receipt(receipt, ByteCount(1), store.now());
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = signing => {}
+        () = Claimer { key, uplink, store: &store }.run() => {}
+    }
+    validator.batches.load(Relaxed)
+}
+
+fn validator(error: RpcError, delay_ms: u64, recovers: Option<Instant>) -> Arc<Validator> {
+    let delay = Duration::from_millis(delay_ms);
+    Arc::new(Validator { error, delay, recovers, asked: AtomicUsize::new(0) })
+}
+
+/// An uplink to one liar and three honest validators, and a batch to send over it.
+fn one_of_four(liar: Arc<Validator>, honest: &Arc<Validator>) -> (Uplink, Transaction) {
+    let routes = [&liar, honest, honest, honest].map(|route| route.clone() as _);
+    let network = Authority::default().network().clone();
+    let claims = Claims { receipts: Vec::new(), close: Vec::new() };
+    let claims = Transaction::Claims(Signed::new(network.id(), &SecretKey::generate(), claims));
+    (Uplink::new(network, routes.into()), claims)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_says_busy_does_not_hide_that_the_others_are_back() {
+    for outage_ms in (10_000..40_000).step_by(700) {
+        let back = Instant::now() + Duration::from_millis(outage_ms);
+        let honest = validator(RpcError::Unreachable, 0, Some(back));
+        let (uplink, claims) = one_of_four(validator(RpcError::Busy, 0, None), &honest);
+        while submit_claims(&uplink, claims.clone()).await.is_err() {}
+        let late = back.elapsed();
+        assert!(late <= Duration::from_millis(1_250), "the claims were {late:?} late");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_has_the_last_word_does_not_hide_that_the_others_are_behind() {
+    let honest = validator(RpcError::Busy, 0, Some(Instant::now() + Duration::from_secs(60)));
+    let (uplink, claims) = one_of_four(validator(RpcError::Forbidden, 9_000, None), &honest);
+    assert!(submit_claims(&uplink, claims).await.is_ok(), "the batch was given up for a new one");
+    let asked = honest.asked.load(Relaxed) / 3;
+    assert!(asked <= 25, "each busy validator was asked {asked} times in a minute");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_says_not_yet_does_not_keep_a_batch_that_the_others_refuse() {
+    let honest = validator(RpcError::NotAdmitted(Refusal::UnknownChannel), 0, None);
+    let (uplink, claims) = one_of_four(validator(RpcError::NotYet, 500, None), &honest);
+    let answer = timeout(Duration::from_secs(5), submit_claims(&uplink, claims)).await;
+    assert!(answer.is_ok(), "the batch is still being repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_validators_are_sent_no_more_than_prompt_ones_unless_a_grace_is_waiting() {
+    let prompt = batches_sent(0, Some(Epoch(0))).await;
+    assert_eq!(batches_sent(7, Some(Epoch(0))).await, prompt, "slow answers brought more work");
+    assert!(batches_sent(7, None).await > prompt, "the grace got nothing of what came meanwhile");
+}
