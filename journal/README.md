@@ -176,7 +176,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [V1](bug-v1-private-batches.md) | One validator of four stops all receipts and settlement | Fixed |
 | [V2](bug-v2-echoed-batches.md) | One validator makes the honest ones drop their answers | Fixed |
 | [V3](bug-v3-batches-kept-for-ever.md) | A lying leader fills every honest disk, for ever | Fixed |
-| [O1](bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | **Partly fixed** |
+| [O1](bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | Fixed |
 | [T1](bug-t1-reads-never-recover.md) | After a short pause, a validator that is read steadily goes on answering 503 | Fixed |
 | [V4](bug-v4-dripped-blocks.md) | A liar that drips old blocks keeps a returning validator out | Fixed |
 | [V6](bug-v6-repeated-batch.md) | A leader has one small batch executed without end | Fixed |
@@ -233,7 +233,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [T5](bug-t5-false-alarm-at-a-windows-end.md) | A false alarm at the end of a claim window | Fixed |
 | [N1](bug-n1-rejoin-measure.md) | The lab times a node's recovery while churn still holds it down | Fixed |
 | [N2](bug-n2-offers-amplified.md) | One validator's offers are passed on to everyone, at any rate | Fixed |
-| [N3](bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | **Open** |
+| [N3](bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | Fixed |
 | [N4](bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Partly fixed** |
 | [N5](bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
 | [N6](bug-n6-marker-charged-away.md) | A poor wallet's marker is charged away, or never placed | Fixed |
@@ -290,6 +290,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N72](bug-n72-probers-float-not-shown.md) | A prober's notes and channels are left out of its balance, and stranded when it leaves | Fixed |
 | [N75](bug-n75-another-networks-payments.md) | `send-list` and `wallet history` count payments made on another network | Fixed |
 | [N82](bug-n82-credit-given-away-is-shown.md) | A running client shows credit that a command has given away | Fixed |
+| [N47](bug-n47-backlog-behind-later-outages.md) | A backlog can wait over an epoch when more outages follow | **Open** |
+| [N83](bug-n83-ledger-time-falls-behind.md) | When the ledger's time falls behind, relays stop claiming and probers stop probing | Fixed |
 
 ## Old words
 

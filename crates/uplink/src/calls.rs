@@ -1,5 +1,7 @@
 //! Each thing that can be asked, and what makes an answer to it good.
 
+use std::time::Duration;
+
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -58,13 +60,28 @@ impl Uplink {
         if self.latest().map(|checkpoint| checkpoint.height) == newest {
             // The ledger may be idle for a moment, or this route may be stuck in the past.
             self.prefer_another_route();
+        } else {
+            self.check_clock().await;
         }
         self.latest().ok_or(CallError::Forged)
+    }
+
+    /// Sends an empty read if the ledger's time may have fallen behind what [`Self::now`] says.
+    async fn check_clock(&self) {
+        const TIMEOUT: Duration = Duration::from_secs(3);
+        const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+        let every = Duration::from_millis(self.network().params().epoch_ms).min(LONGEST_PAUSE);
+        if self.with_ledger_clock(|clock| clock.poll_check(every)) == Some(true) {
+            let read = self.submit(Transaction::query(Query::Accounts(Vec::new())));
+            tokio::time::timeout(TIMEOUT, Box::pin(read)).await.ok();
+        }
     }
 
     /// Logs a transaction, and returns its certified outcome.
     pub async fn submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
         let digest = transaction.digest();
+        // Only a read is surely new to the ledger. Anything else may be a repeat, and get an old answer.
+        let read_at = self.now().filter(|_| matches!(transaction, Transaction::Query { .. }));
         let request = Request::Submit(transaction);
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };
@@ -74,6 +91,9 @@ impl Uplink {
         };
         let answer = self.ask(&request, proven).await?;
         self.observe(answer.checkpoint);
+        if let Some(asked) = read_at {
+            self.with_ledger_clock(|clock| clock.handle_read(asked, answer.checkpoint.time));
+        }
         match answer.result {
             TxResult::Refused(refusal) => Err(refusal.into()),
             _ => Ok(answer),

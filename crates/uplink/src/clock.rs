@@ -7,10 +7,15 @@ use tollgate_protocol::{Checkpoint, Timestamp};
 
 /// A checkpoint is always a little old when it arrives, so each gives a lower bound on the
 /// ledger's time, and the highest bound is the best.
+///
+/// The ledger's time can also fall behind, as when validators boot with no clock. An old checkpoint does not
+/// prove that, since anyone may have kept it. The answer to a read does: its block was made after it was sent.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LedgerClock {
     pub latest: Checkpoint,
     best: (Timestamp, Instant),
+    /// When a read was last sent only to see whether this clock is ahead.
+    checked: Option<Instant>,
 }
 
 impl LedgerClock {
@@ -21,8 +26,11 @@ impl LedgerClock {
     /// epoch's last claims early, and leave the receipts of that moment waiting a whole epoch.
     const DRIFT: u64 = 5_000;
 
+    /// A validator's newest checkpoint is up to a second old, and a slow leader repeats its parent's time.
+    const TOLERANCE_MS: u64 = 3_000;
+
     pub fn new(checkpoint: Checkpoint) -> Self {
-        Self { latest: checkpoint, best: (checkpoint.time, Instant::now()) }
+        Self { latest: checkpoint, best: (checkpoint.time, Instant::now()), checked: None }
     }
 
     pub fn observe(&mut self, checkpoint: Checkpoint) {
@@ -35,6 +43,24 @@ impl LedgerClock {
         if checkpoint.time > self.now() || self.best.1.elapsed() > Self::TRUSTED_FOR {
             self.best = (checkpoint.time, Instant::now());
         }
+    }
+
+    /// Takes note that a read, sent when this clock said `asked`, ran in a block of this time.
+    pub fn handle_read(&mut self, asked: Timestamp, ran: Timestamp) {
+        if asked.ms_since(ran) > Self::TOLERANCE_MS {
+            self.best = (self.latest.time, Instant::now());
+        }
+    }
+
+    /// Whether to send a read, since the newest checkpoint has only just come and seems old. An
+    /// overloaded ledger's all do, so it says yes at most once in `every`.
+    pub fn poll_check(&mut self, every: Duration) -> bool {
+        let is_due = self.now().ms_since(self.latest.time) > Self::TOLERANCE_MS
+            && self.checked.is_none_or(|checked| checked.elapsed() >= every);
+        if is_due {
+            self.checked = Some(Instant::now());
+        }
+        is_due
     }
 
     pub fn now(&self) -> Timestamp {

@@ -398,6 +398,74 @@ async fn a_late_or_old_checkpoint_does_not_turn_the_clock_back() {
     assert_eq!(uplink.latest(), Some(checkpoint(6, 11_000)));
 }
 
+/// A ledger that makes a block every second from `began` on, the first at 10 s by its own time.
+struct Ticking {
+    began: Instant,
+    /// How long its answers take to come.
+    lag: Duration,
+    reads: AtomicUsize,
+}
+
+#[async_trait]
+impl Route for Ticking {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let authority = Authority::default();
+        let tip = |age: Duration| {
+            let second = 10 + self.began.elapsed().saturating_sub(age).as_secs();
+            checkpoint(second, 1_000 * second)
+        };
+        let response = match rpc::decode_request(&request).unwrap() {
+            Request::Submit(read) => {
+                self.reads.fetch_add(1, Relaxed);
+                let outcome =
+                    Outcome { transaction: read.digest(), result: TxResult::Notes(Vec::new()) };
+                let proof = authority.prove(outcome, tip(Duration::ZERO));
+                tokio::time::sleep(self.lag).await;
+                Response::Proof(proof)
+            }
+            _ => Response::Tip(authority.certify(tip(self.lag))),
+        };
+        Ok(rpc::encode(&rpc::Reply::Ok(response)).into())
+    }
+}
+
+/// An uplink that saw the ledger at 9 s, and a ledger that goes on from there after a halt that it does not count.
+async fn after_a_halt(halt_s: u64, lag_s: u64) -> (Uplink, Arc<Ticking>) {
+    let uplink = uplink(&[]);
+    uplink.observe(checkpoint(9, 9_000));
+    tokio::time::advance(Duration::from_secs(1 + halt_s)).await;
+    let lag = Duration::from_secs(lag_s);
+    let ledger = Arc::new(Ticking { began: Instant::now(), lag, reads: AtomicUsize::new(0) });
+    uplink.set_routes(vec![ledger.clone()]);
+    (uplink, ledger)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_goes_back_to_a_ledger_that_did_not_count_a_halt() {
+    let (reader, _) = after_a_halt(100, 0).await;
+    read(&reader).await.unwrap();
+    assert_eq!(reader.now(), Some(Timestamp(10_000)));
+
+    let (poller, _) = after_a_halt(100, 0).await;
+    poller.tip().await.unwrap();
+    assert_eq!(poller.now(), Some(Timestamp(10_000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_ledger_does_not_turn_the_clock_back_and_is_seldom_read_for_its_time() {
+    let (uplink, ledger) = after_a_halt(0, 8).await;
+    read(&uplink).await.unwrap();
+    let before = uplink.now().unwrap();
+    assert!(before > Timestamp(17_900), "{before:?}");
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        uplink.tip().await.unwrap();
+    }
+    assert!(uplink.now().unwrap() > before.plus_ms(49_900));
+    let allowed = 2 + 60_000 / uplink.network().params().epoch_ms;
+    assert!(ledger.reads.load(Relaxed) as u64 <= allowed);
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_oscillator_that_gains_does_not_put_the_clock_ahead_of_the_ledgers() {
     let uplink = uplink(&[]);

@@ -361,6 +361,13 @@ impl Uplink {
         }
     }
 
+    pub(crate) fn with_ledger_clock<R>(
+        &self,
+        act: impl FnOnce(&mut LedgerClock) -> R,
+    ) -> Option<R> {
+        self.inner.clock.lock().as_mut().map(act)
+    }
+
     /// Whether every other clone is gone.
     pub(crate) fn is_last(&self) -> bool {
         Arc::strong_count(&self.inner) == 1

@@ -197,12 +197,15 @@ impl PendingClaims {
         if is_idle && std::mem::take(&mut self.is_flush_waiting) {
             self.flush();
         }
+        // The estimate goes back if it was ahead of the ledger.
+        self.swept = self.swept.min(time.now);
         let passed = self.sweeps(time).filter(|(at, _)| self.swept < *at && *at <= time.now);
         if let Some(sweep) = passed.map(|(_, sweep)| sweep).max()
             && (is_idle || sweep == Sweep::End)
         {
             self.sweep(sweep, time.now);
-            self.swept = time.now;
+            // However far ahead the estimate is, the next epoch's sweeps are still to come.
+            self.swept = time.now.min(time.epoch_ends);
             if sweep >= Sweep::All && !self.due.is_empty() {
                 self.answer_due = Some(time.now.plus_ms(self.epoch_ms / 20));
             }
@@ -539,6 +542,26 @@ mod tests {
             let last = book.poll_claims(at(epoch * EPOCH_MS)).unwrap();
             assert_eq!(last.receipts, [receipt(2, epoch)]);
         }
+    }
+
+    #[test]
+    fn a_relay_whose_clock_is_far_ahead_of_the_ledgers_claims_in_every_epoch() {
+        let mut book = book(1);
+        for epoch in 1..20 {
+            let time = LedgerTime { now: at((epoch + 10) * EPOCH_MS).now, ..at(epoch * EPOCH_MS) };
+            book.handle_receipt(receipt(1, epoch), ByteCount(1), time);
+            let claims = book.poll_claims(time).expect("an epoch went by with no claims");
+            book.handle_saved(&claims, &[]);
+        }
+    }
+
+    #[test]
+    fn an_epochs_last_sweep_is_made_again_if_the_clock_that_brought_it_was_ahead() {
+        let mut book = book(1);
+        assert_eq!(book.poll_claims(LedgerTime { now: Timestamp(10 * EPOCH_MS), ..at(0) }), None);
+        assert_eq!(book.poll_claims(at(EPOCH_MS - 2)), None);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), at(EPOCH_MS - 1));
+        assert_eq!(book.poll_claims(at(EPOCH_MS)).unwrap().receipts, [receipt(1, 5)]);
     }
 
     #[test]
