@@ -292,6 +292,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N82](bug-n82-credit-given-away-is-shown.md) | A running client shows credit that a command has given away | Fixed |
 | [N47](bug-n47-backlog-behind-later-outages.md) | A backlog can wait over an epoch when more outages follow | **Open** |
 | [N83](bug-n83-ledger-time-falls-behind.md) | When the ledger's time falls behind, relays stop claiming and probers stop probing | Fixed |
+| [N96](bug-n96-batches-after-a-bad-length.md) | One flipped bit hides every later batch in its file, and a restart then loses confirmed transfers | Fixed |
 
 ## Old words
 

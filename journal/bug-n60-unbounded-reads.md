@@ -8,4 +8,4 @@
 - **Fix.** Each has a limit for each peer, which [the table](../docs/validator.md) gives. Batches and files have one each, since votes wait for batches. The seeded liar has these acts too.
 - **Tests.** `a_liar_has_a_disk_read_for_it_only_so_fast`, `a_liar_has_batches_sent_again_only_so_fast`, `a_peer_is_sent_old_blocks_only_so_fast`, `a_peer_has_only_three_requests_for_notes_looked_up_at_a_time`, `a_dealer_that_repeats_its_offer_has_it_checked_only_now_and_then`.
 - **Cost.** A validator that catches up gets at most 32 MiB of files and as much of batches a second from each peer.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester read it, since it takes a liar, and saw no flaw. Wiped validators caught up under a light load, which does not reach the limits.

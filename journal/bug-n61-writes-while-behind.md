@@ -8,4 +8,4 @@
 - **Fix.** Each peer has 256 MiB of batches that are not yet executed, and the allowance grows only with the log's time.
 - **Tests.** `a_validator_that_cannot_catch_up_writes_only_so_much_for_a_liar`.
 - **Cost.** Batches beyond that are fetched when their blocks come.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester read it, since it takes a liar, and saw no flaw. Wiped validators caught up under a light load, which does not reach the limits.

@@ -8,4 +8,4 @@
 - **Fix.** A note that matches no handover is written first. The file gets its name last.
 - **Tests.** `a_survivor_whose_export_is_cut_off_takes_no_other_handover_and_can_export_again`.
 - **Cost.** A key whose export can never finish takes part in a restart only once its note is deleted by hand.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester killed 40 exports at random moments. Each ended with the right file and note, after a second run where one was needed.

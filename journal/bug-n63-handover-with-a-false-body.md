@@ -8,4 +8,4 @@
 - **Fix.** It loads the whole file as a validator will.
 - **Tests.** `no_ceremony_is_held_for_a_handover_with_a_true_head_and_a_false_or_short_ledger`.
 - **Cost.** `found` needs the memory and the time to load the ledger once.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A survivor's `found` refused all of a tester's 100 flipped, cut and extended handovers. A newcomer's was not run.

@@ -8,4 +8,4 @@
 - **Fix.** While the log stands still, validators pass on where each peer listens and has called from (`net/whereabouts.rs`). A silent peer is dialled at each address that it may have in turn, the network file's included.
 - **Tests.** `two_validators_that_come_back_elsewhere_with_only_their_keys_find_each_other`. The tester's case now recovers.
 - **Cost.** One new kind of gossip, sent only in a halt. Each false address from a liar delays a meeting by 6 s. A member can have others dial an address of its choice, as it already could through the ledger.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester moved two or three of four, wiped or not, and two later members. The halt ended in 9 to 31 s in all four runs. NAT and liars were not run.

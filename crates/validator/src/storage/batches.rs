@@ -55,8 +55,16 @@ impl BatchStore {
             let content = disk.read(&name(segment), 0, usize::MAX).unwrap_or_default();
             tail.expiries.insert(segment, 0);
             tail.segment = segment + 1;
-            for (offset, batch) in records(content.into()) {
-                index.insert(batch.digest, tail.note(segment, offset, &batch));
+            let content = Bytes::from(content);
+            let mut offset = 0;
+            while offset < content.len() {
+                let Some(batch) = first_record(content.slice(offset..)) else {
+                    // A bad record's length may be bad too, so the next may begin anywhere.
+                    offset += 1;
+                    continue;
+                };
+                index.insert(batch.digest, tail.note(segment, offset as u64, &batch));
+                offset += PREFIX_BYTES + batch.bytes.len();
             }
         }
         Self { disk, index: Mutex::new(index), tail: Mutex::new(tail) }
@@ -104,10 +112,10 @@ impl BatchStore {
         let content = self.disk.read(&name(stored.segment), stored.offset, limit);
         let content = content.unwrap_or_default();
         let left = limit - content.len();
-        let mut run: Vec<_> = records(content.into()).map(|(_, batch)| batch).collect();
+        let mut run: Vec<_> = records(content.into()).collect();
         if run.first().is_some_and(|first| first.digest == digest) {
             let more = (left > 0).then(|| self.disk.read(&name(stored.segment + 1), 0, left));
-            run.extend(records(more.flatten().unwrap_or_default().into()).map(|(_, batch)| batch));
+            run.extend(records(more.flatten().unwrap_or_default().into()));
             return run;
         }
         tracing::warn!(segment = stored.segment, "a stored batch is damaged");
@@ -151,20 +159,21 @@ fn name(segment: u64) -> String {
     format!("{DIR}/{segment}")
 }
 
-/// The whole records in part of a segment, each with its offset.
-fn records(mut content: Bytes) -> impl Iterator<Item = (u64, Batch)> {
-    let total = content.len();
-    let next = move || {
-        let offset = (total - content.len()) as u64;
-        let size = content.try_get_u32_le().ok()? as usize;
-        let mut digest = Digest::ZERO;
-        content.try_copy_to_slice(&mut digest.0).ok()?;
-        let bytes = (size <= content.len()).then(|| content.split_to(size))?;
-        Some(
-            Batch::parse(bytes).filter(|batch| batch.digest == digest).map(|batch| (offset, batch)),
-        )
-    };
-    std::iter::from_fn(next).flatten()
+/// The whole records that these bytes begin with.
+fn records(mut content: Bytes) -> impl Iterator<Item = Batch> {
+    std::iter::from_fn(move || {
+        let batch = first_record(content.clone())?;
+        content.advance(PREFIX_BYTES + batch.bytes.len());
+        Some(batch)
+    })
+}
+
+fn first_record(mut content: Bytes) -> Option<Batch> {
+    let size = content.try_get_u32_le().ok()? as usize;
+    let mut digest = Digest::ZERO;
+    content.try_copy_to_slice(&mut digest.0).ok()?;
+    let bytes = (size <= content.len()).then(|| content.split_to(size))?;
+    Batch::parse(bytes).filter(|batch| batch.digest == digest)
 }
 
 #[cfg(test)]
@@ -196,6 +205,22 @@ mod tests {
         assert_eq!(kept(&store), [true, false, true, false]);
         store.put(&batches);
         assert_eq!(kept(&BatchStore::open(disk)), [true; 4]);
+    }
+
+    #[test]
+    fn a_garbled_length_hides_no_other_batch() {
+        let disk = Arc::new(MemoryDisk::default());
+        let batches = [0, 1, 2, 3].map(batch);
+        BatchStore::open(disk.clone()).put(&batches);
+        let sound = disk.read(&name(0), 0, usize::MAX).unwrap();
+        for bit in 0..32 {
+            let mut content = sound.clone();
+            content[sound.len() / 4 + bit / 8] ^= 1 << (bit % 8);
+            disk.write(&name(0), &content);
+            let store = BatchStore::open(disk.clone());
+            let kept = batches.each_ref().map(|batch| !store.read(batch.digest, 0).is_empty());
+            assert_eq!(kept, [true, false, true, true], "bit {bit}");
+        }
     }
 
     #[test]
