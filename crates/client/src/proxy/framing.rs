@@ -4,11 +4,16 @@
 //! or pads with junk puts those headers out of step, and is caught before that data is paid for.
 //! One that forges the headers too is caught by the application, which hangs up, and so can take
 //! only what fits in the socket between them.
+//!
+//! A connection may go on in plain text after TLS, as FTP's does (RFC 4217, section 5). So the check ends
+//! where the application's own records do, or the destination's do after what may be a `close_notify`.
 
 /// Follows the records that come back on one connection.
 #[derive(Debug, Default)]
 pub struct Framing {
     state: State,
+    sent: Records,
+    received: Records,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -16,17 +21,30 @@ enum State {
     /// The application has said nothing yet.
     #[default]
     Unknown,
-    /// Not TLS, so anything may come.
+    /// Not TLS, or no longer, so anything may come.
     Opaque,
     /// The application sent a hello. A web server may still answer in plain text.
     Hello,
-    Header([u8; HEADER], usize),
-    Body(usize),
+    Tls,
     Broken,
 }
 
+/// A place in the records of one direction.
+#[derive(Debug, Default)]
+struct Records {
+    header: [u8; HEADER],
+    /// How much of the next header has come.
+    have: usize,
+    /// How much of the current record's body has not.
+    left: usize,
+    /// The latest record may be a `close_notify`.
+    may_have_closed: bool,
+}
+
 const HEADER: usize = 5;
+const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
 const LONGEST_RECORD: usize = (16 << 10) + 2048;
 
 impl Framing {
@@ -35,33 +53,20 @@ impl Framing {
         if self.state == State::Unknown && !bytes.is_empty() {
             self.state = if is_hello(bytes) { State::Hello } else { State::Opaque };
         }
+        if matches!(self.state, State::Hello | State::Tls) && !self.sent.follow(bytes) {
+            self.state = State::Opaque;
+        }
     }
 
     /// Whether these bytes can be what the destination sent.
-    pub fn received(&mut self, mut bytes: &[u8]) -> bool {
-        while let Some((&byte, rest)) = bytes.split_first() {
-            match &mut self.state {
-                State::Opaque | State::Broken => break,
-                State::Unknown => self.state = State::Opaque,
-                State::Hello if byte == HANDSHAKE => self.state = State::Header([0; HEADER], 0),
-                State::Hello => self.state = State::Opaque,
-                State::Header(header, have) => {
-                    header[*have] = byte;
-                    bytes = rest;
-                    *have += 1;
-                    if *have == HEADER {
-                        self.state = record_length(header).map_or(State::Broken, State::Body);
-                    }
-                }
-                State::Body(left) => {
-                    let skipped = bytes.len().min(*left);
-                    *left -= skipped;
-                    bytes = &bytes[skipped..];
-                    if *left == 0 {
-                        self.state = State::Header([0; HEADER], 0);
-                    }
-                }
-            }
+    pub fn received(&mut self, bytes: &[u8]) -> bool {
+        match (&self.state, bytes.first()) {
+            (State::Hello, Some(&HANDSHAKE)) => self.state = State::Tls,
+            (State::Unknown | State::Hello, Some(_)) => self.state = State::Opaque,
+            _ => {}
+        }
+        if self.state == State::Tls && !self.received.follow(bytes) {
+            self.state = if self.received.may_have_closed { State::Opaque } else { State::Broken };
         }
         !self.is_broken()
     }
@@ -69,6 +74,27 @@ impl Framing {
     /// Whether the record headers are out of step.
     pub fn is_broken(&self) -> bool {
         self.state == State::Broken
+    }
+}
+
+impl Records {
+    /// Whether these bytes go on as records.
+    fn follow(&mut self, mut bytes: &[u8]) -> bool {
+        loop {
+            let skipped = bytes.len().min(self.left);
+            self.left -= skipped;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return true };
+            bytes = rest;
+            self.header[self.have] = byte;
+            self.have = (self.have + 1) % HEADER;
+            if self.have == 0 {
+                let Some(length) = record_length(&self.header) else { return false };
+                self.left = length;
+                // TLS 1.3 sends an alert as data: 2 bytes, their true type, and a tag of 8 or 16.
+                self.may_have_closed =
+                    matches!((self.header[0], length), (ALERT, _) | (APPLICATION_DATA, 11 | 19));
+            }
+        }
     }
 }
 
@@ -135,6 +161,21 @@ mod tests {
         assert!(passes(b"GET / HTTP/1.1", &[HANDSHAKE; 100], 7));
         assert!(passes(HELLO, b"HTTP/1.1 400 Bad Request", 7));
         assert!(passes(b"", b"SSH-2.0-server", 7));
+    }
+
+    #[test]
+    fn either_end_may_leave_tls() {
+        let alert = [ALERT, 3, 3, 0, 2, 1, 0];
+        assert!(passes(HELLO, &[&records(&[100])[..], &alert, b"200 plain"].concat(), 3));
+        assert!(passes(HELLO, &[&records(&[100, 19])[..], b"200 plain"].concat(), 3));
+        assert!(!passes(HELLO, &[&records(&[100, 19, 512])[..], b"200 plain"].concat(), 3));
+
+        // A padded alert looks like any other record.
+        let mut framing = Framing::default();
+        framing.sent(HELLO);
+        assert!(framing.received(&records(&[100, 512])));
+        framing.sent(b"NOOP\r\n");
+        assert!(framing.received(b"200 plain"));
     }
 
     #[test]

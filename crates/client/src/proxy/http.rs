@@ -9,15 +9,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::{Either, Full};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::service::service_fn;
-use hyper::{Method, Request, Response, StatusCode, Uri, client, server};
+use hyper::{Method, Request, Response, StatusCode, Uri, server};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::AsyncWriteExt;
+use tokio_util::sync::CancellationToken;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
+use super::exchange::exchange;
+use super::http_socket::HttpSocket;
 use super::{Accepted, REQUEST_TIMEOUT};
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
@@ -27,13 +30,16 @@ type Answer = Response<Either<Incoming, Full<Bytes>>>;
 pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     // An answer to HTTP/1.0 may have no length. hyper shuts the socket down only after a whole one.
     application.reset_unless_shut_down()?;
+    let application = HttpSocket::new(application);
+    let ended = application.ended.clone();
     let service = service_fn(|request| {
-        let dialer = dialer.clone();
-        async move { Ok::<_, Infallible>(answer(request, dialer).await) }
+        let answer = answer(request, dialer.clone(), ended.clone());
+        async move { Ok::<_, Infallible>(answer.await) }
     });
     let mut connection = server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
+        .half_close(true)
         .preserve_header_case(true)
         .auto_date_header(false)
         .serve_connection(TokioIo::new(application), service)
@@ -48,14 +54,18 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
     served.map_err(io::Error::other)
 }
 
-async fn answer(request: Request<Incoming>, dialer: Arc<Dialer>) -> Answer {
+async fn answer(
+    request: Request<Incoming>,
+    dialer: Arc<Dialer>,
+    ended: CancellationToken,
+) -> Answer {
     let uri = request.uri();
     let tunnel = request.method() == Method::CONNECT;
-    let port = if tunnel {
-        uri.port_u16()
-    } else {
-        uri.port_u16().or(Some(80)).filter(|_| uri.scheme_str() == Some("http"))
-    };
+    // RFC 9110, 9.3.6. hyper would take the tunnel's first bytes for that content.
+    if tunnel && !request.body().is_end_stream() {
+        return text(StatusCode::BAD_REQUEST, "a CONNECT request has no content");
+    }
+    let port = if tunnel { uri.port_u16() } else { http_port(uri) };
     let (Some(host), Some(port)) = (uri.host(), port) else {
         return text(
             StatusCode::BAD_REQUEST,
@@ -66,9 +76,18 @@ async fn answer(request: Request<Incoming>, dialer: Arc<Dialer>) -> Answer {
     let answer = if tunnel {
         connect(request, target, dialer).await
     } else {
-        forward(request, target, dialer).await
+        forward(request, target, dialer, ended).await
     };
     answer.unwrap_or_else(|error| text(status_of(&error), error))
+}
+
+/// The port of an `http://` address. `Uri` does not tell one that is out of range from none.
+fn http_port(uri: &Uri) -> Option<u16> {
+    let authority = uri.authority().filter(|_| uri.scheme_str() == Some("http"))?;
+    match authority.as_str().rsplit('@').next()?.strip_prefix(authority.host())? {
+        "" | ":" => Some(80),
+        _ => authority.port_u16(),
+    }
 }
 
 async fn connect(
@@ -80,9 +99,11 @@ async fn connect(
     dialer.clone().tasks.serve(async move {
         let upgraded = hyper::upgrade::on(request).await.ok();
         if let Some(parts) =
-            upgraded.and_then(|upgraded| upgraded.downcast::<TokioIo<TcpStream>>().ok())
+            upgraded.and_then(|upgraded| upgraded.downcast::<TokioIo<HttpSocket>>().ok())
         {
-            accepted.carry(&dialer, parts.io.into_inner(), &parts.read_buf, &[]).await.ok();
+            let (application, ahead) = parts.io.into_inner().into_parts();
+            let early = [&parts.read_buf[..], &ahead].concat();
+            accepted.carry(&dialer, application, &early, &[]).await.ok();
         }
     });
     Ok(Response::new(Either::Right(Full::default())))
@@ -92,6 +113,7 @@ async fn forward(
     mut request: Request<Incoming>,
     target: Target,
     dialer: Arc<Dialer>,
+    ended: CancellationToken,
 ) -> Result<Answer, ConnectError> {
     let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
     let uri = std::mem::take(request.uri_mut());
@@ -104,13 +126,14 @@ async fn forward(
     }
     headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
 
-    let broken = |error: hyper::Error| TunnelError::Broken(error.to_string());
-    let mut builder = client::conn::http1::Builder::new();
-    let handshake = builder.preserve_header_case(true).handshake(TokioIo::new(connection));
-    let (mut destination, connection) = handshake.await.map_err(broken)?;
-    dialer.tasks.serve(async move { drop(connection.await) });
-    let mut response = destination.send_request(request).await.map_err(broken)?;
+    let is_chunked = request.body().size_hint().exact().is_none();
+    let response = exchange(request, connection, ended, &dialer.tasks).await;
+    let mut response = response.map_err(|error| TunnelError::Broken(error.to_string()))?;
     strip_hop_headers(response.headers_mut());
+    // hyper would withhold trailers that follow the answer until the next request came.
+    if is_chunked {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     Ok(response.map(Either::Left))
 }
 

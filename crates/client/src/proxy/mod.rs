@@ -1,8 +1,11 @@
 //! The local proxies. They pass names on unresolved, and never log a destination.
 
 mod address;
+mod deadlock;
+mod exchange;
 pub(crate) mod framing;
 pub(crate) mod http;
+mod http_socket;
 mod pipe;
 pub(crate) mod socks;
 mod socks4;

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader};
 use tollgate_session::paths::Stall;
 
+use super::deadlock::DeadlockTimer;
 use super::framing::Framing;
 use crate::connection::Connection;
 
@@ -38,13 +39,21 @@ pub(super) async fn carry(
     let mut download = Direction::default();
     let mut framing = Framing::default();
     framing.sent(already_sent);
+    let mut deadlock = DeadlockTimer::default();
     let carried = poll_fn(|cx| {
+        let written = (upload.written, download.written);
         let received =
             download.poll(cx, &mut connection, &mut writer, |bytes| framing.received(bytes))?;
         let sent = upload.poll(cx, &mut reader, &mut connection, |bytes| {
             framing.sent(bytes);
             true
         });
+        if written != (upload.written, download.written) {
+            deadlock.stop();
+        }
+        if upload.is_held_up() && download.is_held_up() {
+            deadlock.run(cx)?;
+        }
         match sent {
             // A destination that has stopped listening may have answered in full.
             Poll::Ready(Err(_)) if upload.is_refused && received.is_pending() => Poll::Pending,
@@ -68,12 +77,18 @@ pub(super) async fn carry(
 struct Direction {
     /// How much of what the source has buffered has been inspected.
     inspected: usize,
+    written: u64,
     ended: bool,
     /// There was more to write, and nobody to take it.
     is_refused: bool,
 }
 
 impl Direction {
+    /// Whether it has read bytes that it could not write.
+    fn is_held_up(&self) -> bool {
+        self.inspected > 0
+    }
+
     fn poll(
         &mut self,
         cx: &mut Context<'_>,
@@ -95,6 +110,7 @@ impl Direction {
             let written = ready!(Pin::new(&mut *to).poll_write(cx, bytes));
             let written = written.inspect_err(|_| self.is_refused = true)?;
             self.inspected -= written;
+            self.written += written as u64;
             Pin::new(&mut *from).consume(written);
         }
         Poll::Ready(Ok(()))

@@ -1,9 +1,11 @@
 //! The two proxies, spoken to as applications speak to them.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tollgate_client::{Client, Config, Hops};
 use tollgate_wallet::Invitation;
 
@@ -166,4 +168,145 @@ async fn a_port_in_use_is_named_before_the_gift_is_touched() {
         world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance,
         world.gift.amount()
     );
+}
+
+async fn read_head(stream: &mut TcpStream) -> String {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap());
+    }
+    String::from_utf8(head).unwrap()
+}
+
+/// Sends the head of a plain request. Returns the application's socket, the site's, and the head that came there.
+async fn ask(client: &Client, method: &str, headers: &str) -> (TcpStream, TcpStream, String) {
+    let site = listen().await;
+    let address = site.local_addr().unwrap();
+    let mut application = TcpStream::connect(client.addresses().http.unwrap()).await.unwrap();
+    let request = format!("{method} http://{address}/ HTTP/1.1\r\n{headers}\r\n");
+    application.write_all(request.as_bytes()).await.unwrap();
+    let mut site = site.accept().await.unwrap().0;
+    let head = read_head(&mut site).await;
+    (application, site, head)
+}
+
+const OK: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_upload_arrives_whole_at_a_site_that_has_answered_already() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let upload = content(3_000_000);
+    for site_ends in [true, false] {
+        let (mut application, mut site, _) =
+            ask(&client, "POST", "Content-Length: 3000000\r\n").await;
+        site.write_all(OK).await.unwrap();
+        if site_ends {
+            site.shutdown().await.unwrap();
+        }
+        assert!(read_head(&mut application).await.starts_with("HTTP/1.1 200"));
+        let mut arrived = Vec::new();
+        let (sent, read) = tokio::join!(application.write_all(&upload), async {
+            while site.read_buf(&mut arrived).await? > 0 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            std::io::Result::Ok(())
+        });
+        assert!(arrived == upload, "{} bytes, {read:?}, site ends: {site_ends}", arrived.len());
+        sent.and(read).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunked_upload_keeps_its_codings_and_trailers_and_one_that_is_cut_resets_its_site() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let headers = "Transfer-Encoding: gzip, chunked\r\ntrailer: sum\r\n";
+    let (mut application, mut site, head) = ask(&client, "PUT", headers).await;
+    assert_eq!(head.matches("Transfer-Encoding: gzip, chunked\r\n").count(), 1, "{head}");
+    site.write_all(OK).await.unwrap();
+    read_head(&mut application).await;
+    let body = "1\r\na\r\n0\r\nsum: 97\r\n\r\n";
+    application.write_all(body.as_bytes()).await.unwrap();
+    assert_eq!(read_head(&mut site).await, body);
+
+    let (application, mut site, head) = ask(&client, "PUT", "Content-Length: 5\r\n").await;
+    assert!(head.contains("Content-Length: 5\r\n"), "{head}");
+    drop(application);
+    site.read_u8().await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_half_close_after_a_plain_request_reaches_the_site_and_the_answer_still_comes() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site, _) = ask(&client, "GET", "").await;
+    application.shutdown().await.unwrap();
+    assert_eq!(site.read(&mut [0]).await.unwrap(), 0);
+    site.write_all(OK).await.unwrap();
+    let mut answer = Vec::new();
+    application.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(answer, OK);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_port_out_of_range_is_not_taken_for_port_80() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let answer = get(client.addresses().http, "http://localhost:80800/").await;
+    assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
+    assert_eq!(*world.relays[0].conduct.targets.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connect_with_content_is_refused() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let mut application = TcpStream::connect(client.addresses().http.unwrap()).await.unwrap();
+    let request = format!("CONNECT {} HTTP/1.1\r\nContent-Length: 5\r\n\r\nhello", world.origin);
+    application.write_all(request.as_bytes()).await.unwrap();
+    let answer = read_head(&mut application).await;
+    assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
+}
+
+/// It takes 80 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_application_that_only_writes_learns_that_its_site_has_gone() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let endless = "Content-Length: 1000000000000\r\n";
+    let (plain, mut plain_site, _) = ask(&client, "POST", endless).await;
+    plain_site.write_all(format!("HTTP/1.1 200 OK\r\n{endless}\r\n").as_bytes()).await.unwrap();
+    let listener = listen().await;
+    let (_, tunnel) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
+    let tunnel_site = listener.accept().await.unwrap().0;
+    let flood = async |stream: &mut TcpStream| {
+        while stream.write_all(&[0; 16 << 10]).await.is_ok() {}
+    };
+    let is_told = async |mut application: TcpStream, mut site: TcpStream| {
+        let block = [0; 16 << 10];
+        while timeout(Duration::from_secs(3), site.write_all(&block)).await.is_ok() {}
+        site.set_zero_linger().unwrap();
+        drop(site);
+        timeout(Duration::from_secs(150), flood(&mut application)).await.is_ok()
+    };
+    let told = tokio::join!(is_told(plain, plain_site), is_told(tunnel, tunnel_site));
+    assert_eq!(told, (true, true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_text_after_the_end_of_tls_is_delivered() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let site = listen().await;
+    let hello = [22, 3, 1, 0, 1, 1];
+    let (_, mut application) = socks(&client, site.local_addr().unwrap().port(), &hello).await;
+    let mut site = site.accept().await.unwrap().0;
+    site.read_exact(&mut [0; 6]).await.unwrap();
+    let said = [&[22, 3, 3, 0, 1, 2, 23, 3, 3, 0, 19][..], &[0xaa; 19], b"200 plain\r\n"].concat();
+    site.write_all(&said).await.unwrap();
+    drop(site);
+    let mut heard = Vec::new();
+    application.read_to_end(&mut heard).await.unwrap();
+    assert_eq!(heard, said);
 }
