@@ -310,3 +310,15 @@ async fn plain_text_after_the_end_of_tls_is_delivered() {
     application.read_to_end(&mut heard).await.unwrap();
     assert_eq!(heard, said);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_to_one_site_beyond_a_sessions_streams_take_another_path() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let mut held = Vec::new();
+    for _ in 0..tollgate_session::wire::MAX_STREAMS {
+        let (_, mut stream) = socks(&client, world.origin.port(), &1u64.to_be_bytes()).await;
+        stream.read_u8().await.unwrap();
+        held.push(stream);
+    }
+}

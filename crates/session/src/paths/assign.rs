@@ -16,6 +16,7 @@ use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_runtime::Instant;
 
 use super::{Opening, Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
+use crate::wire;
 
 /// Where a connection is going.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,6 +136,9 @@ impl Pool {
     ) -> Option<Assignment> {
         self.used = now;
         let mut paths: Vec<_> = self.eligible(Some(to), tried).collect();
+        if paths.iter().any(|&path| self.has_free_streams(path)) {
+            paths.retain(|&path| self.has_free_streams(path));
+        }
         let pin = self.pins.get(&to.site).copied();
         let home = self.home(&to.site);
         let is_home_eligible = home.is_some_and(|home| paths.contains(&home));
@@ -152,7 +156,7 @@ impl Pool {
             Some((pin, home)) if self.should_stay(&to.site, pin, home, best, now) => home,
             _ => best,
         };
-        // A retry, or a port that its exit forbids, is no reason for the whole site to move.
+        // A retry, a full path or a port that its exit forbids is no reason for the whole site to move.
         let is_detour = !is_home_eligible && home.is_some_and(|home| self.is_open(home));
         if !is_detour {
             self.pin(&to.site, path, now);
@@ -275,6 +279,12 @@ impl Pool {
             hop.opening != Opening::None
                 && (hop.status.remaining.0 < last_bytes || self.ledger.last_failure().is_some())
         })
+    }
+
+    /// Whether another stream would open at once, with some left for the session's own use.
+    fn has_free_streams(&self, path: SessionId) -> bool {
+        const RESERVED: usize = 16;
+        self.sessions[&path].connections.len() + RESERVED < wire::MAX_STREAMS as usize
     }
 
     fn is_timed(&self, path: SessionId) -> bool {
