@@ -94,8 +94,19 @@ async fn bytes_that_no_application_takes_are_acknowledged_through_a_first_hop() 
     let world = World::new().await;
     let exit = world.relay().await;
     let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
-    let _paused = download(&world, &tunnel).await;
-    until("the download to go on", || (passed.load(Relaxed) > 350_000).then_some(())).await;
+    // One stream that nobody reads is soon sent no more, so the bytes are spread over many.
+    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut paused = Vec::new();
+    for _ in 0..200 {
+        let stream = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
+        paused.push((stream, site.accept().await.unwrap().0));
+    }
+    let before = passed.load(Relaxed);
+    for (_, far) in &mut paused {
+        far.write_all(&[0; 4000]).await.unwrap();
+    }
+    until("the downloads to go on", || (passed.load(Relaxed) > before + 350_000).then_some(()))
+        .await;
 }
 
 #[tokio::test]

@@ -292,6 +292,31 @@ fn a_stream_that_nobody_reads_does_not_block_the_others() {
 }
 
 #[test]
+fn credit_that_paused_downloads_hold_is_declared_short_and_new_credit_is_not_for_them() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    for stream in 0..4 {
+        pair.send(stream, u64::MAX);
+    }
+    for _ in 0..40 {
+        let trickle = pair.send(9, u64::MAX);
+        assert_eq!(pair.send(9, u64::MAX), 0);
+        pair.relay.handle_timeout(pair.id, Conditions::default(), pair.now);
+        pair.take(9, trickle);
+        pair.wait(100);
+    }
+    let mut outputs = std::iter::from_fn(|| pair.relay.poll_output(pair.id));
+    assert!(outputs.any(|output| output == Output::Send(FromRelay::CreditBlocked(true))));
+
+    pair.attach(1 << 30);
+    assert_eq!(pair.send(3, u64::MAX), 0);
+    assert!(pair.round(9) > FIRST_WINDOW / 2);
+    pair.take(3, 1);
+    pair.wait(100);
+    assert!(pair.send(3, u64::MAX) > FIRST_WINDOW / 2);
+}
+
+#[test]
 fn a_window_is_worn_out_by_streams_that_were_cancelled_and_not_by_those_that_are_slow() {
     let mut pair = Pair::new();
     pair.attach(64 << 20);
