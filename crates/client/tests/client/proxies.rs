@@ -322,3 +322,21 @@ async fn connections_to_one_site_beyond_a_sessions_streams_take_another_path() {
         held.push(stream);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_small_writes_wait_for_a_site_that_is_not_reading() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    *world.relays[0].conduct.act.lock() = Act::Ponder(Duration::from_secs(5));
+    let mut connection = client.connect("localhost", 80).await.unwrap();
+    // The first write fills the site's buffer.
+    connection.write_all(&[0; 66_000]).await.unwrap();
+    for _ in 0..30_000 {
+        connection.write_u8(0).await.unwrap();
+    }
+    connection.shutdown().await.unwrap();
+    let mut answer = Vec::new();
+    connection.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(answer, [1]);
+    until("all of it to be passed on", || signed(&client, None) == 96_001).await;
+}

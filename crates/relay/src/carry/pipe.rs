@@ -25,6 +25,7 @@ use super::Dial;
 use super::blocked_uploads::BlockedUploads;
 use super::meter::Meter;
 use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
+use super::small_frames::UploadQueue;
 use crate::budget::Budget;
 use crate::status::Status;
 
@@ -99,6 +100,7 @@ impl Pipes {
             send,
             receive: request.into_body(),
             upload: Bytes::new(),
+            queue: UploadQueue::default(),
             reading: true,
             writing: true,
             is_blocked: false,
@@ -161,6 +163,7 @@ struct Pipe<'a> {
     receive: RecvStream,
     /// From the client, and not yet passed on.
     upload: Bytes,
+    queue: UploadQueue,
     reading: bool,
     writing: bool,
     /// The destination has taken none of the last write.
@@ -180,6 +183,7 @@ impl Pipe<'_> {
         if self.send.poll_reset(cx).is_ready() {
             return Poll::Ready(Ok(()));
         }
+        self.queue.fill(&mut self.receive, cx);
         let [first, second] = self.order;
         for (direction, other) in [(first, second), (second, first)] {
             let carried = match direction {
@@ -235,8 +239,8 @@ impl Pipe<'_> {
         let mut onward = Pin::new(&mut self.onward);
         while self.upload.is_empty() {
             ready!(onward.as_mut().poll_flush(cx))?;
-            match ready!(self.receive.poll_data(cx)) {
-                Some(chunk) => self.upload = chunk.map_err(io::Error::other)?,
+            match ready!(self.queue.pop())? {
+                Some(chunk) => self.upload = chunk,
                 None => return onward.poll_shutdown(cx).map_ok(|()| 0),
             }
         }

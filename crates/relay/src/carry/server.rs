@@ -36,6 +36,7 @@ use super::cover::HANDSHAKE_TIMEOUT;
 use super::meter::Meter;
 use super::overhead::Charged;
 use super::resume::ResumeEntry;
+use super::small_frames::Yielding;
 use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
     RendezvousService, Tickets,
@@ -220,7 +221,7 @@ impl Server {
             .max_pending_accept_reset_streams(MAX_RESET_STREAMS)
             .max_header_list_size(16 << 10)
             .max_send_buffer_size(STREAM_QUEUE_BYTES)
-            .handshake(Charged::new(stream, overhead.clone()));
+            .handshake(Yielding::new(Charged::new(stream, overhead.clone())));
         let connection = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {
             meter: Meter::open(&self.sessions, overhead),
