@@ -293,6 +293,15 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N47](bug-n47-backlog-behind-later-outages.md) | A backlog can wait over an epoch when more outages follow | **Open** |
 | [N83](bug-n83-ledger-time-falls-behind.md) | When the ledger's time falls behind, relays stop claiming and probers stop probing | Fixed |
 | [N96](bug-n96-batches-after-a-bad-length.md) | One flipped bit hides every later batch in its file, and a restart then loses confirmed transfers | Fixed |
+| [N85](bug-n85-early-answer-cuts-an-upload.md) | The HTTP proxy cuts an upload that its site has answered early | Fixed |
+| [N86](bug-n86-half-close-after-a-plain-request.md) | The HTTP proxy resets an application that half-closes after its request | Fixed |
+| [N87](bug-n87-port-out-of-range.md) | The HTTP proxy sends a request for a port out of range to port 80 | Fixed |
+| [N88](bug-n88-blocked-writer.md) | An application that is blocked in a write is never told that its site has gone | Fixed |
+| [N89](bug-n89-leaving-tls.md) | A connection that leaves TLS for plain text is reset | Fixed |
+| [N90](bug-n90-paused-downloads.md) | A few paused downloads starve their path's other connections | Fixed |
+| [N91](bug-n91-more-connections-than-streams.md) | A site's 256th connection waits for a stream while other paths are idle | Fixed |
+| [N94](bug-n94-connect-with-content.md) | A `CONNECT` with a `Content-Length` loses the first bytes of its tunnel | Fixed |
+| [N95](bug-n95-small-frames.md) | An upload in very small pieces ends its whole session | Fixed |
 
 ## Old words
 
