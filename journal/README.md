@@ -302,6 +302,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N91](bug-n91-more-connections-than-streams.md) | A site's 256th connection waits for a stream while other paths are idle | Fixed |
 | [N94](bug-n94-connect-with-content.md) | A `CONNECT` with a `Content-Length` loses the first bytes of its tunnel | Fixed |
 | [N95](bug-n95-small-frames.md) | An upload in very small pieces ends its whole session | Fixed |
+| [N101](bug-n101-dead-end-takes-the-exits-tries.md) | A first hop that refuses every exit keeps a slower one from ever being paid | Fixed |
 
 ## Old words
 

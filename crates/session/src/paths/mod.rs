@@ -291,6 +291,8 @@ struct Relay {
     /// For direct connections, and for those through a first hop. A relay that a censor blocks may
     /// still make a good exit.
     backoff: [Backoff; 2],
+    /// Its last failure was a handshake through a first hop, which may have been that one's fault.
+    was_out_of_reach: bool,
     banned_until: Option<Instant>,
 }
 
@@ -380,6 +382,7 @@ impl Pool {
                 history,
                 is_standing_exit: false,
                 backoff: Default::default(),
+                was_out_of_reach: false,
                 banned_until: None,
             });
             if relay.candidate.address != candidate.address {
@@ -502,6 +505,7 @@ impl Pool {
         }
         let ban = self.epoch().saturating_mul(self.params.channel_epochs as u32);
         let relay = self.back_off(&session, now);
+        relay.was_out_of_reach = session.via.is_some() && session.connected.is_none();
         if fault == EndCause::Cheated {
             relay.banned_until = Some(now + ban);
         }
@@ -658,6 +662,7 @@ impl Pool {
         backoff.fail(now, &mut self.random);
         let relay = self.relay_mut(session.relay);
         relay.backoff[session.way()] = backoff;
+        relay.was_out_of_reach = false;
         relay
     }
 

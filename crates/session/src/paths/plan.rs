@@ -395,7 +395,7 @@ impl Pool {
                 && relay.serves(search.to)
                 && !(self.settings.hops == Hops::Two && relay.history.is_dialled)
                 && self.fees_at(relay) <= search.fees
-                && self.is_available(relay, true, search)
+                && self.is_available(relay, Some(first), search)
         })
     }
 
@@ -446,7 +446,7 @@ impl Pool {
         let mut first_hops = Vec::new();
         for relay in self.relays.values() {
             let Some(fees) = search.fees.checked_sub(self.fees_at(relay)) else { continue };
-            if !self.is_available(relay, false, search) {
+            if !self.is_available(relay, None, search) {
                 continue;
             }
             if hops != Hops::Two && relay.serves(search.to) {
@@ -540,7 +540,7 @@ impl Pool {
             return Vec::new();
         }
         let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
-        exits.retain(|exit| self.is_eligible(exit, false, search) && !self.knows_client(exit));
+        exits.retain(|exit| self.is_eligible(exit, None, search) && !self.knows_client(exit));
         let has_unpaid = exits.iter().any(|exit| !self.is_hidden_exit(exit));
         if has_unpaid || !self.may_give_up_prepaid_exit(clock) {
             exits.retain(|exit| !self.is_hidden_exit(exit));
@@ -583,7 +583,9 @@ impl Pool {
         search.tally.working == 0 || !self.has_poor_record(relay)
     }
 
-    fn is_available(&self, relay: &Relay, is_behind_first_hop: bool, search: Search) -> bool {
+    /// Whether a relay can be tried now, behind the relay `first` or else directly.
+    fn is_available(&self, relay: &Relay, first: Option<RelayId>, search: Search) -> bool {
+        let is_behind_first_hop = first.is_some();
         let Search { tally, clock, .. } = search;
         // An attempt or a connection that is getting nowhere does not bar the other way to the relay.
         let bars = |(&id, session): (&SessionId, &Session)| {
@@ -602,18 +604,27 @@ impl Pool {
                     None => !self.is_overdue(id, tally.is_urgent, clock),
                 }
         };
-        !self.sessions.iter().any(bars) && self.is_eligible(relay, is_behind_first_hop, search)
+        !self.sessions.iter().any(bars) && self.is_eligible(relay, first, search)
     }
 
     /// Whether a relay would be available if it had no sessions.
-    fn is_eligible(&self, relay: &Relay, is_behind_first_hop: bool, search: Search) -> bool {
+    fn is_eligible(&self, relay: &Relay, first: Option<RelayId>, search: Search) -> bool {
         let clock = search.clock;
         let cap = self.backoff_cap(self.fees_at(relay) == 0, search);
         relay.candidate.weight > 0.0
             && relay.banned_until.is_none_or(|until| clock.has_reached(until))
             && self.is_acceptable(relay, search)
-            && (is_behind_first_hop || self.may_dial(relay))
-            && relay.backoff[usize::from(is_behind_first_hop)].is_over(clock, cap)
+            && (first.is_some() || self.may_dial(relay))
+            && (relay.was_out_of_reach && first.is_some_and(|it| self.has_own_tries(it, search))
+                || relay.backoff[usize::from(first.is_some())].is_over(clock, cap))
+    }
+
+    /// While no path works, a first hop that has answered need not wait for an exit that others could
+    /// not reach. Or they could use up the exit's try while it shook hands, and it would be closed as
+    /// useless. Its own backoff paces it, until it is a [dead end](Self::is_dead_end) too.
+    fn has_own_tries(&self, first: RelayId, search: Search) -> bool {
+        search.tally.working == 0
+            && self.session_with(first).is_some_and(|id| !self.is_dead_end(id, search))
     }
 
     fn backoff_cap(&self, is_prepaid: bool, search: Search) -> Duration {

@@ -667,6 +667,21 @@ fn with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_another() {
 }
 
 #[test]
+fn with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_one_that_is_slow_to_answer() {
+    let dead_end = Relay { refuses_relays: true, ..volunteer(20.0) };
+    let slow = Relay { dial_delay: 3 * SECOND, ..volunteer(20.0) };
+    for (seed, is_awaited) in (0..40).zip([false, true].into_iter().cycle()) {
+        let mut world = World::new(Hops::Two, &[dead_end, slow, exit(20.0)], seed);
+        if is_awaited {
+            world.download("news.example", MB);
+        }
+        world.run(30 * SECOND);
+        assert_eq!(world.good_paths(), 1, "seed {seed}: {:?}", world.dials);
+        assert!(!world.exposed.contains(&2), "seed {seed}");
+    }
+}
+
+#[test]
 fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_no_prepaid_one() {
     for reaches_ledger in [false, true] {
         let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);

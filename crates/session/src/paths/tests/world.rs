@@ -36,6 +36,8 @@ pub struct Relay {
     pub reaches_relays: bool,
     /// As a first hop, it says at once that no next hop answers.
     pub refuses_relays: bool,
+    /// What a handshake with it takes beyond two round trips, as when a hole has to be punched.
+    pub dial_delay: Duration,
     pub is_overloaded: bool,
     pub is_draining: bool,
     pub is_credit_blocked: bool,
@@ -55,6 +57,7 @@ pub fn exit(mbps: f64) -> Relay {
         reaches_ledger: true,
         reaches_relays: true,
         refuses_relays: false,
+        dial_delay: Duration::ZERO,
         is_overloaded: false,
         is_draining: false,
         is_credit_blocked: false,
@@ -437,7 +440,7 @@ impl World {
             return;
         }
         if !link.is_connected {
-            if passes && now >= link.started + 2 * ROUND_TRIP {
+            if passes && now >= link.started + 2 * ROUND_TRIP + self.relays[link.relay].dial_delay {
                 link.is_connected = true;
                 self.pool.handle_connected(session, now);
             }
