@@ -35,6 +35,8 @@ pub struct LocalNetwork {
     pub endpoints: Vec<Endpoint>,
     /// The epoch of the certified list that they came from, or zero if they are the file's own.
     pub epoch: Epoch,
+    /// That list's height, likewise.
+    pub height: u64,
     /// The validators that the file itself names.
     pub original: Vec<Endpoint>,
     /// As in [`Contents`].
@@ -49,6 +51,8 @@ struct Update {
     /// The network file's genesis and endpoints. An operator who edits them overrules this list.
     replaces: Digest,
     epoch: Epoch,
+    #[serde(default)]
+    height: u64,
     endpoints: Vec<Endpoint>,
 }
 
@@ -68,14 +72,30 @@ impl LocalNetwork {
             .filter_map(|path| crate::load::<Update>(path).ok())
             .find(|update| update.replaces == digest);
         let original = endpoints.clone();
-        let (epoch, endpoints) =
-            newest.map_or((Epoch(0), endpoints), |update| (update.epoch, update.endpoints));
-        Ok(Self { network, endpoints, epoch, original, seeds, update_path, fallback_path, digest })
+        let (epoch, height, endpoints) = newest.map_or((Epoch(0), 0, endpoints), |update| {
+            (update.epoch, update.height, update.endpoints)
+        });
+        Ok(Self {
+            network,
+            endpoints,
+            epoch,
+            height,
+            original,
+            seeds,
+            update_path,
+            fallback_path,
+            digest,
+        })
     }
 
     /// Writes a newer list beside the network file. Several processes may do so at once.
-    pub fn save_endpoints(&self, epoch: Epoch, endpoints: &[Endpoint]) -> Result<(), FileError> {
-        let update = Update { replaces: self.digest, epoch, endpoints: endpoints.to_vec() };
+    pub fn save_endpoints(
+        &self,
+        epoch: Epoch,
+        height: u64,
+        endpoints: &[Endpoint],
+    ) -> Result<(), FileError> {
+        let update = Update { replaces: self.digest, epoch, height, endpoints: endpoints.to_vec() };
         let beside = crate::save_public(&self.update_path, &update);
         match (beside, &self.fallback_path) {
             (Err(_), Some(fallback)) => crate::save_public(fallback, &update),
@@ -109,7 +129,7 @@ mod tests {
         crate::save(&path, &contents).unwrap();
         LocalNetwork::load(&path, None)
             .unwrap()
-            .save_endpoints(Epoch(1), &validator("new:1"))
+            .save_endpoints(Epoch(1), 255, &validator("new:1"))
             .unwrap();
         assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "new:1");
 

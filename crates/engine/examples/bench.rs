@@ -103,7 +103,7 @@ async fn main() -> anyhow::Result<()> {
             identity,
             endpoints: endpoints.clone(),
             resume: None,
-            awaits_log: false,
+            reached: 0,
             timing: Default::default(),
             host: TokioHost::current(),
             interceptor: (round_trip_ms > 0).then(|| Arc::new(Delay(round_trip_ms / 2)) as _),

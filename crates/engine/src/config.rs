@@ -22,8 +22,8 @@ pub struct Config {
     pub endpoints: Vec<Endpoint>,
     /// The engine state in the application's snapshot, or `None` to deliver from the first block.
     pub resume: Option<EngineState>,
-    /// Whether the log may have begun before. If so, it never votes to begin it, and waits for the first block.
-    pub awaits_log: bool,
+    /// A height that the log may have reached before. The engine casts no vote until it has that block.
+    pub reached: u64,
     /// Its pace.
     pub timing: Timing,
     /// Its clock and threads.

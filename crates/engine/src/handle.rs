@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_protocol::{BlindSignature, Certified, Endpoint, NoteRequest, Statement, ValidatorId};
+use tollgate_protocol::{
+    BlindSignature, Certified, Endpoint, NoteRequest, Statement, ValidatorId, ValidatorList,
+};
 
 use crate::net::Topic;
 use crate::shared::Shared;
@@ -110,6 +112,19 @@ impl Engine {
     /// follow the log and send messages. Only so many are admitted, the committee first.
     pub fn locate(&self, endpoints: Vec<Endpoint>) {
         self.0.mux.locate(endpoints);
+    }
+
+    /// Takes a certified list of validators. If that is from further on in the log, its members may connect,
+    /// and this validator does not begin to vote until it has got there. Returns whether the list was news.
+    pub fn catch_up_with(&self, list: &ValidatorList) -> bool {
+        let Shared { position, reached, mux, .. } = &*self.0;
+        let is_ahead = list.height > position.read(EngineState::height);
+        is_ahead
+            && reached.update(|reached| {
+                let is_newest = list.height >= *reached;
+                *reached = list.height.max(*reached);
+                is_newest && mux.expect(list.members.clone(), list.endpoints.clone())
+            })
     }
 
     /// Says that the application will never resume from below this height, so that older blocks

@@ -23,13 +23,14 @@ pub(crate) struct Shared {
     pub identity: SecretKey,
     pub network: Network,
     pub timing: Timing,
-    pub awaits_log: bool,
     pub host: Arc<dyn Host>,
     pub application: Arc<dyn Application>,
     pub mux: Arc<Mux>,
     pub signer: Arc<Signer>,
     /// After the last block that the application acknowledged. Everything else follows it.
     pub position: Watch<EngineState>,
+    /// As in [`Config`]. A newer list of validators raises it.
+    pub reached: Watch<u64>,
     /// The next block for the application, and the position after it.
     pub offer: Watch<Option<(Block, EngineState)>>,
     pub progress: Watch<Progress>,
@@ -84,7 +85,7 @@ impl Shared {
             identity,
             network,
             timing,
-            awaits_log: config.awaits_log,
+            reached: Watch::new(config.reached),
             host,
             application,
             mux,
@@ -111,6 +112,9 @@ impl Shared {
 
     pub fn move_to(&self, position: EngineState) {
         self.mux.follow(position.term(), position.involved());
+        if position.height() >= self.reached.get() {
+            self.mux.expect(Vec::new(), Vec::new());
+        }
         self.position.set(position);
     }
 

@@ -118,6 +118,11 @@ impl EngineState {
         (self.0.height + 1) / self.0.term_blocks
     }
 
+    /// The height of the last block before that term.
+    pub fn term_start(&self) -> u64 {
+        (self.term() * self.0.term_blocks.get()).saturating_sub(1)
+    }
+
     pub(crate) fn term_blocks(&self) -> NonZeroU64 {
         self.0.term_blocks
     }

@@ -75,6 +75,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         )]),
         Request::Payout(epoch, relay),
         Request::Sighting(relay),
+        Request::ShowValidators(AUTHORITY.certify(Default::default())),
         Request::Announce(descriptor()),
         Request::Announce(signed(
             0,

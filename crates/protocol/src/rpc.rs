@@ -18,7 +18,7 @@ use crate::{
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response. A new [`Version`](crate::Version) of the protocol
 /// leaves it as it is, and only adds variants.
-pub const VERSION: u8 = 9;
+pub const VERSION: u8 = 10;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole epoch's measurements.
@@ -70,6 +70,8 @@ message! {
         Validators,
         /// The address that this request comes from, signed for this relay, and the validator's clock.
         Sighting(RelayId),
+        /// Shows a validator a list that may be newer than its disk.
+        ShowValidators(Certified<ValidatorList>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -95,6 +97,7 @@ message! {
         Sealed(Vec<u8>),
         Validators(Box<Certified<ValidatorList>>, Vec<Endpoint>),
         Sighting(Signed<Sighting>, Timestamp),
+        Shown,
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.

@@ -35,6 +35,7 @@ struct Follower {
     dial: Dial,
     /// Of the list that they came from.
     epoch: Epoch,
+    height: u64,
     known: BTreeMap<Endpoint, Arc<dyn Route>>,
     /// How many polls in a row have brought no newer list, or only from as few as may lie.
     polls_without_news: u32,
@@ -94,13 +95,14 @@ impl Uplink {
 impl Follower {
     fn new(network: Network, epoch: Epoch, endpoints: &[Endpoint], dial: Dial) -> Self {
         let known = endpoints.iter().map(|endpoint| (endpoint.clone(), dial(endpoint))).collect();
-        Self { network, dial, epoch, known, polls_without_news: 0 }
+        Self { network, dial, epoch, height: 0, known, polls_without_news: 0 }
     }
 
     fn of(file: &LocalNetwork, source: Option<IpAddr>) -> Self {
         let id = file.network.id();
         let dial = move |endpoint: &Endpoint| Arc::new(Direct::new(id, endpoint, source)) as _;
-        Self::new(file.network.clone(), file.epoch, &file.endpoints, Box::new(dial))
+        let follower = Self::new(file.network.clone(), file.epoch, &file.endpoints, Box::new(dial));
+        Self { height: file.height, ..follower }
     }
 
     fn endpoints(&self) -> Vec<Endpoint> {
@@ -130,7 +132,7 @@ impl Follower {
         // The saved epoch keeps a restarted node from taking a list that is older than its file.
         let is_first_list = !had_list && self.epoch > Epoch(0);
         if (after != before || is_first_list)
-            && let Err(error) = file.save_endpoints(self.epoch, &after)
+            && let Err(error) = file.save_endpoints(self.epoch, self.height, &after)
         {
             tracing::warn!(%error, "the new validators' addresses were not saved");
         }
@@ -160,8 +162,10 @@ impl Follower {
         }
         self.polls_without_news = self.polls_without_news.saturating_add(1);
         let lists = answers.iter().map(|answer| &answer.list);
-        let newest = lists.filter(|list| list.epoch >= self.epoch).max_by_key(|list| list.epoch);
+        let age = |list: &&ValidatorList| (list.epoch, list.height);
+        let newest = lists.filter(|list| age(list) >= (self.epoch, self.height)).max_by_key(age);
         let Some(list) = newest.cloned() else { return };
+        self.height = list.height;
         if list.epoch > self.epoch {
             // A liar may have kept many old lists, and give them out one by one.
             let newer = answers.iter().filter(|answer| answer.list.epoch > self.epoch).count();

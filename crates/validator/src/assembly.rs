@@ -81,7 +81,7 @@ impl Validator {
         let awaited = ledger.awaited_beacon();
         let committee = log.engine_state().committee().clone();
         let admitted = committee.members().into();
-        let list = Arc::new(executor::list_of(&ledger, &committee));
+        let list = Arc::new(executor::list_of(&ledger, &log.engine_state()));
         let signal = ledger.signal_of(id);
         let progress =
             Progress { tip, committee, admitted, list, signal, executed_at: host.uptime() };

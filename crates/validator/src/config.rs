@@ -9,6 +9,7 @@ use std::sync::Arc;
 use axum::Router;
 use serde::{Deserialize, Serialize};
 use tollgate_config::anchor;
+use tollgate_config::network_file::LocalNetwork;
 use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
@@ -21,6 +22,7 @@ use crate::api::server;
 use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
+use crate::signing::validator_list;
 use crate::storage::disk::{Disk, Folder};
 use crate::sync::epochs::History;
 use crate::validator::Validator;
@@ -62,7 +64,7 @@ pub struct Config {
     /// The pace of the log.
     #[serde(default)]
     pub timing: Timing,
-    /// As in [`tollgate_engine::Config`]. The program sets it, except at a founder's first start.
+    /// Whether the log may have begun before. The program sets it, except at a founder's first start.
     #[serde(skip)]
     pub awaits_log: bool,
 }
@@ -190,7 +192,8 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
-    let (network, endpoints) = tollgate_config::load_network(&config.network)?;
+    let LocalNetwork { network, endpoints, height, .. } =
+        LocalNetwork::load(&config.network, Some(&config.data))?;
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
     let folder = FolderLock::take(&config.data)?;
@@ -230,7 +233,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             identity,
             endpoints,
             resume,
-            awaits_log: config.awaits_log,
+            reached: height.max(config.awaits_log.into()),
             timing,
             host: host.clone(),
             interceptor,
@@ -248,6 +251,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         config.rate_limits,
         validator.clone(),
     ));
+    validator.context.spawn(validator_list::show_to_absent(validator.clone()));
     Ok(Handle { validator, api, host, _folder: folder })
 }
 

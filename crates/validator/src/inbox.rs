@@ -76,7 +76,10 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             Ok(PeerMessage::Held(digests)) => mempool.held(from, &digests),
             Ok(PeerMessage::Vouch(digest)) => mempool.vouched(from, digest),
             Ok(PeerMessage::Offer(digests)) => mempool.offered(from, digests),
-            Ok(PeerMessage::Needs(height)) => snapshots.hear_need(from, height),
+            Ok(PeerMessage::Needs(height)) => {
+                snapshots.hear_need(from, height);
+                validator.list_signer.hear_height(from, height);
+            }
             Ok(PeerMessage::Answer(serial, answer)) => peers.answered(from, serial, answer),
             Ok(PeerMessage::Behind(epoch, behind)) => {
                 if context.committee().contains(from) {

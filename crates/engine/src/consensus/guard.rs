@@ -14,8 +14,9 @@
 //!    But if the log stays still although *every* member answers, its vote is needed after all.
 //!    It then goes on from the peers' copies, and signs nothing against them.
 //!
-//! Neither of the last two begins a log, except at a founder's first start. Empty disks all agree with each
-//! other, and the founders may be a small part of the committee by now.
+//! Old disks all agree with each other, and their committee may be a small part of the sitting one. So a validator
+//! does not vote below a height that the log is known to have reached: that of the newest certified list of
+//! validators that it has been shown, or else 1, except at a founder's first start.
 //!
 //! In the last two, a lost vote may have reached only validators who are away. The disk then looks
 //! exactly like a good one, so the validator votes within [`VotingLimits`].
@@ -36,7 +37,8 @@ use super::{Run, Runtime, Scheme, Vote};
 use crate::failure::Failure;
 use crate::{Committee, EngineState};
 
-/// Long enough for the others to get past a dead leader, and for every live peer to reconnect.
+/// Long enough for the others to get past a dead leader, for every live peer to reconnect, and for a later
+/// committee to show its list.
 const CONFIRM_AFTER: Duration = Duration::from_secs(3);
 const RESTORE_AFTER: Duration = Duration::from_secs(10);
 /// A liar could show every vote that a wiped validator ever cast. Only the last ones matter.
@@ -80,14 +82,17 @@ pub(super) async fn clear<E: Runtime>(
         let voted = forgotten.iter().map(Roundable::round).chain([past.settled]);
         let last_term = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
         if at.committee().contains(shared.me)
-            && !(shared.awaits_log && at.height() == 0)
             && let Some(lasted) = still.lasted(run, &at, last_term, answers.len())
         {
             let everyone = answers.len() + 1 == at.committee().members().len();
             let needed =
                 answers.iter().filter(|answer| answer.voting).count() < at.committee().quorum();
+            // Members who have all just started may all be old copies.
+            let is_current = at.height() == 0 || answers.iter().any(|answer| answer.recovered);
             let confirmed = Some(shared.host.uptime());
-            if forgotten.is_empty() && ((everyone && needed) || lasted >= CONFIRM_AFTER) {
+            if forgotten.is_empty()
+                && ((everyone && needed && is_current) || lasted >= CONFIRM_AFTER)
+            {
                 tracing::info!(
                     "voting again: no block is being finalized, and peers confirm that no vote was lost"
                 );
@@ -140,7 +145,8 @@ impl Stall {
     ) -> Option<Duration> {
         let progress = run.shared.progress.get();
         let now = run.shared.host.uptime();
-        let behind = at.height() < progress.finalized.max(progress.heard) || at.term() < last_term;
+        let reached = run.shared.reached.get().max(progress.finalized).max(progress.heard);
+        let behind = at.height() < reached || at.term() < last_term;
         let heard = !behind && answers + 1 >= at.committee().quorum();
         if !heard || at.height() != self.height {
             *self = Self { height: at.height(), since: now };

@@ -52,6 +52,8 @@ struct State {
     configured: Vec<Endpoint>,
     located: Vec<Endpoint>,
     involved: Vec<ValidatorId>,
+    /// A committee from further on in the log, and where its members are.
+    expected: (Vec<ValidatorId>, Vec<Endpoint>),
     peers: BTreeMap<ValidatorId, Peer>,
     /// Counts changes of `peers`.
     version: u64,
@@ -102,6 +104,18 @@ impl Mux {
             state.located = endpoints;
             self.admit(&mut state);
         }
+    }
+
+    /// Admits a committee that the log here has not reached, in place of the last. Returns whether it differs.
+    pub fn expect(&self, members: Vec<ValidatorId>, endpoints: Vec<Endpoint>) -> bool {
+        let mut state = self.state.lock();
+        let expected = (members, endpoints);
+        let differs = state.expected != expected;
+        if differs {
+            state.expected = expected;
+            self.admit(&mut state);
+        }
+        differs
     }
 
     /// Where this validator and its peers say that they listen.
@@ -261,7 +275,8 @@ impl Mux {
 
     fn admit(&self, state: &mut State) {
         let endpoints = || state.located.iter().chain(&state.configured);
-        let candidates = state.involved.iter().copied().chain(endpoints().map(|known| known.id));
+        let needed = state.expected.0.iter().chain(&state.involved).copied();
+        let candidates = needed.chain(endpoints().map(|known| known.id));
         let mut peers = BTreeMap::new();
         let mut addresses = BTreeMap::new();
         for id in candidates.filter(|&id| id != self.me) {
@@ -298,9 +313,9 @@ impl Mux {
 }
 
 impl State {
-    /// A validator's address in the ledger, and then in the network file.
+    /// A validator's address in a newer list, in the ledger, and then in the network file.
     fn recorded(&self, id: ValidatorId) -> impl Iterator<Item = String> {
-        let endpoints = self.located.iter().chain(&self.configured);
+        let endpoints = self.expected.1.iter().chain(&self.located).chain(&self.configured);
         endpoints.filter(move |known| known.id == id).map(|known| known.peers.clone())
     }
 

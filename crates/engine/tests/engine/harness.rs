@@ -72,7 +72,7 @@ impl Harness {
                 identity: identity.clone(),
                 endpoints: endpoints.clone(),
                 resume: resume.as_ref().map(|snapshot| snapshot.engine_state.clone()),
-                awaits_log: false,
+                reached: 0,
                 timing: Default::default(),
                 host: boot.host.clone(),
                 interceptor: interceptor.clone(),

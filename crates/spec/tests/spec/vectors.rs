@@ -180,15 +180,20 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Sealed(sealed),
         Request::Validators,
         Request::Sighting(relay),
+        Request::ShowValidators(validator_list(examples)),
     ]
+}
+
+fn validator_list(examples: &Examples) -> Certified<ValidatorList> {
+    let members = examples.authority.network().genesis().validators.clone();
+    let endpoints = vec![examples.endpoint()];
+    examples.authority.certify(ValidatorList { epoch: EPOCH, height: 255, members, endpoints })
 }
 
 fn responses(examples: &Examples) -> Vec<Response> {
     let authority = &examples.authority;
     let genesis = authority.network().genesis().clone();
     let endpoints = vec![examples.endpoint()];
-    let members = genesis.validators.clone();
-    let validators = ValidatorList { epoch: EPOCH, members, endpoints: endpoints.clone() };
     let gateway =
         Gateway::new(&authority.certify(GatewaySecret { from: GatewayKey::period(EPOCH) }));
     let payout = examples.row_proof(examples.payout());
@@ -209,8 +214,9 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::Listings(vec![listing]),
         Response::GatewayKey(authority.certify(gateway.key())),
         Response::Sealed(vec![13; 4]),
-        Response::Validators(Box::new(authority.certify(validators)), Vec::new()),
+        Response::Validators(Box::new(validator_list(examples)), Vec::new()),
         Response::Sighting(examples.sighting(), Timestamp(14)),
+        Response::Shown,
     ]
 }
 

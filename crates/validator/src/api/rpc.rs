@@ -29,6 +29,7 @@ impl Validator {
             && !context.stop.is_cancelled();
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
+            Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
             _ if !can_serve && !matches!(request, Request::Network | Request::Validators) => {
                 Some(Err(RpcError::CatchingUp))
             }
@@ -77,7 +78,7 @@ impl Validator {
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Submit(sent) => Response::Proof(self.admission.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
-            Request::Sealed(_) => return Err(RpcError::Forbidden),
+            Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
@@ -145,7 +146,7 @@ impl Validator {
     }
 
     /// Where the members are, by the ledger or else by this validator's network file.
-    fn endpoints(&self) -> Vec<Endpoint> {
+    pub(crate) fn endpoints(&self) -> Vec<Endpoint> {
         let list = self.context.progress.read(|progress| progress.list.clone());
         let known = || list.endpoints.iter().chain(&self.endpoints);
         let locate = |&member| known().find(|endpoint| endpoint.id == member).cloned();

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_engine::{Block, Committee, EngineState, Log, Stop};
+use tollgate_engine::{Block, EngineState, Log, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, Lookup, LookupResults, Membership};
 use tollgate_protocol::{
     Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, ValidatorId, ValidatorList,
@@ -70,11 +70,13 @@ pub fn tip_of(ledger: &Ledger) -> Checkpoint {
 }
 
 /// Relays announce their addresses to whoever is listed, so nominees are not.
-pub fn list_of(ledger: &Ledger, committee: &Committee) -> ValidatorList {
+pub fn list_of(ledger: &Ledger, engine_state: &EngineState) -> ValidatorList {
+    let committee = engine_state.committee();
     let mut members = ledger.validators();
     members.retain(|candidate| committee.contains(candidate.id));
     ValidatorList {
         epoch: tip_of(ledger).epoch,
+        height: engine_state.term_start(),
         members: committee.members().to_vec(),
         endpoints: members.into_iter().filter_map(|member| member.endpoint).collect(),
     }
@@ -304,7 +306,7 @@ impl Cursor<'_> {
         admission.backlog(|backlog| {
             backlog.follow(closing, relays, Duration::from_millis(params.grace_ms), now)
         });
-        let list = Arc::new(list_of(ledger, &committee));
+        let list = Arc::new(list_of(ledger, &self.log.engine_state()));
         let signal = ledger.signal_of(context.me);
         context.progress.set(Progress { tip, committee, admitted, list, signal, executed_at: now });
     }

@@ -1,20 +1,46 @@
 //! Keeps the list of validators certified, so that nodes need take no one validator's word for it.
+//!
+//! The list also tells a validator with an old or empty disk that the log has gone on, and with whom. Such a
+//! validator lets in only the committee that its disk knows, so members show it the list on its public port.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tollgate_engine::Watch;
-use tollgate_protocol::{Certified, ValidatorList};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::{Certified, ValidatorId, ValidatorList, codec};
+use tollgate_uplink::{Direct, Route};
 
 use crate::context::Context;
+use crate::storage::disk::LIST_FILE;
+use crate::validator::Validator;
+
+/// Several tries fit in the 3 s after which old disks confirm each other.
+const SHOW_EVERY: Duration = Duration::from_millis(250);
+/// Two handshakes and a request, to the far side of the world.
+const SHOW_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct ListSigner {
     context: Arc<Context>,
     newest: Watch<Option<Certified<ValidatorList>>>,
+    /// The first with the same members and addresses. It is on disk, since a halted log certifies no other.
+    saved: Watch<Option<Certified<ValidatorList>>>,
+    /// The peers that have said that they are below the list, and have not been shown it since.
+    behind: Mutex<BTreeSet<ValidatorId>>,
 }
 
 impl ListSigner {
     pub fn start(context: Arc<Context>) -> Arc<Self> {
-        let this = Arc::new(Self { context, newest: Watch::default() });
+        let bytes = context.disk.read(LIST_FILE, 0, usize::MAX).unwrap_or_default();
+        let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
+        let saved = Watch::new(saved.filter(|list| list.verify(&context.network).is_ok()));
+        saved.get().inspect(|list| _ = context.engine.catch_up_with(list.unverified()));
+        let this =
+            Arc::new(Self { context, newest: Watch::default(), saved, behind: Mutex::default() });
         this.context.spawn(this.clone().certify());
         this
     }
@@ -28,20 +54,92 @@ impl ListSigner {
         self.context.progress.read(|progress| *progress.list == *list)
     }
 
+    /// Answers [`Request::ShowValidators`].
+    pub fn see(&self, list: &Certified<ValidatorList>) -> Reply {
+        let context = &self.context;
+        if list.unverified().height > context.tip().height {
+            let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
+            if context.engine.catch_up_with(list) {
+                tracing::info!(height = list.height, "catching up with a newer list of validators");
+            }
+        }
+        Ok(Response::Shown)
+    }
+
+    /// A peer is catching up from this height.
+    pub fn hear_height(&self, peer: ValidatorId, height: u64) {
+        if self.best().is_some_and(|list| height < list.unverified().height) {
+            self.behind.lock().insert(peer);
+        }
+    }
+
+    fn best(&self) -> Option<Certified<ValidatorList>> {
+        self.newest.get().or_else(|| self.saved.get())
+    }
+
+    async fn save(&self, list: Certified<ValidatorList>) {
+        let new = list.unverified();
+        let is_same =
+            |old: &ValidatorList| old.members == new.members && old.endpoints == new.endpoints;
+        if !self.saved.get().is_some_and(|saved| is_same(saved.unverified())) {
+            let disk = self.context.disk.clone();
+            let bytes = codec::encode(&list);
+            self.context.host.compute(move || disk.write(LIST_FILE, &bytes)).await;
+            self.saved.set(Some(list));
+        }
+    }
+
     async fn certify(self: Arc<Self>) {
         let Context { progress, engine, .. } = &*self.context;
         loop {
             progress.until(|_| engine.status().caught_up).await;
             let list = progress.read(|now| now.list.clone());
-            let sign = async {
-                self.newest.set(Some(engine.sign(ValidatorList::clone(&list)).await));
-                std::future::pending().await
-            };
-            tokio::select! {
+            let replaced = || progress.until(|now| now.list != list);
+            let certified = tokio::select! {
                 biased;
-                () = progress.until(|now| now.list != list) => {}
-                () = sign => {}
+                () = replaced() => continue,
+                certified = engine.sign(ValidatorList::clone(&list)) => certified,
+            };
+            self.newest.set(Some(certified.clone()));
+            self.save(certified).await;
+            replaced().await;
+        }
+    }
+}
+
+/// Shows the list to each member that is silent or behind. It dials, so only a real machine runs it.
+pub async fn show_to_absent(validator: Arc<Validator>) {
+    let Validator { context, list_signer, .. } = &*validator;
+    let mut routes = BTreeMap::new();
+    let mut under_way = BTreeSet::new();
+    let mut calls = FuturesUnordered::new();
+    let mut ticks = tokio::time::interval(SHOW_EVERY);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(member) = calls.next() => {
+                under_way.remove(&member);
+                continue;
             }
+            _ = ticks.tick() => {}
+        }
+        let Some(list) = list_signer.best() else { continue };
+        let behind = std::mem::take(&mut *list_signer.behind.lock());
+        let reachable = context.engine.status().reachable;
+        let mut absent = validator.endpoints();
+        absent.retain(|member| {
+            member.id != context.me
+                && (behind.contains(&member.id) || !reachable.contains(&member.id))
+        });
+        routes.retain(|member, _| absent.contains(member));
+        for member in absent.into_iter().filter(|member| under_way.insert(member.id)) {
+            let dial = || Arc::new(Direct::new(context.network.id(), &member, None));
+            let route = routes.entry(member.clone()).or_insert_with(dial).clone();
+            let request = rpc::encode(&Request::ShowValidators(list.clone()));
+            calls.push(async move {
+                context.host.within(SHOW_WITHIN, route.exchange(request.into())).await;
+                member.id
+            });
         }
     }
 }

@@ -20,6 +20,8 @@ pub const EPOCHS_DIR: &str = "epochs";
 pub const NOTES_DIR: &str = "notes";
 pub const SNAPSHOTS_DIR: &str = "snapshots";
 pub const BATCHES_DIR: &str = "batches";
+/// A certified list of validators.
+pub const LIST_FILE: &str = "committee/list";
 /// Has one empty file, named for the genesis that the log belongs to.
 const GENESIS_DIR: &str = "genesis";
 /// Small syncs along the way keep one huge one from stalling the log's own.

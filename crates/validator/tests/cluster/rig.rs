@@ -117,6 +117,11 @@ impl Rig {
         self.configs[validator].history = history;
     }
 
+    /// Says that the log has begun, likewise, as the program does after a founder's first start.
+    pub fn await_log(&mut self) {
+        self.configs.iter_mut().for_each(|config| config.awaits_log = true);
+    }
+
     /// Sets how many threads each checks signatures on, likewise.
     pub fn set_workers(&mut self, workers: usize) {
         self.configs.iter_mut().for_each(|config| config.workers = workers.try_into().ok());

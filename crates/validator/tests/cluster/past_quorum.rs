@@ -1,0 +1,120 @@
+//! A quorum of a past committee comes back with old or empty disks. See
+//! journal/bug-n81-founders-begin-a-second-log.md.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tollgate_config::network_file::LocalNetwork;
+use tollgate_protocol::{Action, Role, SecretKey};
+use tollgate_uplink::Uplink;
+
+use crate::rig::{Rig, eventually};
+
+const NEWCOMER: usize = 4;
+
+/// A stopped network, in which a newcomer has replaced founder 3, and a channel's total has since gone from 100
+/// to 200. The other founders have the disks that they had before all that.
+async fn rolled_back(keeps_lists: bool) -> (Rig, SecretKey) {
+    let mut rig = Rig::new(2_000, 1);
+    (0..=NEWCOMER).for_each(|validator| rig.start(validator));
+    rig.bond_relay().await;
+    let channel = rig.open_channel().await;
+    rig.save(&channel, 100).await;
+    for founder in 0..3 {
+        assert_eq!(rig.saved(founder, &channel).await, Some(100));
+    }
+    for founder in 0..3 {
+        rig.stop(founder).await;
+    }
+    for founder in 0..3 {
+        let data = rig.data(founder);
+        let copy = Command::new("cp").arg("-r").arg(&data).arg(data.with_extension("old")).status();
+        assert!(copy.unwrap().success());
+        rig.start(founder);
+    }
+
+    let stake = rig.network.params().validator_stake;
+    let endpoint = rig.endpoints[NEWCOMER].clone();
+    let newcomer = endpoint.id;
+    rig.order(&rig.keys[NEWCOMER], Action::Validator { stake, endpoint }).await;
+    for founder in &rig.keys[..3] {
+        rig.order(founder, Action::Approve(newcomer)).await;
+    }
+    let sits_among = async |size| {
+        let status = rig.validator(NEWCOMER).status();
+        (status.committee.len() == size && status.voting).then_some(())
+    };
+    eventually("the newcomer to vote", async || sits_among(5).await).await;
+    rig.order(&rig.keys[3], Action::Unbond(Role::Validator)).await;
+    eventually("the founder to leave", async || sits_among(4).await).await;
+    rig.stop(3).await;
+    let epoch = rig.save(&channel, 200).await;
+    rig.settle(NEWCOMER, epoch).await;
+
+    for founder in (0..3).filter(|_| keeps_lists) {
+        let config = rig.config(founder);
+        let _following = Uplink::following(&config.network, None, &config.data).unwrap();
+        let has_newcomer = async || {
+            let file = LocalNetwork::load(&config.network, None).unwrap();
+            file.endpoints.iter().any(|member| member.id == newcomer).then_some(())
+        };
+        eventually("the list beside the network file", has_newcomer).await;
+    }
+    for validator in [0, 1, 2, NEWCOMER] {
+        rig.stop(validator).await;
+    }
+    for data in (0..3).map(|founder| rig.data(founder)) {
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(data.with_extension("old"), data).unwrap();
+    }
+    rig.await_log();
+    (rig, channel)
+}
+
+async fn assert_goes_on_from_the_last_state(rig: Rig, channel: &SecretKey) {
+    for validator in [0, 1, 2, NEWCOMER] {
+        assert_eq!(rig.saved(validator, channel).await, Some(200));
+    }
+    rig.save(channel, 300).await;
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn founders_with_empty_disks_are_found_by_a_member_that_they_never_knew() {
+    let (mut rig, channel) = rolled_back(false).await;
+    (0..3).for_each(|founder| fs::remove_dir_all(rig.data(founder)).unwrap());
+    [NEWCOMER, 0, 1, 2].into_iter().for_each(|validator| rig.start(validator));
+    assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn founders_with_old_and_empty_disks_are_shown_the_list_before_they_confirm_each_other() {
+    let (mut rig, channel) = rolled_back(false).await;
+    fs::remove_dir_all(rig.data(2)).unwrap();
+    [NEWCOMER, 0, 1, 2].into_iter().for_each(|validator| rig.start(validator));
+    assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn founders_with_old_disks_and_a_newer_list_wait_for_its_members() {
+    let (mut rig, channel) = rolled_back(true).await;
+    (0..3).for_each(|founder| rig.start(founder));
+    // They would confirm each other after 3 s.
+    sleep(Duration::from_secs(10)).await;
+    assert!((0..3).all(|founder| !rig.validator(founder).status().voting), "old disks are voting");
+    rig.start(NEWCOMER);
+    assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+/// Open: journal/bug-n81-founders-begin-a-second-log.md says why no rule tells this from a power cut.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a past quorum answered from its old state")]
+async fn a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it() {
+    let (mut rig, channel) = rolled_back(false).await;
+    (0..3).for_each(|founder| rig.start(founder));
+    let answer = timeout(Duration::from_secs(100), rig.saved(0, &channel)).await;
+    rig.finish().await;
+    assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
+}
