@@ -23,7 +23,7 @@ from codec import Struct, Variant, decode, encode, read
 from protocol import RPC_VERSION, BlindedNote, Network, SecretKey, check, gift_key, little, read_link, solve, transaction_digest
 from wire import Resumable, Stream, Tcp, control_frame
 
-SESSION_PATH = "/v4/session"
+SESSION_PATH = "/v5/session"
 PAY_EVERY = 256 << 10
 
 

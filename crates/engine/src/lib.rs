@@ -46,7 +46,7 @@ pub use host::{Host, TokioHost};
 pub use keys::{BadFounding, Ceremony, CeremonyError, Founding};
 pub use net::{MAX_MESSAGE_BYTES, MAX_SOCKETS};
 pub use replay::Replay;
-pub use runner::start;
+pub use runner::{is_of_another_format, start};
 pub use signing::BadNotes;
 pub use state::EngineState;
 pub use watch::Watch;

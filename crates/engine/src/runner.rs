@@ -62,6 +62,16 @@ pub fn start(
     Ok(handle::ends(&shared))
 }
 
+/// Whether a release with another format has kept a log under `folder`. Ask before anything is written there.
+pub fn is_of_another_format(folder: &Path) -> bool {
+    let is_other = |partition: &str| {
+        let format = partition.strip_suffix("-blocks-values");
+        format.is_some_and(|format| format != consensus::FORMAT)
+    };
+    let partitions = fs::read_dir(folder.join(LOG)).into_iter().flatten().flatten();
+    partitions.into_iter().any(|entry| is_other(&entry.file_name().to_string_lossy()))
+}
+
 fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
     let log = folder.join(LOG);
     // As far back as a peer may need, to go on from this validator's snapshot.

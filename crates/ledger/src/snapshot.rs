@@ -32,7 +32,8 @@ pub enum BadSnapshot {
     Outdated(#[from] UnknownVersion),
 }
 
-const HEADER: [u8; 16] = *b"tollgate/state11";
+/// Raise the engine's `FORMAT` with it, so that a log with no snapshot yet is refused too.
+const HEADER: [u8; 16] = *b"tollgate/state12";
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Snapshot {

@@ -27,7 +27,10 @@ pub enum Problem {
     Io(#[from] io::Error),
     #[error("the file is damaged")]
     Damaged,
-    #[error("the file is in format {found}, and this program reads format {expected}")]
+    #[error(
+        "the file is in format {found}, and this program reads format {expected}; run the release that wrote \
+         it, or move the file away to go on without it. Keys and seed phrases still work"
+    )]
     Format { found: u32, expected: u32 },
     #[error("other users can read this key; {}", os::HOW_TO_HIDE)]
     Exposed,

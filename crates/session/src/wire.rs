@@ -26,15 +26,15 @@ use tollgate_protocol::{
 };
 
 /// The control stream.
-pub const SESSION_PATH: &str = "/v4/session";
+pub const SESSION_PATH: &str = "/v5/session";
 /// On the answer to [`SESSION_PATH`], the newest protocol version that the relay knows.
 pub const VERSION_HEADER: &str = "version";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
 /// Keeps a relay that is behind NAT on call.
-pub const STANDBY_PATH: &str = "/v1/standby";
+pub const STANDBY_PATH: &str = "/v2/standby";
 /// Passes a call on to such a relay.
-pub const CALL_PATH: &str = "/v1/call";
+pub const CALL_PATH: &str = "/v2/call";
 /// Tries to connect to the asker, to see whether anyone can.
 pub const CALLBACK_PATH: &str = "/v1/callback";
 /// On a `CONNECT`, the [`Contact`] of the relay that is said to be there, in hexadecimal.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Application, Engine, EngineState, Host, Inbox, Log, Watch};
-use tollgate_protocol::{Endpoint, Network, SecretKey, UnknownVersion, Version};
+use tollgate_protocol::{Endpoint, Network, SecretKey, Version};
 
 use crate::admission::charges::Charges;
 use crate::admission::rate_limits::RateLimits;
@@ -27,7 +27,7 @@ use crate::signing::mint::Mint;
 use crate::signing::validator_list::ListSigner;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
-use crate::storage::snapshot::{self, Loaded, Manifest, Position};
+use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
 use crate::sync::epochs::{Archive, History};
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
@@ -59,7 +59,7 @@ pub struct Setup {
 impl Validator {
     /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
     /// `genesis`. `launch` starts the engine, for this application and from that engine state.
-    pub fn start<O: Into<InitialState>, E: From<UnknownVersion>>(
+    pub fn start<O: Into<InitialState>, E: From<OtherRelease>>(
         setup: Setup,
         genesis: impl FnOnce() -> Result<O, E>,
         launch: impl FnOnce(
@@ -170,17 +170,17 @@ pub(crate) fn resume_from<O: Into<InitialState>, E>(
     Ok((Some(engine_state), InitialState { ledger, carried }))
 }
 
-/// The snapshots worth keeping, and the last one's state. One of a version that is not `known` is not
-/// damaged, and stays for the release that wrote it.
+/// The snapshots worth keeping, and the last one's state. One of another format, or of a version that is not
+/// `known`, is not damaged, and stays for the release that wrote it.
 pub(crate) fn newest_sound(
     network: &Network,
     disk: &dyn Disk,
     known: Version,
-) -> Result<(Vec<Manifest>, Option<Loaded>), UnknownVersion> {
+) -> Result<(Vec<Manifest>, Option<Loaded>), OtherRelease> {
     let mut kept = snapshot::survey(network, disk);
     while let Some(newest) = kept.last() {
         newest.version().check_known(known)?;
-        if let Some(position) = newest.load(network, disk) {
+        if let Some(position) = newest.load(network, disk)? {
             return Ok((kept, Some(position)));
         }
         tracing::warn!(height = newest.height(), "a snapshot is damaged, and is passed over");

@@ -24,6 +24,7 @@ use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
 use crate::signing::validator_list;
 use crate::storage::disk::{Disk, Folder};
+use crate::storage::snapshot::OtherRelease;
 use crate::sync::epochs::History;
 use crate::validator::Validator;
 
@@ -108,7 +109,7 @@ pub enum StartError {
     #[error(transparent)]
     Export(#[from] ExportError),
     #[error(transparent)]
-    Outdated(#[from] UnknownVersion),
+    OtherRelease(#[from] OtherRelease),
     #[error("this network's genesis names a snapshot: set genesis_snapshot to a copy of it")]
     NoSnapshot,
 }
@@ -163,6 +164,14 @@ impl Config {
         Ok(InitialState::inherit(network, file)?)
     }
 
+    fn open_data(&self, network: &Network) -> Result<Folder, StartError> {
+        let folder = Folder::open(network, &self.data)?;
+        if tollgate_engine::is_of_another_format(&folder.path(ENGINE)) {
+            return Err(OtherRelease::Format.into());
+        }
+        Ok(folder)
+    }
+
     fn founding(&self) -> Result<Founding, StartError> {
         let bytes = fs::read(&self.founding).map_err(FileError::at(&self.founding))?;
         Ok(Founding::from_bytes(&bytes)?)
@@ -174,7 +183,7 @@ impl Config {
 pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     let (network, _) = tollgate_config::load_network(&config.network)?;
     let _lock = FolderLock::take(&config.data)?;
-    let folder = Folder::open(&network, &config.data)?;
+    let folder = config.open_data(&network)?;
     let engine_folder = folder.path(ENGINE);
     let disk: Arc<dyn Disk> = Arc::new(folder);
     let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
@@ -203,7 +212,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let tls = tollgate_uplink::tls::acceptor(network.id(), &identity);
     let host = TokioHost::current();
     let workers = config.workers.or(std::thread::available_parallelism().ok());
-    let disk = Folder::open(&network, &config.data)?;
+    let disk = config.open_data(&network)?;
     if !founding.founded(&network) {
         return Err(tollgate_engine::StartError::WrongFounding.into());
     }

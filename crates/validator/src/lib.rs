@@ -44,5 +44,6 @@ pub use context::Versions;
 pub use execution::restart::{ExportError, Handover, InitialState};
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
+pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
 pub use validator::{Status, Validator};

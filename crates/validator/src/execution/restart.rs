@@ -30,7 +30,7 @@ use crate::storage::segment::Damaged;
 use crate::sync::epochs;
 use crate::wire::batch::Payload;
 
-const HEADER: [u8; 19] = *b"tollgate/handover/3";
+const HEADER: [u8; 19] = *b"tollgate/handover/4";
 
 /// The state from which a network's log begins.
 pub struct InitialState {

@@ -14,7 +14,7 @@ use tollgate_protocol::{
     RowProof, codec,
 };
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const CHECKSUM_BYTES: usize = 32;
 /// Committees name the same probers over and over, which the fastest level already finds.
 const ZSTD_LEVEL: i32 = 1;

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::EngineState;
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, Version, codec};
+use tollgate_protocol::{
+    Certified, Digest, DrawProof, Network, Statement, UnknownVersion, Version, codec,
+};
 
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR as DIR, SYNC_BYTES};
@@ -29,6 +31,19 @@ pub struct Position<L> {
 
 /// A snapshot as it is read back.
 pub type Loaded = (Position<Ledger>, Catalogue);
+
+/// Why this release must leave a sound disk alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum OtherRelease {
+    #[error(transparent)]
+    Version(#[from] UnknownVersion),
+    #[error(
+        "the data folder was written by a release with another format, and is left as it is; run that \
+         release again, or, to join a network of this one, keep the key and use an empty folder"
+    )]
+    Format,
+}
 
 /// What validators certify of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,14 +99,27 @@ impl Manifest {
         disk.write(&manifest_name(self.height()), &self.encode());
     }
 
-    /// The state that it describes, unless that is damaged.
-    pub fn load(&self, network: &Network, disk: &dyn Disk) -> Option<Loaded> {
-        let mut from = Chunks { disk, manifest: self, next: 0, rest: io::Cursor::default() };
-        let (engine_state, draw, catalogue) =
-            <(_, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
-        let (ledger, _) = Ledger::restore(network, from).ok()?;
-        Some((Position { engine_state, draw: draw.map(Arc::new), ledger }, catalogue))
+    /// The state that it describes, or `None` if that is damaged. Certified bytes that do not decode are not.
+    pub fn load(&self, network: &Network, disk: &dyn Disk) -> Result<Option<Loaded>, OtherRelease> {
+        let mut from = Chunks {
+            disk,
+            manifest: self,
+            next: 0,
+            rest: io::Cursor::default(),
+            is_damaged: false,
+        };
+        match decode(network, &mut from) {
+            None if !from.is_damaged => Err(OtherRelease::Format),
+            loaded => Ok(loaded),
+        }
     }
+}
+
+fn decode(network: &Network, mut from: impl Read) -> Option<Loaded> {
+    let (engine_state, draw, catalogue) =
+        <(_, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
+    let (ledger, _) = Ledger::restore(network, from).ok()?;
+    Some((Position { engine_state, draw: draw.map(Arc::new), ledger }, catalogue))
 }
 
 /// The finished snapshots on a disk, oldest first. Unfinished ones are deleted. One that fails its check
@@ -193,6 +221,7 @@ struct Chunks<'a> {
     manifest: &'a Manifest,
     next: usize,
     rest: io::Cursor<Vec<u8>>,
+    is_damaged: bool,
 }
 
 impl Read for Chunks<'_> {
@@ -201,9 +230,35 @@ impl Read for Chunks<'_> {
         if used_up && self.next < self.manifest.chunks.len() {
             let chunk = read_chunk(self.disk, self.manifest.height(), self.next);
             let chunk = chunk.filter(|bytes| self.manifest.covers(self.next, bytes));
+            self.is_damaged |= chunk.is_none();
             self.rest = io::Cursor::new(chunk.ok_or(io::ErrorKind::InvalidData)?);
             self.next += 1;
         }
         self.rest.read(into)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+
+    use super::*;
+    use crate::assembly::newest_sound;
+    use crate::storage::disk::MemoryDisk;
+
+    #[test]
+    fn a_certified_snapshot_that_does_not_decode_is_refused_and_not_taken_for_damaged() {
+        let authority = Authority::default();
+        let disk = MemoryDisk::default();
+        let state = b"what another release wrote";
+        let chunks = vec![hash(state)];
+        let seal = authority.certify(SnapshotDigest::new(7, Version::NEWEST, &chunks));
+        Manifest { seal, chunks }.save(&disk);
+        let refusal = |state: &[u8]| {
+            disk.write(&state_name(7), state);
+            newest_sound(authority.network(), &disk, Version::NEWEST).err()
+        };
+        assert_eq!(refusal(state), Some(OtherRelease::Format));
+        assert_eq!(refusal(b"garbled"), None);
     }
 }

@@ -143,7 +143,7 @@ impl Snapshots {
         self.download(&manifest, &peers, silent).await?;
         let disk = context.disk.clone();
         let network = context.network.clone();
-        let load = move || Some((manifest.load(&network, &*disk)?, manifest));
+        let load = move || Some((manifest.load(&network, &*disk).ok()??, manifest));
         let (loaded, manifest) = context.host.compute(load).await?;
         self.nullifiers.fetch(&loaded.1).await?;
         unfinished.keep();
