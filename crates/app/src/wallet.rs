@@ -493,7 +493,14 @@ impl Owner {
                         endpoint.id
                     ));
                 }
-                Action::Validator { stake: bond.stake.unwrap_or(params.validator_stake), endpoint }
+                let id = self.key.id();
+                let account = retry("Reading the account", || self.uplink().account(id)).await?;
+                let own = account
+                    .bonds
+                    .iter()
+                    .find(|own| own.role == Role::Validator && own.returns.is_none());
+                let least = own.map_or(params.validator_stake, |own| own.stake);
+                Action::Validator { stake: bond.stake.unwrap_or(least), endpoint }
             }
         };
         self.show_bonds(&self.order(action).await?)

@@ -70,7 +70,10 @@ impl Stakes {
         let least = match role {
             Role::Relay => params.relay_stake,
             Role::Prober => params.prober_stake,
-            Role::Validator => params.validator_stake,
+            // A restart's founders have no stake, and must still be able to give a new address.
+            Role::Validator => {
+                self.active(role, id).unwrap_or(params.validator_stake).min(params.validator_stake)
+            }
         };
         if stake < least {
             return Err(Refusal::TooLittleStake { least });

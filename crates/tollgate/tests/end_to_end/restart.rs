@@ -172,6 +172,10 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
     let bonds =
         succeed(&["wallet", "balance", "--network", &network, "--key", &key])["bonds"].take();
     assert!(bonds[0]["returns"].is_u64(), "a lost validator's stake is kept for it: {bonds}");
+    let Config { key, peers, api, .. } = Config::load(config_file(&recruits[0])).unwrap();
+    let [key, peers, api] = [key.display().to_string(), peers.to_string(), api.to_string()];
+    let place = ["--peers", &peers, "--api", &api, "--network", &network, "--key", &key];
+    succeed(&[&["wallet", "stake", "validator"][..], &place].concat());
     let old_audit = tollgate(&["verify", "--network", old_file.to_str().unwrap()]);
     assert!(!old_audit.status.success(), "the old key verified the new ledger");
 }
