@@ -123,13 +123,16 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         }
     };
     let client = tokio::select! {
-        client = start => client?,
-        () = &mut stop => return Ok(()),
+        client = start => Some(client?),
+        () = &mut stop => None,
     };
-    if is_new && home.config.is_none() {
+    // A newcomer gets its key once the invitation's relays have answered, and may then wait long for the ledger.
+    let is_joining = config.key.exists() && !Access::has_joined(&config.data);
+    if is_new && home.config.is_none() && (client.is_some() || is_joining) {
         files::create_folder(&folder)?;
         tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
+    let Some(client) = client else { return Ok(()) };
     tokio::select! {
         _ = async { tokio::join!(announce(&client, server.as_ref(), output), warn_of_low_credit(&client)) } => {}
         () = stop => {}

@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tollgate_protocol::{AccountId, SecretKey};
 
@@ -387,6 +387,23 @@ fn a_user_whose_list_of_relays_is_damaged_waits_for_the_invitations_relays_to_co
     }
     user.await_connection();
     origin.download(&user.node, Proxy::Socks, 1_000_000);
+}
+
+#[test]
+fn a_newcomer_who_is_stopped_while_the_ledger_is_halted_keeps_the_invitation() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let validators = net.all("validator");
+    validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &["--invite", link]);
+    wait("a key", || Path::new(&phone[1]).join("wallet.key").exists().then_some(()));
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+
+    validators[..2].iter().for_each(|validator| net.restart(validator));
+    let first_line = User::launch(&net, &phone, &[]).next_line();
+    assert!(first_line["socks"].is_string(), "{first_line}");
 }
 
 #[test]
