@@ -4,7 +4,18 @@
 
 - **How it showed.** After all four validators were replaced, the founders' keys still opened shares of the key that was in use.
 - **Cause.** Resharing keeps the secret, so that readers need only one public key. Shares are sealed to identity keys in public files, so that no lost disk can lose one.
-- **Fix.** Not tried yet. Erasing shares is not enough, since the envelopes are public. It takes new keys with each committee, a chain of them that every reader follows, and notes that are reissued.
+- **Fix.** None was built; the argument is below. Erasing shares is not enough, since the envelopes are public. It takes new keys with each committee, a chain of them that every reader follows, and notes that are reissued.
 - **Tests.** Expected to fail: `validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key`.
 - **Cost.** None.
 - **Tries at breaking it.** None yet.
+
+## What no fix can give
+
+A validator's key is all that it backs up, and with the public files it must be enough to take the validator's place again. So the founders' keys and `founding.bin` can do, at any later time, all that the founders could.
+That includes running a second history from the genesis, with handovers to committees of their choice. A reader who holds only the genesis sees two histories that pass the same checks. This is the long-range attack on proof of stake, and new keys for each committee do not stop it.
+Only keys that are really erased do, which an honest leaver can already do and a dishonest one will not; or a recent anchor from outside, which a new network file is.
+
+## What rotation would give
+
+With a new key for each committee, each certified by the last, a reader who has followed the chain past a committee can refuse that committee's word on anything later. Sitting validators are such readers, so old keys could no longer mint notes that the ledger takes, once the old mint's notes had been reissued or had expired.
+It takes a fresh DKG at each change, a key number in every certificate, the chain in every proof that a relay or an invited client checks, and a mint key for each generation of notes. That is a new protocol version for every node. A [restart](../docs/operations.md#when-the-quorum-is-lost-for-good) makes such a rotation by hand today.
