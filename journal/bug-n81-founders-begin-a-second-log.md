@@ -1,11 +1,23 @@
-# N81: Founders who come back with empty disks begin a second log
+# N81: A past committee that comes back with old or empty disks begins a second log
 
-**Partly fixed.** A quorum of a past committee that comes back with old disks, and with network files that name no other sitting member, can still go on from that old state.
+**Partly fixed.** If a whole quorum of a past committee comes back with old copies of both its data and its list of validators, and no later member reaches it within 3 s, it goes on from that old state.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** The committee had grown to seven, and three of the four founders started again from their keys. After 4 s they ran a new log from the genesis, with valid certificates. A balance of 96 GB was given as 0, and 36 GB was "Sent" that the real ledger never saw.
-- **Cause.** An empty disk knows only the founding committee, and three such disks confirm each other. The sitting members cannot connect, since those three do not know them.
-- **Fix.** `found` leaves an empty file beside the key, and the validator deletes it at the first block. Without it, a validator never votes to begin a log.
-- **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`.
-- **Cost.** A founder who moves its key before the first start must move that file too. A copy of it defeats the check.
-- **Tries at breaking it.** None yet.
+- **Cause.** A disk knows only the committee of its day, and a quorum of such disks confirm each other. The sitting members cannot connect, since those disks do not know them.
+- **Fix.** A validator does not vote below a height that the log is known to have reached.
+  - That is block 1, unless it has the note that `found` leaves beside its key. The note is written once a live ceremony has an outcome, names it, and is deleted at the first block.
+  - The certified list of validators has a height, and the one beside the network file counts. Members keep a list on disk, and show it on the public port of any member that is silent or behind, which then lets the list's members in.
+- **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`, those of `past_quorum.rs`, `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`, `a_note_begins_only_the_log_of_its_own_ceremony`, `a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder`.
+  Expected to fail: `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it`.
+- **Cost.** After all validators restart at once, the log waits 3 s. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
+- **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
+  A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
+
+## Why the rest cannot be closed
+
+Take two histories. In one, the power fails just after the copies are made, and every other member is dead for good. In the other, the log goes on, and the copies are restored behind a partition.
+The restored quorum has the same files and gets the same messages in both, and a clock cannot tell a long outage from either. It must go on in the first, since losing `f` members may halt nothing. So it goes on in the second.
+Waiting for every old member would give that promise up, and still fail when all of them are restored. Only state that no copy rolls back, such as a hardware counter, tells the two apart.
+
+The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, and empty their `data`. Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.

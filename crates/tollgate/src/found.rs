@@ -118,15 +118,18 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         ensure!(!file.exists(), "{} exists, and would be replaced", file.display());
     }
     files::create_folder(&out)?;
-    // Before the ceremony, since a founder that misses its end only copies the files.
-    files::write(&first_start_note(&key), &[])?;
 
     let ceremony =
         Ceremony::new(identity, &draft.validators, Digest::of("tollgate/plan/1", &draft))?;
     let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
     let scratch = tempfile::tempdir_in(&out)?;
     let mut reported = Vec::new();
-    let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, |awaited| {
+    // Not at the ceremony's end, since a founder that misses that only copies the files.
+    let record = |founding: &Founding| {
+        let note = founding_digest(&founding.to_bytes());
+        files::write(&first_start_note(&key), &note.0).map_err(std::io::Error::other)
+    };
+    let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, record, |awaited| {
         if !awaited.is_empty() && reported != awaited {
             if std::mem::replace(&mut reported, awaited.to_vec()).is_empty() {
                 error_line(IF_FINISHED);
@@ -139,6 +142,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             "gave up waiting for {}. {IF_FINISHED} Otherwise check that they are running, reachable, and have the same plan",
             plan.describe(&absent)
         ),
+        Err(error @ CeremonyError::Spoiled(_)) => anyhow::bail!("{error}. {IF_FINISHED}"),
         founding => founding?,
     };
 
@@ -184,7 +188,12 @@ fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// An empty file beside a founder's key, which says that its log has not begun. It lasts until the first block.
+/// What a first start's note holds, for a founding file of these bytes.
+pub fn founding_digest(bytes: &[u8]) -> Digest {
+    Digest::of("tollgate/first-start/1", bytes)
+}
+
+/// A file beside a founder's key, which names a ceremony whose log has not begun. It lasts until the first block.
 pub fn first_start_note(key: &Path) -> PathBuf {
     key.with_added_extension("first-start")
 }

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use tollgate_app::output::Output;
-use tollgate_platform::files::FileError;
+use tollgate_platform::files::{self, FileError};
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::{Uplink, find_validators};
@@ -96,8 +96,8 @@ async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
-    let note = crate::found::first_start_note(&config.key);
-    let config = Config { awaits_log: !note.exists(), ..config };
+    let (note, is_first_start) = first_start(&config)?;
+    let config = Config { awaits_log: !is_first_start, ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
@@ -107,17 +107,45 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tokio::select! {
         why = handle.stopped() => return Err(why.into()),
-        Err(error) = await_first_block(handle.validator(), &note) => return Err(error.into()),
+        Err(error) = await_first_block(handle.validator(), &note, is_first_start) => return Err(error.into()),
         () = signal => {}
     }
     handle.stop().await;
     Ok(())
 }
 
+/// Where a founder's note is, and whether it lets this log begin. An empty one is its operator's word for that.
+fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
+    let beside_key = crate::found::first_start_note(&config.key);
+    let in_data = config.data.join("first-start");
+    let note = if beside_key.exists() { beside_key } else { in_data.clone() };
+    if !note.exists() {
+        return Ok((note, false));
+    }
+    // A note that outlived the first block would allow a second log, so it must be one that can be deleted.
+    let rewrite = || {
+        let named = fs::read(&note).map_err(FileError::at(&note))?;
+        files::write(&note, &named).map(|()| named)
+    };
+    let named = rewrite().with_context(|| {
+        format!(
+            "this validator could not delete {} at the first block; move it to {}, or delete it if the network has run",
+            note.display(),
+            in_data.display()
+        )
+    })?;
+    let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
+    Ok((note, named.is_empty() || named == crate::found::founding_digest(&founding).0))
+}
+
 /// Deletes a founder's note once the log has begun. A validator that has neither says what it waits for.
-async fn await_first_block(validator: &Validator, note: &Path) -> Result<(), FileError> {
+async fn await_first_block(
+    validator: &Validator,
+    note: &Path,
+    is_first_start: bool,
+) -> Result<(), FileError> {
     let started = Instant::now();
-    let mut must_explain = !note.exists();
+    let mut must_explain = !is_first_start;
     while validator.status().height == 0 {
         if must_explain && started.elapsed() >= EXPLAIN_AFTER {
             must_explain = false;
@@ -129,4 +157,44 @@ async fn await_first_block(validator: &Validator, note: &Path) -> Result<(), Fil
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     if note.exists() { fs::remove_file(note).map_err(FileError::at(note)) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::found::{first_start_note, founding_digest};
+
+    fn founder(folder: &Path) -> Config {
+        let anywhere = SocketAddr::from(([127, 0, 0, 1], 0));
+        let config = Config::new(folder, anywhere, anywhere);
+        fs::write(&config.founding, b"this ceremony").unwrap();
+        config
+    }
+
+    #[test]
+    fn a_note_begins_only_the_log_of_its_own_ceremony() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = founder(folder.path());
+        let begins = |ceremony: &[u8]| {
+            fs::write(first_start_note(&config.key), founding_digest(ceremony).0).unwrap();
+            first_start(&config).unwrap().1
+        };
+        assert!(begins(b"this ceremony") && !begins(b"a later one"));
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = founder(folder.path());
+        let note = first_start_note(&config.key);
+        let moved = config.data.join("first-start");
+        fs::write(&note, founding_digest(b"this ceremony").0).unwrap();
+        // Not even root can write a draft in the place of a folder.
+        fs::create_dir(note.with_added_extension("draft")).unwrap();
+        let refusal = first_start(&config).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("move it to {}", moved.display())), "{refusal}");
+        fs::create_dir(&config.data).unwrap();
+        fs::rename(&note, &moved).unwrap();
+        assert_eq!(first_start(&config).unwrap(), (moved, true));
+    }
 }

@@ -66,6 +66,8 @@ pub enum CeremonyError {
     Spoiled(ValidatorId),
     #[error("too few founders dealt soundly, so everyone must start again")]
     Unsound,
+    #[error("cannot note the ceremony's outcome: {0}")]
+    Unrecorded(std::io::Error),
     #[error(
         "gave up waiting for {0:?}: check that they are running, reachable, and have the same plan"
     )]
@@ -99,13 +101,15 @@ impl Ceremony {
 
     /// Meets the other founders over TCP. It blocks, so call it outside any async runtime.
     ///
-    /// `scratch` is a folder for the runtime's lock. `waiting` is told whom it is waiting for.
+    /// `scratch` is a folder for the runtime's lock. `waiting` is told whom it is waiting for. `record` is given
+    /// the outcome before any other founder can finish with it.
     pub fn hold(
         mut self,
         listen: SocketAddr,
         founders: &[Endpoint],
         scratch: &Path,
         timeout: Duration,
+        record: impl FnOnce(&Founding) -> std::io::Result<()>,
         mut waiting: impl FnMut(&[ValidatorId]),
     ) -> Result<Founding, CeremonyError> {
         TcpListener::bind(listen)
@@ -124,8 +128,9 @@ impl Ceremony {
             let (wire, connections) =
                 tcp::start(&context, &self.identity, &self.terms.0, listen, &addresses, receive);
             let mut connections = std::pin::pin!(connections);
-let mut deadline = Instant::now() + timeout;
-let mut ticks = tokio::time::interval(SPEAK_EVERY);
+            let mut record = Some(record);
+            let mut deadline = Instant::now() + timeout;
+            let mut ticks = tokio::time::interval(SPEAK_EVERY);
             let mut heard = BTreeSet::from([me]);
             loop {
                 tokio::select! {
@@ -139,6 +144,11 @@ let mut ticks = tokio::time::interval(SPEAK_EVERY);
                     }
                 }
                 self.hear(me, self.turn(me))?;
+                if let Some((founding, _)) = &self.outcome
+                    && let Some(record) = record.take()
+                {
+                    record(founding).map_err(CeremonyError::Unrecorded)?;
+                }
                 for &founder in self.founders().iter().filter(|&&founder| founder != me) {
                     wire.send(Topic::Dealing, &[founder], codec::encode(&self.turn(founder)).into());
                 }
