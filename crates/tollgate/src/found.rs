@@ -163,8 +163,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 
 /// Notes beside a validator's key that it is about to export. Until it has, it takes no handover at all.
 pub fn note_survivor(key: &Path) -> Result<(), FileError> {
-    let note = export_note(key);
-    if note.exists() { Ok(()) } else { files::save(&note, EXPORT_FORMAT, &Digest::ZERO) }
+    files::save(&export_note(key), EXPORT_FORMAT, &Digest::ZERO)
 }
 
 /// Notes beside a validator's key which state it has exported.
@@ -293,6 +292,15 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_second_export_that_is_cut_off_does_not_leave_the_first_in_force() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("validator.key");
+        files::save(&export_note(&key), EXPORT_FORMAT, &Digest([1; 32])).unwrap();
+        note_survivor(&key).unwrap();
+        assert_eq!(files::load(&export_note(&key), EXPORT_FORMAT).unwrap(), Some(Digest::ZERO));
+    }
 
     #[test]
     fn a_plan_may_give_only_some_rules_and_use_their_old_names() {

@@ -92,7 +92,8 @@ impl Folder {
         let genesis = network.genesis_hash().to_string();
         if let Some(other) = folder.list(GENESIS_DIR).iter().find(|other| **other != genesis) {
             return Err(FileError::at(path)(Problem::Invalid(format!(
-                "this folder was written under the genesis {other}, and the network file's is {genesis}"
+                "this folder was written under the genesis {other}, and the network file's is {genesis}; \
+                 correct the file, or, if the earlier one was the wrong one, use an empty folder"
             ))));
         }
         Ok(folder)
