@@ -270,7 +270,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N78](bug-n78-two-validators-move.md) | Two validators that come back at new addresses never end a halt | Fixed |
 | [N79](bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
 | [N80](bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
-| [N81](bug-n81-founders-begin-a-second-log.md) | Founders who come back with empty disks begin a second log | **Partly fixed** |
+| [N81](bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | **Partly fixed** |
 | [N43](bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
 | [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | **Open** |
 | [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
@@ -303,6 +303,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N94](bug-n94-connect-with-content.md) | A `CONNECT` with a `Content-Length` loses the first bytes of its tunnel | Fixed |
 | [N95](bug-n95-small-frames.md) | An upload in very small pieces ends its whole session | Fixed |
 | [N101](bug-n101-dead-end-takes-the-exits-tries.md) | A first hop that refuses every exit keeps a slower one from ever being paid | Fixed |
+| [N97](bug-n97-data-of-an-older-build.md) | A data folder of an older build is taken for damaged, or replayed by new rules | Fixed |
+| [N98](bug-n98-founder-without-stake-cannot-move.md) | A restart's founder cannot publish a new address | Fixed |
+| [N99](bug-n99-invitation-forgotten-in-a-halt.md) | A newcomer who is stopped while joining forgets the invitation | Fixed |
 
 ## Old words
 

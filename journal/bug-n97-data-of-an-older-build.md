@@ -8,4 +8,4 @@
 - **Fix.** A log of another format, or a certified snapshot that does not decode, stops `run` and `export` with an error. Raised: the log, the ledger's state, settled epochs, handovers, the validators' port, requests, and relays' session, standby and call paths. Other nodes' errors for an old file say what to do.
 - **Tests.** `a_log_of_an_older_release_is_refused_and_left_as_it_is`, `a_certified_snapshot_that_does_not_decode_is_refused_and_not_taken_for_damaged`.
 - **Cost.** No node of an older build talks to this one, and no older network can be carried over.
-- **Tries at breaking it.** The tester's script, from 45186bb: see below.
+- **Tries at breaking it.** The tester's script, from 45186bb: all four validators refused, with their snapshots in place. Back on the old build, all 481 acknowledged transfers were there.
