@@ -39,6 +39,12 @@ const P384: u16 = 0x18;
 const AES_128_GCM: u8 = 1;
 const CHACHA20_POLY1305: u8 = 3;
 
+/// The signature schemes that each browser offers, in its order.
+pub const CHROMIUM_SIGNATURES: &[u16] =
+    &[0x0904, 0x0905, 0x0906, 0x0403, 0x0804, 0x0401, 0x0503, 0x0805, 0x0501, 0x0806, 0x0601];
+pub const FIREFOX_SIGNATURES: &[u16] =
+    &[0x0403, 0x0503, 0x0603, 0x0804, 0x0805, 0x0806, 0x0401, 0x0501, 0x0601, 0x0203, 0x0201];
+
 /// The hello that this disguise calls for. Its session id is left as zeros.
 pub fn hello(disguise: Disguise, shares: &ClientShares) -> ClientHello {
     let name = disguise.site.map(|site| {
@@ -78,20 +84,7 @@ fn chromium(name: Option<Extension>, shares: &ClientShares) -> (Vec<u8>, Vec<Ext
         0x002f,
         0x0035,
     ];
-    let signatures = [
-        grease(),
-        0x0904,
-        0x0905,
-        0x0906,
-        0x0403,
-        0x0804,
-        0x0401,
-        0x0503,
-        0x0805,
-        0x0501,
-        0x0806,
-        0x0601,
-    ];
+    let signatures = [&[grease()], CHROMIUM_SIGNATURES].concat();
     let group = grease();
     let shares = [
         (group, vec![0]),
@@ -132,8 +125,6 @@ fn firefox(name: Option<Extension>, shares: &ClientShares) -> (Vec<u8>, Vec<Exte
         0xc014, 0x009c, 0x009d, 0x002f, 0x0035,
     ];
     let groups = [X25519_MLKEM768, X25519, P256, P384, 0x0019, 0x0100, 0x0101];
-    let signatures =
-        [0x0403, 0x0503, 0x0603, 0x0804, 0x0805, 0x0806, 0x0401, 0x0501, 0x0601, 0x0203, 0x0201];
     let shares = [
         (X25519_MLKEM768, shares.hybrid.clone()),
         (X25519, shares.x25519.clone()),
@@ -151,7 +142,7 @@ fn firefox(name: Option<Extension>, shares: &ClientShares) -> (Vec<u8>, Vec<Exte
         (CERTIFICATE_TIMESTAMPS, vec![]),
         (KEY_SHARE, encode_list(&shares)),
         (SUPPORTED_VERSIONS, vec![4, 3, 4, 3, 3]),
-        (SIGNATURE_ALGORITHMS, counted(&words(&signatures))),
+        (SIGNATURE_ALGORITHMS, counted(&words(FIREFOX_SIGNATURES))),
         (PSK_MODES, vec![1, 1]),
         (RECORD_SIZE_LIMIT, words(&[0x4001])),
         (COMPRESS_CERTIFICATE, vec![6, 0, 1, 0, 2, 0, 3]),

@@ -1,17 +1,18 @@
 //! What an observer sees of a server's half of a handshake, and how to measure that on a real site.
 
 use std::io::{self, Write as _};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustls::crypto::aws_lc_rs;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use rustls::pki_types::{CertificateDer, ServerName, SignatureVerificationAlgorithm};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, SignatureScheme};
 use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{BridgeSecret, Digest, Disguise};
+use tollgate_protocol::{BridgeSecret, BrowserId, Digest, Disguise};
 use tollgate_tls::CertificateCheck;
 
+use super::browser::{CHROMIUM_SIGNATURES, FIREFOX_SIGNATURES};
 use super::flight::{MOST_BYTES, SHORTEST_RECORD};
 use super::hello::{ServerHello, X25519_MLKEM768};
 use super::inner;
@@ -102,7 +103,8 @@ impl Shape {
             return Err(UnfitSite::Handshake);
         }
         let mut site = connect().await?;
-        let mut tls = finish_plain_handshake(&mut site, name, roots, suite).await?;
+        let mut tls =
+            finish_plain_handshake(&mut site, name, roots, suite, disguise.browser).await?;
         let certificate = tls.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.ok_or(UnfitSite::Handshake)?;
         sample.verify_answer(&hello, &flight, certificate).ok_or(UnfitSite::Impostor)?;
@@ -190,10 +192,12 @@ async fn finish_plain_handshake(
     name: &str,
     roots: Option<Arc<RootCertStore>>,
     suite: u16,
+    browser: BrowserId,
 ) -> Result<ClientConnection, UnfitSite> {
     // A ticket's length depends on the suite's hash.
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|known| u16::from(known.suite()) != suite);
+    provider.signature_verification_algorithms.mapping = signature_schemes(browser);
     let mut config = match roots {
         None => tollgate_tls::client_config(provider.into(), AnySite),
         Some(roots) => ClientConfig::builder_with_provider(provider.into())
@@ -217,6 +221,24 @@ async fn finish_plain_handshake(
     Ok(tls)
 }
 
+type Scheme = (SignatureScheme, &'static [&'static dyn SignatureVerificationAlgorithm]);
+
+/// Those that a browser offers, in its order. A site with several certificates chooses by them, and
+/// must show both connections the same one.
+fn signature_schemes(browser: BrowserId) -> &'static [Scheme] {
+    static CHROMIUM: OnceLock<Vec<Scheme>> = OnceLock::new();
+    static FIREFOX: OnceLock<Vec<Scheme>> = OnceLock::new();
+    let (schemes, offered) = match browser {
+        BrowserId::FIREFOX => (&FIREFOX, FIREFOX_SIGNATURES),
+        _ => (&CHROMIUM, CHROMIUM_SIGNATURES),
+    };
+    schemes.get_or_init(|| {
+        let known = aws_lc_rs::default_provider().signature_verification_algorithms.mapping;
+        let find = |number: &u16| known.iter().find(|(scheme, _)| u16::from(*scheme) == *number);
+        offered.iter().filter_map(find).copied().collect()
+    })
+}
+
 /// For test networks, whose sites sign their own certificates.
 #[derive(Debug)]
 struct AnySite;
@@ -234,6 +256,8 @@ mod tests {
     use rustls::ServerConfig;
     use rustls::crypto::SupportedKxGroup;
     use rustls::crypto::aws_lc_rs::kx_group::{X25519, X25519MLKEM768};
+    use rustls::server::{ClientHello, ResolvesServerCert};
+    use rustls::sign::CertifiedKey;
     use tokio::io::{AsyncReadExt, duplex, split};
     use tokio_rustls::TlsAcceptor;
 
@@ -296,6 +320,39 @@ mod tests {
         let (impostor, _) = site(&[NAME; 200], X25519MLKEM768);
         let Ok(Shape { flight, .. }) = measure([&impostor, &real], &roots).await else { return };
         assert!(flight.iter().sum::<u16>() < 2000, "the impostor chose the sizes: {flight:?}");
+    }
+
+    /// Like nginx, it shows the certificate that suits the earliest of the client's signature schemes.
+    #[derive(Debug)]
+    struct Certificates(Vec<Arc<CertifiedKey>>);
+
+    impl ResolvesServerCert for Certificates {
+        fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+            let suited = |scheme| self.0.iter().find(|it| it.key.choose_scheme(scheme).is_some());
+            hello.signature_schemes().chunks(1).find_map(suited).cloned()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_site_with_two_certificates_is_no_impostor() {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let mut roots = RootCertStore::empty();
+        let certify = |algorithm| {
+            let key = rcgen::KeyPair::generate_for(algorithm).unwrap();
+            let mut params = rcgen::CertificateParams::new([NAME.into()]).unwrap();
+            params.distinguished_name.push(rcgen::DnType::CommonName, format!("{algorithm:?}"));
+            let certificate = params.self_signed(&key).unwrap().der().clone();
+            roots.add(certificate.clone()).unwrap();
+            Arc::new(CertifiedKey::from_der(vec![certificate], key.into(), &provider).unwrap())
+        };
+        let keys = [&rcgen::PKCS_ECDSA_P256_SHA256, &rcgen::PKCS_ECDSA_P384_SHA384].map(certify);
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(Certificates(keys.into())));
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        measure([&Arc::new(config).into(); 2], &roots).await.unwrap();
     }
 
     /// Measures the real site through someone who may rewrite each of its records, given the number of
