@@ -34,6 +34,9 @@ impl Statement for DirectorySecret {
 pub struct Directory {
     network: Network,
     entries: BTreeMap<RelayId, Announcement>,
+    /// The newest descriptor of each bonded relay that has been dropped for its silence. Only that relay
+    /// is shown it, so that it can find its secret again however long ago it lost its disk.
+    lapsed: BTreeMap<RelayId, Signed<Descriptor>>,
     /// The prefix in which each relay was measured in the newest settled epoch.
     measured_in: BTreeMap<RelayId, AddressTag>,
     dealer: Dealer,
@@ -43,7 +46,10 @@ pub struct Directory {
 
 /// All that a directory has heard, for the same validator to read back after a restart.
 #[derive(Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct SavedAnnouncements(BTreeMap<RelayId, Announcement>);
+pub struct SavedAnnouncements {
+    entries: BTreeMap<RelayId, Announcement>,
+    lapsed: BTreeMap<RelayId, Signed<Descriptor>>,
+}
 
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Announcement {
@@ -96,6 +102,7 @@ impl Directory {
         Self {
             network,
             entries: BTreeMap::new(),
+            lapsed: BTreeMap::new(),
             measured_in: BTreeMap::new(),
             dealer: Dealer::new(Digest::ZERO),
             is_unlocked: false,
@@ -103,8 +110,11 @@ impl Directory {
     }
 
     /// A directory that goes on from what was [saved](Self::save), which is not checked again.
-    pub fn resume(network: Network, SavedAnnouncements(entries): SavedAnnouncements) -> Self {
-        let mut directory = Self::new(network);
+    pub fn resume(
+        network: Network,
+        SavedAnnouncements { entries, lapsed }: SavedAnnouncements,
+    ) -> Self {
+        let mut directory = Self { lapsed, ..Self::new(network) };
         for entry in entries.into_values() {
             directory.insert(entry);
         }
@@ -113,7 +123,7 @@ impl Directory {
 
     /// A copy of the addresses, to be saved.
     pub fn save(&self) -> SavedAnnouncements {
-        SavedAnnouncements(self.entries.clone())
+        SavedAnnouncements { entries: self.entries.clone(), lapsed: self.lapsed.clone() }
     }
 
     /// Supplies the validators' shared secret.
@@ -170,8 +180,13 @@ impl Directory {
         now: Timestamp,
     ) {
         let kept_ms = Self::KEPT_EPOCHS * self.network.params().epoch_ms;
-        self.entries
-            .retain(|&relay, entry| is_bonded(relay) && now.ms_since(entry.heard) < kept_ms);
+        let is_quiet = |entry: &Announcement| now.ms_since(entry.heard) >= kept_ms;
+        let quiet = self.entries.iter().filter(|(_, entry)| is_quiet(entry));
+        let last_words: Vec<_> =
+            quiet.filter_map(|(&relay, _)| Some((relay, self.newest(relay)?))).collect();
+        self.lapsed.extend(last_words);
+        self.lapsed.retain(|&relay, _| is_bonded(relay));
+        self.entries.retain(|&relay, entry| is_bonded(relay) && !is_quiet(entry));
         let listed = roster.into_iter().flat_map(|roster| &roster.relays);
         self.measured_in = listed.map(|relay| (relay.id, relay.tag)).collect();
         for (&relay, entry) in &self.entries {
@@ -230,7 +245,8 @@ impl Directory {
         Ok(self.descriptors(picked))
     }
 
-    /// Those of the requested relays that the prober is drawn for, as far as they are known.
+    /// Those of the requested relays that the prober is drawn for, as far as they are known. A relay may
+    /// also ask for itself.
     pub fn locate(
         &self,
         request: &Signed<Locate>,
@@ -242,6 +258,10 @@ impl Directory {
         let Locate { epoch, relays } =
             request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
         let prober = request.signer();
+        let itself = request.signer();
+        if *relays == [itself] {
+            return Ok(self.newest(itself).into_iter().collect());
+        }
         Ok(self
             .descriptors(relays.iter().copied().filter(|&relay| is_drawn(prober, *epoch, relay))))
     }
@@ -254,6 +274,13 @@ impl Directory {
     /// How many relays' addresses are known.
     pub fn known(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Anyone can announce an old descriptor again once its relay has lapsed, so the listed one may be older.
+    fn newest(&self, relay: RelayId) -> Option<Signed<Descriptor>> {
+        let listed = self.entries.get(&relay).map(|entry| &entry.descriptor);
+        let known = self.lapsed.get(&relay).into_iter().chain(listed);
+        known.max_by_key(|descriptor| descriptor.unverified().serial).cloned()
     }
 
     fn is_outranked(&self, descriptor: &Signed<Descriptor>) -> bool {

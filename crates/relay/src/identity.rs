@@ -2,17 +2,44 @@
 //!
 //! A censor who has listed a relay could otherwise find it again for ever, by trying the old secret on
 //! every address. Both are derived from the relay's key, its IP prefix and the configuration's
-//! `secret_generation`, so there is nothing to lose with a disk.
+//! `secret_generation`. The directory's descriptor tells that again, so there is nothing to lose with a disk.
 
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files;
-use tollgate_protocol::{Certified, Disguise, IpPrefix, RoutedPrefix, SecretKey, Sighting, Signed};
+use tollgate_protocol::{
+    Certified, Disguise, Epoch, IpPrefix, Locate, RoutedPrefix, SecretKey, Sighting, Signed,
+};
 use tollgate_transport::tls::{ServerInfo, TlsIdentity};
+use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;
+
+/// Few enough to try them all in a second, and enough that one which was given up is not drawn again.
+const GENERATIONS: std::ops::Range<u32> = 0..1 << 20;
+
+/// It is drawn and not counted, since a lost or old configuration does not say which have been used.
+pub fn new_secret_generation() -> u32 {
+    tollgate_runtime::random_range(GENERATIONS)
+}
+
+/// The generation of the secret that a relay last announced, if any validator still has that descriptor.
+pub async fn last_secret_generation(
+    key: &SecretKey,
+    uplink: &Uplink,
+) -> Result<Option<u32>, CallError> {
+    let locate = Locate { epoch: Epoch(0), relays: vec![key.id()] };
+    let found = uplink.locate(Signed::new(uplink.network().id(), key, locate)).await?;
+    let own = found.into_iter().map(|it| it.contact).find(|contact| contact.relay == key.id());
+    Ok(own.and_then(|contact| {
+        let ip_prefix = IpPrefix::of(contact.address.ip());
+        GENERATIONS.into_iter().find(|&generation| {
+            TlsIdentity::bridge_secret(key, &(ip_prefix, generation)) == contact.bridge_secret
+        })
+    }))
+}
 
 /// The identity for the address that the relay has now.
 pub(crate) struct RotatingIdentity {

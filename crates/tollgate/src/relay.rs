@@ -94,16 +94,11 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
     })
 }
 
-/// It is drawn and not counted, since a lost or old configuration does not say which have been used.
-fn new_secret_generation() -> u32 {
-    tollgate_runtime::random()
-}
-
 fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
     // Editing the document keeps the operator's comments, and the paths as they were written.
     let mut document: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
     Config::load(path)?;
-    let generation = new_secret_generation();
+    let generation = tollgate_relay::new_secret_generation();
     document["secret_generation"] = toml_edit::value(i64::from(generation));
     let permissions = std::fs::metadata(path)?.permissions();
     files::write(path, document.to_string().as_bytes())?;

@@ -8,7 +8,7 @@ use clap::Args;
 use serde_json::json;
 use tollgate_app::output::{Output, spinner};
 use tollgate_platform::files;
-use tollgate_protocol::{Amount, RelayId};
+use tollgate_protocol::{Amount, RelayId, Role};
 use tollgate_relay::{Config, CoverSite, ExitConfig, Hours};
 use tollgate_uplink::{Uplink, find_validators};
 
@@ -51,6 +51,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::Result<()> {
+    const REMEDY: &str = "check your connection, and the endpoints in the network file";
     ensure!(
         !path.exists(),
         "{} exists already; edit it, or choose another --config",
@@ -62,7 +63,6 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         listen: arguments.listen.unwrap_or(Config::default().listen),
         cover: arguments.cover,
         cover_address: arguments.cover_address,
-        secret_generation: super::new_secret_generation(),
         api: Some(arguments.api),
         claim_mbps: arguments.mbps,
         monthly_quota_gb: arguments.monthly_quota_gb,
@@ -84,12 +84,22 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
 
     let progress = spinner("asking the validators");
     let uplink = Uplink::direct(network, &endpoints, None);
-    let account = uplink.account(id.account()).await;
+    let account = uplink.account(id.account()).await.context(REMEDY)?;
+    // Its users know only its last secret, and a censor may know the earlier ones.
+    let mut last_generation = None;
+    let mut lost_secret = "";
+    if account.bonds.iter().any(|bond| bond.role == Role::Relay) {
+        last_generation =
+            tollgate_relay::last_secret_generation(&key, &uplink).await.context(REMEDY)?;
+        if last_generation.is_none() {
+            lost_secret = "No validator could tell its last secret, so it has a new one.\n";
+        }
+    }
+    settings.secret_generation =
+        last_generation.unwrap_or_else(tollgate_relay::new_secret_generation);
     progress.set_message("looking for a way in");
     let reachability = tollgate_relay::check_reachability(&settings, &key, &uplink).await;
     progress.finish_and_clear();
-    let account =
-        account.context("check your connection, and the endpoints in the network file")?;
     let reachability = reachability?;
     tollgate_config::save_changes(path, &settings, include_str!("settings.toml"))?;
 
@@ -106,7 +116,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     };
     let text = format!(
         "Made relay {id:.8}. Back up {}: it is the relay's name, and holds its earnings.\n\
-         Users should reach it {reachability}. It has other relays test that when it runs.\n\
+         {lost_secret}Users should reach it {reachability}. It has other relays test that when it runs.\n\
          {cover}\n\
          {funding}\n\
          Then start it, and open http://{}:\n  tollgate relay run --config {}",

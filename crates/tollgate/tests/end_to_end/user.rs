@@ -346,6 +346,34 @@ fn a_running_client_does_not_show_credit_that_a_command_has_given_away() {
 }
 
 #[test]
+fn a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let relay = net.all("relay").remove(0);
+    let path = Path::new(&relay.command[4]);
+    let network = net.path("network.toml");
+    let generation_after = |command: &[&str], path: &Path| {
+        let config = ["--config".into(), path.to_str().unwrap().into()];
+        let done = program(command, &config).stdin(Stdio::null()).output().unwrap();
+        assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+        tollgate_relay::Config::load(path).unwrap().secret_generation
+    };
+    let restored = || {
+        let init = ["relay", "init", "--mbps", "10", "--network", network.to_str().unwrap()];
+        let init = [&init[..], &["--listen", "127.0.0.1:0"]].concat();
+        let path = path.with_file_name("restored.toml");
+        let generation = generation_after(&init, &path);
+        fs::remove_file(path).unwrap();
+        generation
+    };
+    assert_eq!(restored(), tollgate_relay::Config::load(path).unwrap().secret_generation);
+
+    net.stop(&relay, Signal::KILL);
+    let rotated = generation_after(&["relay", "rotate"], path);
+    net.restart(&relay);
+    wait("its new secret to be announced", || (restored() == rotated).then_some(()));
+}
+
+#[test]
 fn stake_is_bonded_and_set_to_return() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);

@@ -53,13 +53,17 @@ impl TlsIdentity {
         params.serial_number = Some(1.into());
         let certificate = params.self_signed(&pair).expect(OURS).der().clone();
         let pin = pin_of(&certificate).expect(OURS);
-        let bridge_secret =
-            BridgeSecret(Digest(key.derive("tollgate/bridge-secret/2", version)).prefix());
+        let bridge_secret = Self::bridge_secret(key, version);
         let certified = CertifiedKey::from_der(vec![certificate], secret, &inner::provider());
         Self {
             info: ServerInfo { pin, bridge_secret, disguise },
             certificate: Arc::new(certified.expect(OURS)),
         }
+    }
+
+    /// The bridge secret alone, which is far quicker to derive.
+    pub fn bridge_secret(key: &SecretKey, version: &impl BorshSerialize) -> BridgeSecret {
+        BridgeSecret(Digest(key.derive("tollgate/bridge-secret/2", version)).prefix())
     }
 
     /// For QUIC, whose packets are masked whole.

@@ -133,7 +133,9 @@ impl Validator {
             }
             Request::Locate(request) => {
                 self.charge_lookup(from)?;
-                self.draws.get(self.near(request.unverified().epoch)?).await;
+                if request.unverified().relays != [request.signer()] {
+                    self.draws.get(self.near(request.unverified().epoch)?).await;
+                }
                 Response::Listings(Box::pin(self.directory.locate(request)).await?)
             }
         })

@@ -1,0 +1,12 @@
+# N104: A relay that is restored from its key has a secret that its users do not know
+
+**Fixed.**
+
+- **Found by** a tester of the fix for [N76](bug-n76-retired-secret-returns.md).
+- **How it showed.** A relay that had never rotated lost its folder, and was set up again from its key. A prepaid user with no other relay got no page in 80 s.
+- **Cause.** `relay init` drew `secret_generation`, and only the lost `relay.toml` had the old one.
+- **Fix.** A relay may `Locate` itself, and validators keep its newest descriptor for as long as it is bonded. `init` asks them all, takes the newest descriptor that the relay itself signed, and tries each generation until one gives that secret. The default port follows from it too. It draws one only for a key that is not bonded, or if no validator has a descriptor, and then says so.
+- **Tests.** `a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know`, before and after a rotation; `a_bonded_relay_alone_is_shown_its_newest_descriptor…`; N76's test, unchanged; and the tester's case.
+- **Cost.** Generations are drawn from 2^20, so a rotation repeats a given earlier one once in a million. A larger one that was set by hand is not found again. Validators hold a silent relay's last address until it unbonds, and their saved directory has a new format.
+  The answer is as good as the directory. A rotation that no answering validator has heard of is undone by a restore, so `rotate` again after one that closely followed a rotation.
+- **Tries at breaking it.** The directory's test announces an old descriptor again after the relay has lapsed, and the newer is still the one shown. None by anyone else.
