@@ -89,7 +89,13 @@ pub fn contact() -> Contact {
         pin,
         bridge_secret,
         disguise: Default::default(),
-        via: Some(Rendezvous { address, pin, bridge_secret, disguise: Default::default() }),
+        via: Some(Rendezvous {
+            relay: key(1).id(),
+            address,
+            pin,
+            bridge_secret,
+            disguise: Default::default(),
+        }),
     }
 }
 

@@ -47,6 +47,8 @@ message! {
     /// A reachable relay that passes calls on to one behind NAT, so that a hole can be punched.
     #[derive(Copy)]
     pub struct Rendezvous {
+        /// Who it is. It sees a caller's address, which a client must remember after the rest has changed.
+        pub relay: RelayId,
         /// Where it listens.
         pub address: SocketAddr,
         /// The digest of its TLS public key.

@@ -53,7 +53,7 @@ pub struct Access {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 6;
+    const FORMAT: u32 = 7;
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
     /// invitation, in that order. It writes only the log of dials, so it can run beside a client,

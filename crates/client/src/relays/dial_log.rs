@@ -15,7 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files::{self, FileError, FileLock, Problem};
-use tollgate_protocol::{ChannelId, Contact, Digest, RelayId};
+use tollgate_protocol::{ChannelId, Contact, RelayId};
 
 /// Clones share it.
 #[derive(Clone)]
@@ -43,23 +43,16 @@ struct LogFile {
 struct Contents {
     /// Whether the client last ran with two hops.
     spares_exits: bool,
-    marks: Vec<Mark>,
+    dialled: Vec<RelayId>,
     /// The channels that this device has held at relays which had not seen its address.
     exit_channels: Vec<ChannelId>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-enum Mark {
-    Dialled(RelayId),
-    /// A contact names its rendezvous only by this pin.
-    Rendezvous(Digest),
-}
-
 impl DialLog {
     const FILE: &str = "dialled";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
     /// A year at the rate at which a client that is always blocked buys passes, each relay with a rendezvous.
-    const MAX_MARKS: usize = 2 * 8192;
+    const MAX_DIALLED: usize = 2 * 8192;
     /// More than a wallet remembers. One that is forgotten too soon can only cost an exit, in a recovery.
     const MAX_EXIT_CHANNELS: usize = 1024;
 
@@ -83,7 +76,7 @@ impl DialLog {
     }
 
     pub fn contains(&self, contact: &Contact) -> bool {
-        self.has(Mark::Dialled(contact.relay)) || self.has(Mark::Rendezvous(contact.pin))
+        self.current.lock().dialled.contains(&contact.relay)
     }
 
     /// Returns once all who will see a dial of this contact are on disk. With fewer than two hops, a
@@ -91,17 +84,13 @@ impl DialLog {
     pub async fn record(&self, contact: &Contact) -> std::io::Result<()> {
         self.assume_dialled(contact.relay);
         if let Some(rendezvous) = contact.via {
-            push_new(
-                &mut self.current.lock().marks,
-                Mark::Rendezvous(rendezvous.pin),
-                Self::MAX_MARKS,
-            );
+            self.assume_dialled(rendezvous.relay);
         }
         self.save().await.or_else(|error| if self.spares_exits() { Err(error) } else { Ok(()) })
     }
 
     pub fn assume_dialled(&self, relay: RelayId) {
-        push_new(&mut self.current.lock().marks, Mark::Dialled(relay), Self::MAX_MARKS);
+        push_new(&mut self.current.lock().dialled, relay, Self::MAX_DIALLED);
     }
 
     /// Notes a channel whose relay has not seen the address, and says whether that is news.
@@ -142,10 +131,6 @@ impl DialLog {
         });
         write.await?.map_err(std::io::Error::other)
     }
-
-    fn has(&self, mark: Mark) -> bool {
-        self.current.lock().marks.contains(&mark)
-    }
 }
 
 impl LogFile {
@@ -181,8 +166,8 @@ impl LogFile {
 impl Contents {
     /// Makes the changes that led from `before` to `after`.
     fn apply(&mut self, before: &Self, after: &Self) {
-        for mark in added(&before.marks, &after.marks) {
-            push_new(&mut self.marks, mark, DialLog::MAX_MARKS);
+        for relay in added(&before.dialled, &after.dialled) {
+            push_new(&mut self.dialled, relay, DialLog::MAX_DIALLED);
         }
         for channel in added(&before.exit_channels, &after.exit_channels) {
             push_new(&mut self.exit_channels, channel, DialLog::MAX_EXIT_CHANNELS);
@@ -210,6 +195,8 @@ fn push_new<T: PartialEq>(list: &mut Vec<T>, item: T, most: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::{Digest, Rendezvous};
+
     use super::*;
 
     fn load(folder: &Path) -> DialLog {
@@ -233,6 +220,15 @@ mod tests {
         std::fs::write(folder.path().join(DialLog::FILE), [0xff; 64]).unwrap();
         load(folder.path()).record(&contact(1)).await.unwrap();
         assert!(load(folder.path()).contains(&contact(1)));
+    }
+
+    #[tokio::test]
+    async fn a_rendezvous_stays_dialled_when_it_has_a_new_address_and_tls_key() {
+        let folder = tempfile::tempdir().unwrap();
+        let Contact { relay, address, pin, bridge_secret, disguise, .. } = contact(1);
+        let via = Some(Rendezvous { relay, address, pin, bridge_secret, disguise });
+        load(folder.path()).record(&Contact { via, ..contact(2) }).await.unwrap();
+        assert!(load(folder.path()).contains(&Contact { relay, ..contact(3) }));
     }
 
     #[tokio::test]

@@ -84,7 +84,8 @@ fn turns_that_spare_exits(
     let exits = || relays.iter().filter(|relay| relay.exit).map(|relay| &relay.contact);
     let hidden: Vec<_> = exits().filter(|exit| !has_dialled(exit)).collect();
     let sees = |exit: &Contact, relay: &Introduction| {
-        exit.relay == relay.contact.relay || relay.contact.via.is_some_and(|it| it.pin == exit.pin)
+        exit.relay == relay.contact.relay
+            || relay.contact.via.is_some_and(|it| it.relay == exit.relay)
     };
     let seen_by = |exit: &Contact| relays.iter().filter(|relay| sees(exit, relay)).count();
     let spare = hidden.iter().rev().min_by_key(|exit| seen_by(exit));
@@ -164,8 +165,8 @@ mod tests {
     #[test]
     fn a_greeting_spares_an_exit_that_is_not_a_rendezvous() {
         let mut relays = [relay(0, true), relay(1, true), relay(2, false)];
-        let Contact { address, pin, bridge_secret, disguise, .. } = relays[1].contact;
-        relays[2].contact.via = Some(Rendezvous { address, pin, bridge_secret, disguise });
+        let Contact { relay, address, pin, bridge_secret, disguise, .. } = relays[1].contact;
+        relays[2].contact.via = Some(Rendezvous { relay, address, pin, bridge_secret, disguise });
         assert_eq!(turns(&relays, &[]), [(2, 0), (1, 5)]);
     }
 

@@ -126,8 +126,7 @@ impl RelayTable {
 
     /// The known relay that sees a dial of this one as its rendezvous.
     pub fn rendezvous_of(&self, entry: &Entry) -> Option<&Entry> {
-        let pin = entry.contact.via?.pin;
-        self.known.relays.values().find(|other| other.contact.pin == pin)
+        self.known.relays.get(&entry.contact.via?.relay)
     }
 
     /// Whether a dial of this relay would be seen by an exit that has not seen the address yet.

@@ -163,7 +163,7 @@ pub(crate) struct Ingress {
 
 impl Ingress {
     const FILE: &str = "ingress";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 
     /// Opens the mapped port or the rendezvous of the last run again, without asking the ledger.
     pub fn restore(relay: &Host, listening: SocketAddr) -> Option<Self> {
@@ -312,7 +312,8 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
             && via.is_none()
             && relay.server.guard.check(address.ip()).await.is_ok()
         {
-            helpers.push(Rendezvous { address, pin, bridge_secret, disguise });
+            let relay = descriptor.contact.relay;
+            helpers.push(Rendezvous { relay, address, pin, bridge_secret, disguise });
         }
     }
     helpers

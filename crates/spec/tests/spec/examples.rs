@@ -188,6 +188,7 @@ impl Examples {
 
     pub fn invitation(&self) -> Invitation {
         let via = Rendezvous {
+            relay: tollgate_protocol::RelayId([8; 32]),
             address: "[2001:db8::1]:8443".parse().unwrap(),
             pin: Digest([6; 32]),
             bridge_secret: BridgeSecret([7; 16]),

@@ -23,7 +23,7 @@ use crate::storage::epoch::Settled;
 use crate::sync::epochs::Archive;
 
 const FILE: &str = "directory/heard";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const SAVES_PER_EPOCH: u64 = 20;
 const REMEMBERED_PREFIXES: usize = 1 << 17;
 
