@@ -24,9 +24,9 @@ impl Validator {
     pub(crate) async fn answer_from(&self, request: Request, from: Requester) -> Reply {
         let context = &self.context;
         let limit = Duration::from_millis(rpc::WAIT_MS);
-        let can_serve = context.engine.status().caught_up
-            && context.is_admitted(context.me)
-            && !context.stop.is_cancelled();
+        // A sighting needs no state, and one that restarts in a halt cannot catch up until that ends.
+        let is_fit = context.engine.status().caught_up || matches!(request, Request::Sighting(_));
+        let can_serve = is_fit && context.is_admitted(context.me) && !context.stop.is_cancelled();
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
