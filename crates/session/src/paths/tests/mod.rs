@@ -681,6 +681,19 @@ fn with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_one_that_is_sl
     }
 }
 
+/// Open: see `journal/bug-n106-many-dead-ends.md`.
+#[test]
+#[should_panic(expected = "no path in a minute")]
+fn with_two_hops_many_first_hops_that_refuse_the_exit_are_soon_passed_over() {
+    let mut relays = vec![Relay { refuses_relays: true, ..volunteer(20.0) }; 6];
+    relays.extend([volunteer(20.0), exit(20.0)]);
+    for seed in 0..20 {
+        let mut world = World::new(Hops::Two, &relays, seed);
+        world.download("news.example", MB);
+        assert!(world.finish(60 * SECOND).is_some(), "seed {seed}: no path in a minute");
+    }
+}
+
 #[test]
 fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_no_prepaid_one() {
     for reaches_ledger in [false, true] {
