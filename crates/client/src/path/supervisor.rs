@@ -355,7 +355,11 @@ impl SessionTask {
     async fn connect(&self, contact: &Contact) -> Result<Session, TunnelError> {
         let Supervisor { access, treasury, options, .. } = &*self.supervisor;
         match self.first_hop() {
-            Some((_, first)) => first.extend(contact, options).await,
+            Some((_, first)) => {
+                // If a command has dialled it, the next plan closes this session before it is paid or used.
+                access.links.reread_dials().await?;
+                first.extend(contact, options).await
+            }
             None => {
                 let link = access.links.take(contact).await?;
                 Session::on(&treasury.wallet, link, contact, options).await

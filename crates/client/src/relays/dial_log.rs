@@ -102,7 +102,23 @@ impl DialLog {
         self.current.lock().exit_channels.contains(&channel)
     }
 
-    /// Writes this process's changes, and takes up those of any other.
+    /// Takes up the dials that other processes have logged.
+    pub async fn reread(&self) -> std::io::Result<()> {
+        let copies = self.copies.clone().lock_owned().await;
+        let current = self.current.clone();
+        let read = tollgate_runtime::spawn_blocking(move || {
+            for copy in [&copies.in_folder, &copies.beside_key] {
+                let found = LogFile::read(&copy.path)?.unwrap_or_default();
+                for relay in added(&copy.saved.dialled, &found.dialled) {
+                    push_new(&mut current.lock().dialled, relay, Self::MAX_DIALLED);
+                }
+            }
+            Ok::<_, FileError>(())
+        });
+        read.await?.map_err(std::io::Error::other)
+    }
+
+    /// Writes this process's changes, if it has any, and with them takes up those of any other.
     pub async fn save(&self) -> std::io::Result<()> {
         // The guard goes with the write, so that dropping this call cannot let two writes overlap.
         let mut copies = self.copies.clone().lock_owned().await;

@@ -76,6 +76,14 @@ impl LinkCache {
         self.dial_log.record(contact).await.map_err(unrecorded)
     }
 
+    /// With two hops, learns whom wallet commands have dialled meanwhile.
+    pub async fn reread_dials(&self) -> Result<(), TunnelError> {
+        if self.dial_log.spares_exits() {
+            self.dial_log.reread().await.map_err(unrecorded)?;
+        }
+        Ok(())
+    }
+
     /// Whether the log has a dial of this relay, from this run or an earlier one.
     pub fn has_dialled(&self, contact: &Contact) -> bool {
         self.dial_log.contains(contact)

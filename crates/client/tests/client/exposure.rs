@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::{self, FolderLock};
@@ -62,6 +63,26 @@ async fn a_relay_that_a_command_dialled_before_two_hops_were_chosen_is_not_the_e
     std::fs::create_dir(&config.data).unwrap();
     Access::find(&config, None, None).await.unwrap();
     assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "data").await, world.relays[2].id());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_a_command_dialled_beside_a_running_client_is_not_its_exit() {
+    let world = World::new(&[false, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    let exit = world.relays[1].id();
+    let is_on_offer = Arc::new(AtomicBool::new(false));
+    let offered = is_on_offer.clone();
+    let weight = move |relay| f64::from(relay != exit || offered.load(Relaxed));
+    let hooks = Hooks { weight: Some(Arc::new(weight)), ..Hooks::default() };
+    let config = invited_to(&world, &[0], "data", Hops::Two);
+    let client = Client::start_with(config, world.key.clone(), None, hooks).await.unwrap();
+    until("the exit to be known", || client.status().known_relays == 2).await;
+
+    Access::find(&invited_to(&world, &[1], "command", Hops::Two), None, None).await.unwrap();
+    is_on_offer.store(true, Relaxed);
+    let error = world.fetch(&client, 1000).await.expect_err("her exit has seen her address");
+    assert!(error.starts_with("no private exit"), "{error}");
+    assert!(client.wallet().channels().iter().all(|channel| channel.relay != exit));
 }
 
 #[tokio::test(flavor = "multi_thread")]
