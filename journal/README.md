@@ -306,6 +306,12 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N97](bug-n97-data-of-an-older-build.md) | A data folder of an older build is taken for damaged, or replayed by new rules | Fixed |
 | [N98](bug-n98-founder-without-stake-cannot-move.md) | A restart's founder cannot publish a new address | Fixed |
 | [N99](bug-n99-invitation-forgotten-in-a-halt.md) | A newcomer who is stopped while joining forgets the invitation | Fixed |
+| [N102](bug-n102-rendezvous-with-a-new-key.md) | A rendezvous that saw a user's address becomes her exit once its TLS key has changed | Fixed |
+| [N103](bug-n103-site-with-two-certificates.md) | A cover site with two certificates is taken for an impostor | Fixed |
+| [N104](bug-n104-restored-relay-loses-its-secret.md) | A relay that is restored from its key has a secret that its users do not know | Fixed |
+| [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
+| [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | **Partly fixed** |
+| [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
 
 ## Old words
 
