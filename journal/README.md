@@ -312,6 +312,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
 | [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | **Partly fixed** |
 | [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
+| [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
 
 ## Old words
 

@@ -189,7 +189,7 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
     let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
     let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
-    let (handover, ledger) = restart::export(&network, &disk, origin, log)?;
+    let (handover, ledger) = restart::export(&network, &disk, origin, log, config.history)?;
     let write = || {
         let file = File::create_new(to)?;
         handover.write(&ledger, &file)?;

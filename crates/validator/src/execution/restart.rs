@@ -27,7 +27,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
 use crate::storage::segment::Damaged;
-use crate::sync::epochs;
+use crate::sync::epochs::{self, History};
 use crate::wire::batch::Payload;
 
 const HEADER: [u8; 19] = *b"tollgate/handover/4";
@@ -66,7 +66,9 @@ pub struct Handover {
 pub enum ExportError {
     #[error("this validator has executed no block")]
     Empty,
-    #[error("{0} is damaged or missing; copy it from another survivor's data folder")]
+    #[error(
+        "{0} is damaged or missing; copy it from another survivor's data folder, or restart from another survivor's export"
+    )]
     Damaged(String),
     #[error(transparent)]
     Outdated(#[from] UnknownVersion),
@@ -189,6 +191,7 @@ pub(crate) fn export(
     disk: &Arc<dyn Disk>,
     InitialState { mut ledger, mut carried }: InitialState,
     mut log: Replay,
+    history: History,
 ) -> Result<(Handover, Snapshot), ExportError> {
     let store = BatchStore::open(disk.clone());
     let params = network.params();
@@ -232,6 +235,11 @@ pub(crate) fn export(
     }
     ledger.version().check_known(Version::NEWEST)?;
     carried.uncertified.retain(|settled| !epochs::is_stored(network, &**disk, settled.epoch()));
+    let in_handover = Vec::from_iter(carried.uncertified.iter().map(Uncertified::epoch));
+    let settled = executor::tip_of(&ledger).settled;
+    if let Some(file) = epochs::lacking_file(network, &**disk, history, settled, &in_handover) {
+        return Err(ExportError::Damaged(file));
+    }
 
     // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();

@@ -449,6 +449,22 @@ pub fn is_stored(network: &Network, disk: &dyn Disk, epoch: Epoch) -> bool {
     file.is_some_and(|file| Settled::from_file(network, epoch, &file).is_some())
 }
 
+/// The file of a recent epoch, up to `settled`, that is neither sound on the disk nor `carried` otherwise. No
+/// validator counts as caught up without it.
+pub fn lacking_file(
+    network: &Network,
+    disk: &dyn Disk,
+    history: History,
+    settled: Option<Epoch>,
+    carried: &[Epoch],
+) -> Option<String> {
+    let next = settled.map_or(0, |epoch| epoch.0 + 1);
+    let mut recent = (next.saturating_sub(history.recent_epochs.get())..next).map(Epoch);
+    recent
+        .find(|epoch| !carried.contains(epoch) && scrub_file(network, disk, *epoch, true).is_none())
+        .map(name)
+}
+
 fn name(epoch: Epoch) -> String {
     format!("{EPOCHS_DIR}/{epoch}")
 }
