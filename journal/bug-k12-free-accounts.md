@@ -11,3 +11,4 @@
   The first fix changed two tests. The first one's count no longer underflows, and counts the holders' own accounts. `a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life` deposits notes of 64 MiB, not 1 MiB, so that its exact balance is not charged. A reviewer found the second as strict, and another found the first stricter.
 - **Cost.** A wallet that stays off for over a week pays 1 MiB for each account in which it parked under 64 MiB. On a ledger with over 2^18 accounts, or if it was killed while emptying the account, it pays that sooner: after 4 hours for 1 MiB. Snapshots have one more byte for each account, and a new header.
 - **Tries at breaking it.** A reviewer broke the first fix with an account that withdraws its note and pays it in again. Moving to a new account each time gets past any rule about touching, so the last test tries that.
+  A tester ran three stopped wallets past four generations. Small ones lost 1 MiB once, and restores matched. The rules for a crowded ledger were only read.

@@ -12,4 +12,4 @@
   A client's own dials excuse it less. It is a violation to dial the last exit, or one whose channel is still unused, and a client that has dialled every exit that it knew must find another within 60 s.
 - **Cost.** Half an hour without a path, counted from the client's start. A lost bet locks one exit's change up until its channel expires, and leaves less prepaid for a partition.
   The last undialled exit is never dialled ([N27](bug-n27-last-exit-saw-the-address.md)), so a user who can reach nothing else still needs a new invitation.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran it in real time. She was served after 1,802 s, with one prepaid exit dialled.

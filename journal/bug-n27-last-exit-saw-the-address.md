@@ -13,4 +13,4 @@
   The newcomer of `user.rs` has two hops from her first start, since with one she could dial all six relays.
 - **Cost.** Availability on small networks. A user who has dialled every exit, even before she chose two hops, has no path until another joins. The outside check `unbroken.py` does just that, so its user must now begin with two hops.
   A newcomer who can reach only her invitation's one exit waits 15 s longer, and that exit is then lost to her.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran 145 kills, blocks and damaged folders, and the site saw no exit that had been dialled. A rendezvous with a new key, and a command's dial beside a running client, did get through; each has its own entry.

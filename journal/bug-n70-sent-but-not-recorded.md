@@ -9,3 +9,4 @@
 - **Tests.** `as_many_sends_succeed_as_are_paid_though_the_end_of_one_cannot_be_recorded`.
 - **Cost.** On a full disk a `send` can fail though it has paid, as an interrupted one can.
 - **Tries at breaking it.** The tester's case, run again by its fixer.
+  A tester ran 12 trials with a full disk, and successes equalled payments.

@@ -9,3 +9,4 @@
 - **Tests.** `equal_sends_from_two_copies_of_a_key_are_both_paid`.
 - **Cost.** None. No format changes.
 - **Tries at breaking it.** The tester's case, run again by its fixer.
+  A tester ran two copies at once, twice, and both were paid.

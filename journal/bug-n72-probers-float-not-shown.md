@@ -9,3 +9,4 @@
 - **Tests.** `a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_its_account`.
 - **Cost.** `wallet balance` in a prober's folder can now fail as a client's does, while its data is behind. An open channel must expire before it can be collected, and a marker must outlive its generation.
 - **Tries at breaking it.** The tester's case, run again by its fixer.
+  A tester ran stopped, killed and wiped probers, and killed `collect` 18 times. Everything reached the account.

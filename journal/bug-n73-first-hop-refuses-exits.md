@@ -9,3 +9,4 @@
 - **Tests.** `with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_another`, and `behind_nat.sh`, which is the first case.
 - **Cost.** A user all of whose exits are down may pay the opening fee at each first hop that she knows. If only exits are left to dial, she may make first hops of those that are not prepaid, but never of the last.
 - **Tries at breaking it.** The test behind NAT still failed when the other first hop was slow to answer: [N101](bug-n101-dead-end-takes-the-exits-tries.md).
+  A tester ran first hops that drop and that reset. All 12 users were served, three of them only after 61 to 130 s.

@@ -8,4 +8,4 @@
 - **Fix.** A socket to a site gets the usual cap of 120 s back when it is closed. It is still given up after 75 s without progress.
 - **Tests.** `a_closed_stream_with_capped_backoff_waits_for_a_slow_reader`. It passes without the fix on older kernels, which have no such cap.
 - **Cost.** The kernel keeps such a socket for up to 75 s, where it kept it for a few.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester broke it with a site that had paused for 14 s: [N110](bug-n110-reset-after-a-pause.md).

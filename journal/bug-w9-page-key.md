@@ -9,3 +9,4 @@
 - **Tests.** `what_a_squatter_left_in_the_browser_gets_nothing_through_the_page` has Chromium take a worker and a cached script at the usual address and at the last start's. Also `a_key_is_not_sent_to_an_origin_*` and `a_key_that_was_overheard_*`.
 - **Cost.** One more socket. After a restart an old tab says that the program is not running. The usual address is read-only unless the key is put there by hand, which gives up this defence. A system with only 127.0.0.1 would get only a new port; there is no build for one.
 - **Tries at breaking it.** A reviewer broke the first fix, a new key alone, with the service worker. A squatter can still put up a false page where the client is not listening, and ask for the phrase.
+  A tester ran three starts. The origins differed, and old keys, no key and a foreign `Host` were refused. That run had no browser.

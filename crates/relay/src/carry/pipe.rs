@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
 use http::{Request, Response};
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
@@ -32,6 +32,8 @@ use crate::status::Status;
 /// A client may ask for a stream before its channel has been answered for.
 const CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(15);
+/// For the end of an upload to leave, once its client has gone.
+const LAST_BYTES_TIMEOUT: Duration = Duration::from_secs(300);
 /// Larger reads save no more system calls worth having, and fall out of the cache.
 const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
 
@@ -91,12 +93,15 @@ impl Pipes {
         };
         let Ok(send) = respond.send_response(Response::new(()), false) else { return };
         let stream = send.stream_id().as_u32();
+        let evicted = permit.evicted.clone();
         let mut pipe = Pipe {
             meter: &peer.meter,
             blocked: &peer.blocked_uploads,
             carried: &self.carried,
             id: stream,
             onward,
+            permit: Some(permit),
+            is_shutting_down: false,
             send,
             receive: request.into_body(),
             upload: Bytes::new(),
@@ -110,7 +115,7 @@ impl Pipes {
         };
         peer.meter.handle_streams_changed();
         tracing::debug!("connected");
-        let outcome = permit.evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
+        let outcome = evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
         let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
         peer.blocked_uploads.remove(stream);
@@ -159,6 +164,9 @@ struct Pipe<'a> {
     carried: &'a AtomicU64,
     id: u32,
     onward: Box<dyn Transport>,
+    permit: Option<Permit<ChannelId>>,
+    /// The whole upload has been written, and its end is waiting to leave.
+    is_shutting_down: bool,
     send: SendStream<Bytes>,
     receive: RecvStream,
     /// From the client, and not yet passed on.
@@ -174,6 +182,23 @@ struct Pipe<'a> {
     failure: Option<io::ErrorKind>,
     /// The direction that carried last comes second.
     order: [Direction; 2],
+}
+
+impl Drop for Pipe<'_> {
+    /// The client takes its upload for delivered, and may have hung up. The socket still counts as a stream.
+    fn drop(&mut self) {
+        if self.is_shutting_down
+            && let Some(permit) = self.permit.take()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let mut onward = std::mem::replace(&mut self.onward, Box::new(tokio::io::empty()));
+            runtime.spawn(async move {
+                let delivered = timeout(LAST_BYTES_TIMEOUT, onward.shutdown());
+                permit.evicted.run_until_cancelled(delivered).await;
+                drop(permit);
+            });
+        }
+    }
 }
 
 impl Pipe<'_> {
@@ -241,7 +266,11 @@ impl Pipe<'_> {
             ready!(onward.as_mut().poll_flush(cx))?;
             match ready!(self.queue.pop())? {
                 Some(chunk) => self.upload = chunk,
-                None => return onward.poll_shutdown(cx).map_ok(|()| 0),
+                None => {
+                    let shut = onward.poll_shutdown(cx);
+                    self.is_shutting_down = shut.is_pending();
+                    return shut.map_ok(|()| 0);
+                }
             }
         }
         let room = ready!(self.meter.poll_room(Direction::Up, cx)).min(self.upload.len());
