@@ -313,6 +313,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | **Partly fixed** |
 | [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
 | [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
+| [N110](bug-n110-reset-after-a-pause.md) | An exit's kernel resets the end of an upload to a site that had paused | Fixed |
 
 ## Old words
 

@@ -10,3 +10,4 @@
   `a_channel_gets_the_parity_that_is_asked_for_and_keeps_it_through_a_lost_disk` covers the wallet.
 - **Cost.** With no note of the right parity in hand, a prober with `first_hops` first exchanges one, which takes a few blocks.
 - **Tries at breaking it.** By reading only. The parity is read by the `first_hops` of the day. An operator who changes them between a crash and the next start can leave a new hop one probe's money, or take up to one probe's allowance from an old one.
+  A tester ran probers behind a first hop through stops, kills, wipes and cuts. The probed relay kept nothing.

@@ -13,3 +13,4 @@
   The figure must be exact at every step until a restart. After one it must never fall, never be too high, and be exact in the end.
 - **Cost.** The format of a relay's files changed. A receipt that was saved in one epoch and acknowledged in the next shows as not yet acknowledged until the first one's row is read.
 - **Tries at breaking it.** A second fixer read it, and ran the one order that the randomised test leaves out, in which the ledger has a receipt before the relay. That is [N64](bug-n64-receipt-handed-over-late.md).
+  A tester ran kills, old and empty disks, and lost answers. "Signed for" never exceeded what was signed.

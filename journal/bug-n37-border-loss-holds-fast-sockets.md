@@ -10,4 +10,4 @@
 - **Tests.** `sudden_loss_at_a_border_does_not_hold_fast_sockets_to_a_crawl`, and `loss_at_a_border_leaves_sockets_of_any_speed_a_fifth_of_it`.
   With this fix and [N36's](bug-n36-silent-beside-busy-streams.md), S5's three directed worlds passed 8 draws each, and its case on a kernel link 2 runs of 2.
 - **Cost.** Sockets are held a period or two later when a link shrinks. Loss at a border can still slow them for about 7 s, to no less than a fifth in that model.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester ran ten users under 30% loss, twice. Their mean fell to 11 to 12 kB/s, against 0.3 to 1.2 before the fix, and a link that shrank to 300 kbps was no worse.

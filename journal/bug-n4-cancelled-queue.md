@@ -11,4 +11,4 @@
 - **Tests.** `a_cancelled_download_leaves_only_a_short_queue_in_a_slow_first_hop` and `directed_cancelled_downloads_behind_a_slow_first_hop_stall_no_user`.
   Expected to fail: `directed_cancelled_downloads_behind_a_crawling_first_hop_stall_no_user`, which fails if any of 8 draws stalls. All did before, for 58 to 74 s. With the window, 4 of 5 did, for up to a minute or so.
 - **Cost.** N36's.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester's cancellation on a slow hop delayed an answer by 0.7 s, against 2.6 before. After a fall from 20 Mbps to 400 kbps, even one user waited 20 s, as before.

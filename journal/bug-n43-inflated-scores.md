@@ -17,3 +17,4 @@
 - **Cost.** None.
 - **Tries at breaking it.** The argument of the audits' journal was read again by someone who did not make it, and holds for every rule that reads only reports and receipts. It leaves users' own votes, which were [tried](witnesses.md), and which a ring with free clients can buy.
   No new design was built.
+  A tester checked the argument. It holds for a relay that favours probes. For several prefixes it claims too much: pulling random sets of them together is neither tried nor excluded.

@@ -11,3 +11,4 @@
 - **Tests.** Expected to fail: `junk_that_an_application_reads_is_not_paid_for`, `an_upload_that_an_exit_acknowledges_and_drops_is_not_paid_for`.
 - **Cost.** None.
 - **Tries at breaking it.** By reading only. Paying for an upload only once an answer comes does not help, since the exit can make the answer up.
+  A tester checked the argument, and found it sound.

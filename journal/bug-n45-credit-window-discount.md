@@ -12,4 +12,4 @@
   It need not be 21%. Growing by 1/32 alone would leave about 3%, with slower downloads on long paths and less room for dead connections in a partition. That was not run.
 - **Tests.** Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took`. `a_channel_that_keeps_paying_outlasts_many_dead_connections` passes, and fails with the window that does not grow.
 - **Cost.** None.
-- **Tries at breaking it.** None.
+- **Tries at breaking it.** A tester checked the attempt. It shows only that some discount stays at today's fee, and a fee that grows with the deposit is untried.

@@ -9,3 +9,4 @@
 - **Tests.** `a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on`. The case above then arrived whole in 4 runs of 4.
 - **Cost.** After an upload was reset, a session that is no longer wanted stays for up to 80 s more.
 - **Tries at breaking it.** None yet by another. If the client is stopped or the exit dies in that time, the site gets a reset and the application, which has gone, cannot be told. The same holds for TCP.
+  A tester's uploads arrived whole under drains, resets, a killed first hop and a pause of 12 s. With the exit paused for 25 s some were cut, with or without a half-close.

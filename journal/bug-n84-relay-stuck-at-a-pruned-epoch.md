@@ -9,3 +9,4 @@
 - **Tests.** `a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest`.
 - **Cost.** One more question to each validator for each failed try at an old row. What a skipped row paid is missing from the statement, as it was for rows over 144 epochs old.
 - **Tries at breaking it.** The tester's case was run again, and passed: the relay had the ledger's rows up to the newest.
+  A tester ran it with all rows pruned and one validator dead, and the relay went on. Reaching only one validator that had pruned, it skipped nothing.

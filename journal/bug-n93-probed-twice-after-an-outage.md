@@ -9,3 +9,4 @@
 - **Tests.** `a_probe_that_an_outage_cut_short_is_not_made_again_on_the_same_allowance`.
 - **Cost.** That relay is a report short in that epoch. If half of its committee were in mid-fetch, its score is withheld and its pay waits.
 - **Tries at breaking it.** The tester's case was run three more times, and in 9 outages the relay kept nothing.
+  In a tester's two runs of repeated outages in mid-probe, the relay kept nothing.

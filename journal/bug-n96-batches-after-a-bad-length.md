@@ -8,4 +8,4 @@
 - **Fix.** After a bad record it looks for the next whole one at every byte.
 - **Tests.** `a_garbled_length_hides_no_other_batch`. The tester's two cases now lose nothing.
 - **Cost.** None on a sound disk.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran huge lengths, lengths that swallow a record, noise, zeros and shifted bytes, and then restarted the network. All 91 transfers survived.
