@@ -185,6 +185,10 @@ impl ProberState {
                     let randomness = draw.beacon.signature().randomness();
                     (epoch, Some(Lottery::enter(&self.key, randomness).ticket()))
                 }
+                // One that has left is heard only about the epochs in which it was on the roster.
+                Err(CallError::Unanswered(RpcError::Pruned)) if self.has_left(now).await => {
+                    (epoch, None)
+                }
                 // The epoch had no draw, or nobody has kept it.
                 Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => (now, None),
                 Err(_) => continue,
@@ -195,6 +199,11 @@ impl ProberState {
                 self.clone().submit(now, said, disclosures).await;
             }
         }
+    }
+
+    async fn has_left(&self, now: Epoch) -> bool {
+        let draw = self.uplink.draw(now).await;
+        draw.is_ok_and(|draw| draw.roster.probers.iter().all(|prober| prober.id != self.id))
     }
 
     /// The wallet's channels that are still to be disclosed, closed ones too, by the epoch of their opening.
