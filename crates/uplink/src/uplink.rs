@@ -267,20 +267,19 @@ impl Uplink {
         }
     }
 
-    /// Whether more routes than may lie say that what this asks for has been pruned.
-    pub async fn is_pruned(&self, request: &Request) -> bool {
+    /// Whether more routes than may lie answer this with one of these errors.
+    pub async fn is_denied(&self, request: &Request, errors: &[RpcError]) -> bool {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut asked: FuturesUnordered<_> =
             routes.iter().map(|route| exchange(&**route, request.clone())).collect();
-        let mut pruned = 0;
+        let mut denials = 0;
         while let Some(reply) = asked.next().await {
-            match reply {
-                Err(CallError::Unanswered(RpcError::Pruned)) if pruned == self.max_liars() => {
-                    return true;
-                }
-                Err(CallError::Unanswered(RpcError::Pruned)) => pruned += 1,
-                _ => {}
+            if matches!(reply, Err(CallError::Unanswered(error)) if errors.contains(&error)) {
+                denials += 1;
+            }
+            if denials > self.max_liars() {
+                return true;
             }
         }
         false

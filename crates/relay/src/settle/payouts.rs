@@ -192,7 +192,8 @@ impl Payouts {
             let is_superseded = uplink.latest().is_some_and(|tip| tip.settled > Some(epoch));
             let may_be_pruned = is_superseded && failures > denials;
             let request = Request::Payout(epoch, self.id);
-            if (is_too_old || (may_be_pruned && uplink.is_pruned(&request).await))
+            if (is_too_old
+                || (may_be_pruned && uplink.is_denied(&request, &[RpcError::Pruned]).await))
                 && let Ok(summary) = uplink.epoch(epoch).await
             {
                 return (None, summary);

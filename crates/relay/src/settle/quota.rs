@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{ByteCount, Epoch, RelayId, Timestamp};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -17,6 +17,7 @@ use crate::hours::month_start;
 use crate::status::Status;
 
 const TICK: Duration = Duration::from_secs(1);
+const NO_ROW: [RpcError; 2] = [RpcError::NotFound, RpcError::Pruned];
 
 /// Adds up this month's rows, one at a time. It asks the ledger only for those that the accounts lack.
 pub(crate) async fn recount(
@@ -76,7 +77,12 @@ async fn signed_in(
     loop {
         match uplink.payout(epoch, id).await {
             Ok((row, summary)) => return Some((row.signed_bytes, summary.end_ms)),
-            Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => return None,
+            Err(CallError::Unanswered(error))
+                if NO_ROW.contains(&error)
+                    && uplink.is_denied(&Request::Payout(epoch, id), &NO_ROW).await =>
+            {
+                return None;
+            }
             Err(_) => backoff.pause().await,
         }
     }

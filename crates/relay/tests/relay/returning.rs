@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -352,6 +353,50 @@ impl Route for HasPruned {
             _ => self.0.exchange(request).await,
         }
     }
+}
+
+/// One of four validators. Until the flag is set, only the one that denies every row can be asked for rows.
+struct DeniesOrIsAway(Arc<Chain>, usize, Arc<AtomicBool>);
+
+#[async_trait]
+impl Route for DeniesOrIsAway {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Payout(..) if self.1 == 0 => Err(RpcError::NotFound),
+            Request::Payout(..) if !self.2.load(Relaxed) => Err(RpcError::Unreachable),
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_validators_denial_of_a_row_gives_a_relay_no_new_quota() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let config = || Config { monthly_quota_gb: Some(100_000), ..world.config(0) };
+    let relay = world.relay_with(0, |config| config.monthly_quota_gb = Some(100_000)).await;
+    let (tunnel, _) = world.user(&relay, 15 * MB).await;
+    let before = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    until("the receipts", || (relay.overview().statement.signed_bytes.0 == before).then_some(()))
+        .await;
+    relay.stop().await.unwrap();
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(5)));
+    for name in ["receipts", "channels", "accounts"] {
+        std::fs::remove_file(config().data.join(name)).unwrap();
+    }
+
+    let are_back = Arc::<AtomicBool>::default();
+    let start = || {
+        let validator = |place| {
+            Arc::new(DeniesOrIsAway(world.chain.clone(), place, are_back.clone())) as Arc<dyn Route>
+        };
+        let uplink = Uplink::new(world.network().clone(), (0..4).map(validator).collect());
+        tollgate_relay::start_with(config(), key(0), uplink, RelayHooks::default()).ok()
+    };
+    let relay = until("the relay to start", start).await;
+    sleep(Duration::from_secs(5)).await;
+    are_back.store(true, Relaxed);
+    until("the month's count", || (relay.overview().month_bytes.0 >= before).then_some(())).await;
 }
 
 #[tokio::test]
