@@ -314,6 +314,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
 | [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
 | [N110](bug-n110-reset-after-a-pause.md) | An exit's kernel resets the end of an upload to a site that had paused | Fixed |
+| [N107](bug-n107-unstaked-prober-and-pruned-epoch.md) | A prober that has left cannot disclose the probes of a pruned epoch | Fixed |
+| [N118](bug-n118-quota-on-one-validators-word.md) | One validator's denial of a row gives a relay a new quota | Fixed |
+| [N119](bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | **Open** |
 
 ## Old words
 

@@ -10,5 +10,4 @@
 - **Tests.** `someone_on_the_path_who_has_the_contact_cannot_turn_padding_off`, `an_impostor_can_neither_be_the_site_nor_weaken_its_key_exchange`, `off_a_test_network_a_site_that_signs_its_own_certificate_is_no_cover`, `an_impostor_that_answers_only_the_first_connection…` and `someone_on_the_way_to_the_site_cannot_add_records_of_his_own`. Expected to fail: `…_cannot_hide_its_tickets`. Two tests with a self-signed site now set `allow_private`.
 - **Cost.** The handshake changes, by 13 bytes inside the flight. A cover site with a self-signed certificate, or without its intermediates, is refused. So is a sample whose two connections are signed by different keys, as with a delegated credential or a site with a key for each server.
 - **Tries at breaking it.** By reading only: a client refuses a chain with no scheme or another one, and an operator's own server at `cover_address` must have the site's certificate too. Nothing new was found. The two changed tests were read: they keep their assertions, and a new one covers the setting that they left. A tester found that it refused an honest site with two certificates: [N103](bug-n103-site-with-two-certificates.md).
-- **Tries at breaking it.** By reading only: a client refuses a chain with no scheme or another one, and an operator's own server at `cover_address` must have the site's certificate too. Nothing new was found. The two changed tests were read: they keep their assertions, and a new one covers the setting that they left. Nobody else has tried the decryption of the flight.
   A tester ran 14 set-ups of nginx with both browsers' hellos. A site with two kinds of certificate was wrongly refused, which has its own entry. Impostors were only read.

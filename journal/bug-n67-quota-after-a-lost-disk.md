@@ -10,3 +10,4 @@
 - **Tests.** `an_empty_disk_gives_a_relay_no_new_quota`, `an_old_disk_gives_a_relay_no_new_quota`. Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger`.
 - **Cost.** The format of a relay's files changed. After a lost disk it asks for up to a month of rows, 4,464 of them, one at a time. A key that was never used asks for none.
 - **Tries at breaking it.** The tester's case was run again, at 2 Gbps. The user got 1.25 GB with an empty folder and 1.05 GB with an old one, and the status agreed. The excess passed in the 1.5 s after the start.
+  A tester found [N118](bug-n118-quota-on-one-validators-word.md).

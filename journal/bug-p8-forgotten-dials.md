@@ -14,5 +14,4 @@
   A key that is not a file, or is where nothing can be written, has no second copy. With both copies lost, a client needs an exit at which it has no channel. A network of 3 or 4 relays may have none, and she then has no path until one joins or she turns two hops off.
   A channel's [parity](bug-n21-probe-of-a-first-hop.md) could carry its role to a new device, but only if every client chose it at every opening, which often takes an exchange of notes. That was not built.
 - **Tries at breaking it.** A reviewer read the first change, and found nothing more. A tester of the second copy found that it forgot a rendezvous whose TLS key had changed: [N102](bug-n102-rendezvous-with-a-new-key.md), and that a running client missed a command's dials: [N108](bug-n108-dial-beside-a-running-client.md).
-- **Tries at breaking it.** A reviewer read the first change, and found nothing more. None yet on the second copy.
-  That tester's run had lost, old and garbled copies too, and they held.
+  A run of 145 faults had lost, old and garbled copies too, and they held.

@@ -13,5 +13,4 @@
   A move still takes `f + 1` validators, or one and `public_address`: on less, [one liar could lock the relay's users out](bug-r6-one-validator-moves-a-relay.md). As with a quorum, a user learns of it only if one of her passes shows that relay.
 - **Tries at breaking it.** Run with real processes, a killed relay on a new port at first got no page, which showed the serial's part. A liar that repeats the old address with its genuine certificate would have hidden a move, so the address now comes from sightings alone.
   With real processes and two validators of four stopped, a relay that moved to a new /24 served a page after 14 s. A tester broke it by restarting a surviving validator: [N105](bug-n105-restart-in-a-halt.md).
-  With real processes and two validators of four stopped, a relay that moved to a new /24 served a page after 14 s. Nobody else has attacked the sightings.
   A tester ran moves with no quorum. Users were served in 6 to 20 s, unless a validator had restarted in the halt, which has its own entry.
