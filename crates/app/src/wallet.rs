@@ -386,9 +386,7 @@ impl Owner {
     async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
         let transfers = list::parse(&std::fs::read_to_string(file).map_err(FileError::at(file))?)?;
         let mut orders = self.orders().await?;
-        if !again {
-            orders.ensure_unsent(&transfers).await?;
-        }
+        orders.begin_list(&transfers, again).await?;
         self.ensure_funds(transfers.iter().map(|transfer| transfer.amount)).await?;
         for list::Transfer { line, to, amount } in transfers {
             let stopped = || format!("stopped at line {line}; every line before it was sent");

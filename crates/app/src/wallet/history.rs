@@ -69,6 +69,9 @@ pub(super) struct Entry {
     /// Whether it ended without its own command saying how. The same request then gets this for its answer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unreported: bool,
+    /// Whether a list's refusal has named it since. It then answers no list's line, and `send` asks first.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_named: bool,
 }
 
 /// How long a payment that is asked for again may be taken for a repeat.
@@ -83,6 +86,7 @@ pub fn record(key_file: &Path, network: NetworkId, event: Event) {
         outcome: Outcome::Done,
         order: None,
         is_unreported: false,
+        is_named: false,
     };
     if let Err(error) = append(key_file, &entry) {
         tracing::warn!("this will be missing from `tollgate wallet history`: {error}");
@@ -115,6 +119,7 @@ pub fn show(
         entry.network = None;
         entry.order = None;
         entry.is_unreported = false;
+        entry.is_named = false;
     }
     for channel in data.map(Wallet::saved_channels).transpose()?.unwrap_or_default() {
         let time_ms = uplink.start_of(params.opening(channel.expires)).unwrap_or_default();
@@ -127,6 +132,7 @@ pub fn show(
             outcome: Outcome::Done,
             order: None,
             is_unreported: false,
+            is_named: false,
         });
     }
     entries.sort_by_key(|entry| entry.time_ms);

@@ -128,7 +128,21 @@ impl World {
     async fn check_equal_lines(self: &Arc<Self>, count: usize) -> anyhow::Result<()> {
         let uplink = self.uplink(Fate::Answered);
         let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(count))?;
-        Orders::take_turn(&uplink, &self.key_file()).await?.ensure_unsent(&lines).await
+        Orders::take_turn(&uplink, &self.key_file()).await?.begin_list(&lines, false).await
+    }
+
+    /// What `send-list` does with a line for each of these.
+    async fn send_list(self: &Arc<Self>, payees: &[AccountId], again: bool) -> anyhow::Result<()> {
+        let uplink = self.uplink(Fate::Answered);
+        let lines: Vec<_> = payees.iter().map(|to| format!("{to} {}B", AMOUNT.0)).collect();
+        let lines = list::parse(&lines.join("\n"))?;
+        let mut orders = Orders::take_turn(&uplink, &self.key_file()).await?;
+        orders.begin_list(&lines, again).await?;
+        for line in lines {
+            let payment = Action::Transfer { to: line.to.account, amount: line.amount };
+            orders.submit(&self.key, payment, line.event()).await?;
+        }
+        Ok(())
     }
 
     /// What `wallet history` does first.
@@ -186,8 +200,7 @@ async fn a_line_that_runs_after_it_was_named_as_unsent_is_not_paid_again() {
     assert!(told.ends_with("so keep them: 2"), "{told}");
     world.replay();
     world.look_at_history().await;
-    // With `--again`, a line is an ordinary `send`.
-    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    world.send_list(&[FRIEND], true).await.unwrap();
     assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
 }
 
@@ -196,8 +209,54 @@ async fn a_line_that_was_named_as_sent_is_paid_twice_if_that_is_asked_for() {
     let world = World::new();
     world.kill_a_send(Fate::AnswerLost).await;
     world.check_list().await.unwrap_err();
+    world.send_list(&[FRIEND], true).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_refusal_names_the_lines_that_were_sent_and_those_that_may_have_been() {
+    let world = World::new();
+    world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+    world.kill_a_send(Fate::AnswerLost).await;
+    world.outlive_transactions();
+    let told = world.send_list(&[OTHER, FRIEND, OTHER], false).await.unwrap_err().to_string();
+    for part in ["in the last day: 1;", "no longer remembers: 2;", "so keep them: 3"] {
+        assert!(told.contains(part), "{told}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_payment_that_was_killed_is_not_made_a_third_time_after_a_refusal() {
+    let world = World::new();
+    world.send_list(&[FRIEND], false).await.unwrap();
+    world.kill_a_send(Fate::AnswerLost).await;
+    let told = world.check_list().await.unwrap_err().to_string();
+    world.send_list(&[FRIEND], true).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+    assert!(told.ends_with("more than once already: 1"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_is_repeated_after_a_list_named_it_asks_before_it_pays_again() {
+    let world = World::new();
+    world.kill_a_send(Fate::AnswerLost).await;
+    world.check_list().await.unwrap_err();
+    let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
+    assert!(told.contains("run this again"), "{told}");
+    assert_eq!(world.balance(FRIEND), AMOUNT);
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
     assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_asks_about_a_doubtful_line_before_it_pays_any_other() {
+    let world = World::new();
+    world.kill_a_send(Fate::AnswerLost).await;
+    world.outlive_transactions();
+    let told = world.send_list(&[OTHER, FRIEND], true).await.unwrap_err().to_string();
+    assert!(told.contains("run this again"), "{told}");
+    world.send_list(&[OTHER, FRIEND], true).await.unwrap();
+    assert_eq!([OTHER, FRIEND].map(|payee| world.balance(payee)), [AMOUNT, AMOUNT + AMOUNT]);
 }
 
 #[tokio::test(start_paused = true)]
