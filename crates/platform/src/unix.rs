@@ -42,6 +42,12 @@ pub fn make_public(file: &File) -> io::Result<()> {
     file.set_permissions(Permissions::from_mode(0o644))
 }
 
+/// What tells a file from any copy of it.
+pub fn identity(file: &File) -> io::Result<String> {
+    let metadata = file.metadata()?;
+    Ok(format!("{} {:?}", metadata.ino(), metadata.created().ok()))
+}
+
 pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {
     File::open(path)
 }

@@ -81,6 +81,11 @@ pub fn make_public(_: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// What tells a file from a copy of it.
+pub fn identity(file: &File) -> io::Result<String> {
+    Ok(format!("{:?}", file.metadata()?.created()?))
+}
+
 pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {
     OpenOptions::new().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)
 }

@@ -5,6 +5,7 @@
 //!
 //! Any other file may be an old copy. So the ledger is asked what the next start would ask it: about each channel
 //! and one-time account alone, and about the notes, which that start exchanges and buys nothing with.
+//! The notes in a copy of a folder are never asked about. Their wallet may be running, and buy channels with them.
 
 use std::path::Path;
 use std::time::Duration;
@@ -103,7 +104,8 @@ impl Inspection<'_> {
         if is_buying || record.blinded_notes.values().any(|note| note.paid.is_some()) {
             return Ok(false);
         }
-        if self.has_spent_notes(record).await? {
+        let has_notes = !record.notes.is_empty() || !record.intents.is_empty();
+        if has_notes && !Store::is_original(self.folder) || self.has_spent_notes(record).await? {
             return Ok(false);
         }
         self.read_channels(record).await?;

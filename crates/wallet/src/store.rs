@@ -111,6 +111,11 @@ impl Store {
         Ok(if is_raised(Self::RUNNING)? { Some(is_raised(Self::VOUCHED)?) } else { None })
     }
 
+    /// Whether the wallet that last saved in this folder ran here, and not in a folder that this is a copy of.
+    pub fn is_original(folder: &Path) -> bool {
+        Flag::was_raised_here(&folder.join(Self::RUNNING))
+    }
+
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
         files::create_folder(folder)?;
         files::write(&folder.join(Self::REQUEST), &[])
