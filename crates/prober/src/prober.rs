@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Action, Amount, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
-use tollgate_wallet::{Wallet, WalletError};
+use tollgate_wallet::{CommandWatch, Wallet, WalletError};
 
 use crate::config::rate;
 use crate::host::address_of;
@@ -62,6 +62,7 @@ pub fn start(
         .flat_map(|invitation| &invitation.relays)
         .map(|hop| hop.contact.clone())
         .collect();
+    let commands = CommandWatch::new(&config.key);
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
     let stop = CancellationToken::new();
     let status = Status::default();
@@ -71,6 +72,7 @@ pub fn start(
         key,
         uplink,
         wallet,
+        commands,
         disclosed: Default::default(),
         pool,
         first_hops,

@@ -19,6 +19,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod commands;
 mod error;
 mod gift;
 mod inspect;
@@ -39,6 +40,7 @@ mod store;
 mod wallet;
 mod withdraw;
 
+pub use self::commands::CommandWatch;
 pub use self::error::WalletError;
 pub use self::gift::Gift;
 pub use self::invitation::{Introduction, Invitation, Link};

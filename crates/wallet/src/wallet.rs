@@ -337,9 +337,13 @@ impl Wallet {
 
     /// Says that a command may have just used the account. No balance is [known](Self::known_balance) until the
     /// account has been read again, which is done at once.
-    pub fn doubt_account(&self) {
+    pub(crate) fn doubt_account(&self) {
         self.core.state.lock().unread_payments += 1;
         self.core.wake_maintenance.notify_one();
+    }
+
+    pub(crate) fn latest_epoch(&self) -> Option<Epoch> {
+        self.core.uplink.latest().map(|checkpoint| checkpoint.epoch)
     }
 
     /// Tells the wallet of each total that a tunnel signs, and then tells `next`.

@@ -20,11 +20,11 @@ use tokio_util::sync::CancellationToken;
 use tollgate_client::{Client, Config};
 use tollgate_platform::files;
 use tollgate_runtime::net::TcpListener;
+use tollgate_wallet::CommandWatch;
 
 pub use self::state::Join;
 use self::state::Site;
 use self::visitor::Visitor;
-use crate::wallet::history;
 
 /// The server, until it is dropped.
 pub struct Server {
@@ -46,7 +46,7 @@ impl Server {
             owners_address: owners_listener.local_addr()?,
             key: page_key(config),
             wallet_key: config.key.clone(),
-            history_version: history::version(&config.key).into(),
+            commands: CommandWatch::new(&config.key),
             client: OnceLock::new(),
             joins: sender,
             invitation: Default::default(),
@@ -98,7 +98,11 @@ fn routes(site: &Arc<Site>) -> Router {
         None => actions::join_page(&visitor, "", None),
     };
     let heed_commands = async |State(site): State<Arc<Site>>, request: Request| {
-        site.heed_commands().await;
+        // These show no balance, so an outage must not hold them up.
+        let is_exempt = matches!(request.uri().path(), "/health" | "/proxy.pac");
+        if !is_exempt && let Some(client) = site.client.get() {
+            site.commands.heed(client.wallet()).await;
+        }
         request
     };
     Router::new()

@@ -3,19 +3,15 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
 use tollgate_client::Client;
 use tollgate_protocol::SecretKey;
-use tollgate_wallet::Invitation;
-
-use crate::wallet::history;
+use tollgate_wallet::{CommandWatch, Invitation};
 
 pub struct Site {
     /// The configured address, which programs and proxy settings use.
@@ -26,8 +22,8 @@ pub struct Site {
     pub key: String,
     /// The file of the wallet's key.
     pub wallet_key: PathBuf,
-    /// The version of its history that the wallet has been told of.
-    pub history_version: Mutex<u64>,
+    /// What commands do with that key.
+    pub commands: CommandWatch,
     /// Set once the client has started.
     pub client: OnceLock<Arc<Client>>,
     pub joins: mpsc::Sender<Join>,
@@ -48,24 +44,6 @@ pub struct Running(pub Arc<Client>);
 
 impl Site {
     pub const NOT_JOINED: &str = "no network yet: open the page and paste an invitation";
-
-    /// Keeps a balance from being shown that lacks what a command has paid, and waits a moment for the new one.
-    pub async fn heed_commands(&self) {
-        const TIMEOUT: Duration = Duration::from_secs(3);
-        let Some(wallet) = self.client.get().map(|client| client.wallet()) else { return };
-        {
-            let mut seen = self.history_version.lock();
-            let version = history::version(&self.wallet_key);
-            if std::mem::replace(&mut *seen, version) == version {
-                return;
-            }
-            wallet.doubt_account();
-        }
-        let deadline = Instant::now() + TIMEOUT;
-        while wallet.known_balance().is_none() && Instant::now() < deadline {
-            sleep(Duration::from_millis(20)).await;
-        }
-    }
 }
 
 impl FromRequestParts<Arc<Site>> for Running {

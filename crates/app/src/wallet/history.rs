@@ -2,17 +2,17 @@
 //! a line of JSON beside the key for each payment that was made here, and the wallet's channels.
 //!
 //! It is also the write-ahead log of [`Orders`](super::account_tx::Orders). A transaction has one line from before it
-//! is sent, and a later one, which replaces that, for how it ended.
+//! is sent, and a later one, which replaces that, for how it ended. [`CommandWatch`] reads `order` and `outcome` too.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::clock;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{AccountId, Amount, ByteCount, NetworkId, RelayId, Timestamp};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::Wallet;
+use tollgate_wallet::{CommandWatch, Wallet};
 
 use crate::output::Output;
 
@@ -96,7 +96,10 @@ pub fn record(key_file: &Path, network: NetworkId, event: Event) {
 /// Returns once the entry would survive a power cut.
 pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
     // The line break comes first, so that a line which a crash cut short spoils no other.
-    files::append(&file_of(key_file), format!("\n{}", serde_json::json!(entry)).as_bytes())
+    files::append(
+        &CommandWatch::file_of(key_file),
+        format!("\n{}", serde_json::json!(entry)).as_bytes(),
+    )
 }
 
 /// What this machine has done with the key in the last 24 hours.
@@ -172,7 +175,7 @@ impl Entry {
 
 /// The last line about each transaction on one network.
 pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
-    let path = file_of(key_file);
+    let path = CommandWatch::file_of(key_file);
     let bytes = match std::fs::read(&path).map_err(FileError::at(&path)) {
         Err(error) if error.is_missing() => Vec::new(),
         bytes => bytes?,
@@ -192,15 +195,6 @@ pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, Fi
     Ok(entries)
 }
 
-/// A number that changes whenever a command begins or ends a transaction.
-pub fn version(key_file: &Path) -> u64 {
-    std::fs::metadata(file_of(key_file)).map_or(0, |file| file.len())
-}
-
-fn file_of(key_file: &Path) -> PathBuf {
-    key_file.with_extension("history")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -213,7 +207,7 @@ mod tests {
         assert!(read(&key_file, network).unwrap().is_empty());
         let sent = || Event::Sent { amount: Amount(5), to: AccountId([7; 32]) };
         record(&key_file, network, sent());
-        files::append(&file_of(&key_file), b"\n{\"time_ms\":1,\"ev\xff").unwrap();
+        files::append(&CommandWatch::file_of(&key_file), b"\n{\"time_ms\":1,\"ev\xff").unwrap();
         record(&key_file, network, Event::Gave { amount: Amount(6) });
         let events: Vec<_> =
             read(&key_file, network).unwrap().into_iter().map(|entry| entry.event).collect();

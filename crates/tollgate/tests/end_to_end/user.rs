@@ -374,6 +374,57 @@ fn a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know() {
 }
 
 #[test]
+fn a_probers_page_does_not_show_credit_that_a_command_has_paid() {
+    let net = Devnet::start(&["--probers", "1", "--relays", "1"]);
+    let prober = &net.all("prober")[0];
+    let host = prober.api.strip_prefix("http://").unwrap();
+    let credit = || -> Option<u64> {
+        let mut stream = std::net::TcpStream::connect(host).ok()?;
+        write!(stream, "GET / HTTP/1.0\r\nHost: {host}\r\n\r\n").ok()?;
+        let page = std::io::read_to_string(stream).ok()?;
+        page.split_once(r#"data-name="credit" value=""#)?.1.split('"').next()?.parse().ok()
+    };
+    let payee = AccountId([7; 32]).to_bech32m();
+    for _ in 0..3 {
+        let before = wait("the prober's credit", credit);
+        let mut send = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        send.args(["wallet", "send", &payee, "2000GB"]).current_dir(prober.data.parent().unwrap());
+        let done = send.output().unwrap();
+        assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+        // Its stake and its channels move far less than this.
+        let after = wait("the prober's credit", credit);
+        assert!(after + 1000 * GB < before, "{before}, and then {after}");
+    }
+}
+
+#[test]
+fn a_running_client_does_not_show_credit_that_a_killed_command_pays_late() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let shown = || -> u64 {
+        let status = net.client().read("/v1/status");
+        status["balance"].as_object().unwrap().values().map(|part| part.as_u64().unwrap()).sum()
+    };
+    let key = net.client().data.with_file_name("wallet.key");
+    let twin = net.path("twin.key");
+    fs::copy(&key, &twin).unwrap();
+    let payee = AccountId([7; 32]).to_bech32m();
+    let pay = || wallet(&owner, &["send", &payee, "1GB", "--key", twin.to_str().unwrap()]);
+    for _ in 0..3 {
+        // The history gains a command's first line alone. A copy of the key then pays, which adds no other.
+        pay();
+        let lines = fs::read_to_string(twin.with_extension("history")).unwrap();
+        let pending = lines.lines().rfind(|line| line.contains("pending")).unwrap();
+        let history = File::options().create(true).append(true).open(key.with_extension("history"));
+        write!(history.unwrap(), "\n{pending}").unwrap();
+        let before = shown();
+        pay();
+        let after = shown();
+        assert!(before.abs_diff(after + GB) < COSTS, "{before}, and then {after}");
+    }
+}
+
+#[test]
 fn stake_is_bonded_and_set_to_return() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);
