@@ -172,8 +172,13 @@ impl Wallet {
     }
 
     /// The [channels](Self::channels) in a wallet's folder, even while that wallet is open elsewhere.
-    pub fn saved_channels(folder: &Path) -> Result<Vec<ChannelRecord>, WalletError> {
-        Ok(Store::read(folder)?.as_ref().map(channels_of).unwrap_or_default())
+    /// There are none if its record is for another network.
+    pub fn saved_channels(
+        folder: &Path,
+        network: &Network,
+    ) -> Result<Vec<ChannelRecord>, WalletError> {
+        let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
+        Ok(record.as_ref().map(channels_of).unwrap_or_default())
     }
 
     /// The relays at which a recovery has found channels that the record lacked. Each is told once.

@@ -124,7 +124,8 @@ pub fn show(
         entry.is_unreported = false;
         entry.is_named = false;
     }
-    for channel in data.map(Wallet::saved_channels).transpose()?.unwrap_or_default() {
+    let channels = data.map(|data| Wallet::saved_channels(data, uplink.network()));
+    for channel in channels.transpose()?.unwrap_or_default() {
         let time_ms = uplink.start_of(params.opening(channel.expires)).unwrap_or_default();
         let relay = channel.relay;
         let signed_bytes = channel.signed_bytes;
