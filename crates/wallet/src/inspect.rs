@@ -93,7 +93,8 @@ impl Inspection<'_> {
         let is_in_doubt = record.owner != owner
             || record.needs_checking()
             || is_running && record.incoming().next().is_some()
-            || Store::is_asked_to_restore(self.folder);
+            // The request is for the next start, and a wallet that is running never takes it up.
+            || !is_running && Store::is_asked_to_restore(self.folder);
         Ok((!is_in_doubt).then_some(record))
     }
 
