@@ -9,3 +9,4 @@
 - **Tests.** `a_send_that_is_repeated_after_other_commands_*`, `a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once`, `a_line_that_runs_after_it_was_named_as_unsent_*`, `a_line_that_was_named_as_sent_*` and `a_gift_that_a_killed_command_took_*`.
 - **Cost.** Within a day of an interrupted payment, the first equal one is taken for its repeat, and says so, even if a second was meant.
 - **Tries at breaking it.** The tester's cases, run again by its fixer.
+  A tester broke it with a list's refusal, which marked payments as reported that it had not named: [N109](bug-n109-refusal-that-leads-to-a-second-payment.md).

@@ -9,3 +9,4 @@
 - **Tests.** `a_line_that_was_paid_on_another_network_is_not_named_as_sent`.
 - **Cost.** The history's lines gain `network`. Older lines still count everywhere.
 - **Tries at breaking it.** The tester's case, run again by its fixer.
+  A tester found that the history still listed the other network's channels: [N113](bug-n113-another-networks-channels.md).

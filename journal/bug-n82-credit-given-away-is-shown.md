@@ -9,3 +9,4 @@
 - **Tests.** `a_running_client_does_not_show_credit_that_a_command_has_given_away`.
 - **Cost.** One `stat` for each request, and one reading for each payment. A client whose status is polled reads its account more often. A payment by another machine is still seen only at the next reading.
 - **Tries at breaking it.** Only the test, which is the tester's case.
+  A tester broke it with a payment that ran after its command was killed, and with a prober's page: [N112](bug-n112-pending-payment-shown-as-credit.md).
