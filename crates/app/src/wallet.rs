@@ -335,7 +335,7 @@ impl Owner {
         };
         let Some(balance) = retry("Checking the wallet's file", inspect).await?? else {
             bail!(
-                "the balance is not known yet, since this folder's data is a copy, or is behind the ledger; a client or prober \
+                "the balance is not known yet, since this folder's data may be behind the ledger; a client or prober \
                  that is running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
                  besides any notes and channels",
                 id.to_bech32m(),
