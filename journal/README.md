@@ -317,6 +317,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N107](bug-n107-unstaked-prober-and-pruned-epoch.md) | A prober that has left cannot disclose the probes of a pruned epoch | Fixed |
 | [N118](bug-n118-quota-on-one-validators-word.md) | One validator's denial of a row gives a relay a new quota | Fixed |
 | [N119](bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | **Open** |
+| [N109](bug-n109-refusal-that-leads-to-a-second-payment.md) | Following a list's refusal pays a line twice | Fixed |
+| [N111](bug-n111-copy-shows-live-notes.md) | `wallet balance` on a copy of a folder links the account to later channels | **Partly fixed** |
+| [N112](bug-n112-pending-payment-shown-as-credit.md) | A killed command's payment, or any in a prober's folder, is still shown as credit | Fixed |
+| [N113](bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
+| [N114](bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
 
 ## Old words
 
