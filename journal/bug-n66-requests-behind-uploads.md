@@ -8,4 +8,4 @@
 - **Fix.** A client keeps the same window on a leg through a first hop (`transport/src/upload_turns.rs`). Each waiting stream may send one frame whenever there is room. A relay acknowledges, after 0.3 s, bytes that no site takes.
 - **Tests.** `a_request_does_not_wait_behind_uploads_in_a_slow_first_hop` counts the bytes ahead of an answer.
 - **Cost.** A two-hop upload has a slow start of its own, also after each pause. While the window is full, a request waits for the next acknowledgement.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester found that 100 uploads made the wait longer than before ([N117](bug-n117-request-behind-many-uploads.md)).

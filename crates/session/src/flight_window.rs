@@ -81,11 +81,15 @@ impl FlightWindow {
         self.carried += bytes.0;
     }
 
+    /// How much may be on its way.
+    pub fn size(&self) -> ByteCount {
+        ByteCount(Self::LEAST + (Self::GAIN * self.recent) as u64)
+    }
+
     /// How much more payload may be sent now.
     pub fn room(&self) -> ByteCount {
-        let window = Self::LEAST + (Self::GAIN * self.recent) as u64;
         let on_its_way = self.flight.written - self.flight.acknowledged + self.carried;
-        let room = window.saturating_sub(on_its_way);
+        let room = self.size().0.saturating_sub(on_its_way);
         ByteCount(if room < Self::LEAST_ROOM { 0 } else { room })
     }
 }

@@ -28,8 +28,6 @@ pub struct Stream {
     receive: Receive,
     unread: Bytes,
     taken: u64,
-    /// The round of turns in which it began to wait.
-    waiting_since: Option<u64>,
     shut: bool,
 }
 
@@ -61,7 +59,6 @@ impl Tunnel {
             receive,
             unread: Bytes::new(),
             taken: 0,
-            waiting_since: None,
             shut: false,
         })
     }
@@ -140,10 +137,8 @@ impl AsyncWrite for Stream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         ready!(poll_drained(&mut self.send, cx)).map_err(|error| self.tunnel.explain(error))?;
-        let id = self.id();
-        let Self { tunnel, waiting_since, .. } = &mut *self;
-        ready!(tunnel.connection().legs.uploads().poll_turn(id, waiting_since, cx));
-        let mut size = bytes.len();
+        let turn = self.tunnel.connection().legs.uploads().poll_turn(self.id(), bytes.len(), cx);
+        let mut size = ready!(turn);
         // Counted first, or the relay's acknowledgement could overtake the count.
         self.tunnel.report(|session, now| {
             size = session.handle_write(ByteCount(size as u64), now).0 as usize;
@@ -169,6 +164,7 @@ impl AsyncWrite for Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
+        self.tunnel.connection().legs.uploads().forget(self.id());
         self.tunnel.report(|session, now| {
             let arrivals = &self.tunnel.connection().arrivals;
             if arrivals.lock().cancel(self.id(), self.taken, session.most_paid_when_cancelled()) {

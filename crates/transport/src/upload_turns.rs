@@ -1,7 +1,8 @@
 //! Keeps a client's uploads to a [`FlightWindow`] while its leg runs through a first hop.
 //!
 //! Whenever the window has room again, every stream that was waiting may send one frame. So a request
-//! is not left to compete with uploads for that room.
+//! is not left to compete with uploads for that room. Those frames share one window between them, so
+//! that many uploads make a round little longer than a few.
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
@@ -16,11 +17,16 @@ pub(crate) struct UploadTurns {
     /// The leg's number, and its window.
     window: Option<(u32, FlightWindow)>,
     waiting: BTreeMap<u32, Waker>,
-    /// How often the waiting streams have been let go.
-    round: u64,
+    /// The streams that have been let go, and how much each may send.
+    shares: BTreeMap<u32, usize>,
 }
 
 impl UploadTurns {
+    /// Framing adds about a tenth to it.
+    const LEAST_SHARE: usize = 512;
+    /// A write of up to this much, such as a TLS hello, is not spread over several rounds.
+    const LONGEST_REQUEST: usize = 2 << 10;
+
     pub fn handle_flight(&mut self, leg: u32, flight: Flight) {
         match &mut self.window {
             _ if !self.is_forwarded => self.window = None,
@@ -38,19 +44,22 @@ impl UploadTurns {
         self.begin_round();
     }
 
-    /// Waits until a stream may send a frame. The stream keeps the round in which it began to wait.
-    pub fn poll_turn(
-        &mut self,
-        stream: u32,
-        since: &mut Option<u64>,
-        cx: &Context<'_>,
-    ) -> Poll<()> {
-        if self.has_room() || *since.get_or_insert(self.round) < self.round {
-            *since = None;
-            return Poll::Ready(());
+    /// Waits until a stream may send a frame, and says how many of the offered bytes it may hold.
+    pub fn poll_turn(&mut self, stream: u32, offered: usize, cx: &Context<'_>) -> Poll<usize> {
+        match self.shares.remove(&stream) {
+            Some(share) if offered > Self::LONGEST_REQUEST => Poll::Ready(offered.min(share)),
+            None if !self.has_room() => {
+                self.waiting.insert(stream, cx.waker().clone());
+                Poll::Pending
+            }
+            _ => Poll::Ready(offered),
         }
-        self.waiting.insert(stream, cx.waker().clone());
-        Poll::Pending
+    }
+
+    /// The stream is gone.
+    pub fn forget(&mut self, stream: u32) {
+        self.waiting.remove(&stream);
+        self.shares.remove(&stream);
     }
 
     pub fn handle_sent(&mut self, bytes: ByteCount) {
@@ -64,7 +73,11 @@ impl UploadTurns {
     }
 
     fn begin_round(&mut self) {
-        self.round += 1;
-        std::mem::take(&mut self.waiting).into_values().for_each(Waker::wake);
+        let whole = self.window.as_ref().map_or(usize::MAX, |(_, window)| window.size().0 as usize);
+        let share = (whole / self.waiting.len().max(1)).max(Self::LEAST_SHARE);
+        for (stream, waker) in std::mem::take(&mut self.waiting) {
+            self.shares.insert(stream, share);
+            waker.wake();
+        }
     }
 }

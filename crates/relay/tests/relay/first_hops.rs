@@ -122,3 +122,23 @@ async fn a_request_does_not_wait_behind_uploads_in_a_slow_first_hop() {
     until("the uploads to begin", || (passed.load(Relaxed) > 70_000).then_some(())).await;
     assert_answered_soon(&world, &tunnel, &passed).await;
 }
+
+#[tokio::test]
+async fn a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
+    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut uploads = Vec::new();
+    for _ in 0..100 {
+        let upload = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
+        uploads.push((upload, site.accept().await.unwrap().0));
+    }
+    let before = passed.load(Relaxed);
+    for (mut upload, mut far) in uploads {
+        tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(7), &mut upload).await });
+        tokio::spawn(async move { tokio::io::copy(&mut far, &mut tokio::io::sink()).await });
+    }
+    until("the uploads to begin", || (passed.load(Relaxed) > before + 70_000).then_some(())).await;
+    assert_answered_soon(&world, &tunnel, &passed).await;
+}
