@@ -322,6 +322,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N112](bug-n112-pending-payment-shown-as-credit.md) | A killed command's payment, or any in a prober's folder, is still shown as credit | Fixed |
 | [N113](bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
 | [N114](bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
+| [N117](bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
+| [N120](bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Open** |
 
 ## Old words
 

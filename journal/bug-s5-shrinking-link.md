@@ -22,3 +22,4 @@
      Without its floor of 2 kB/s the cut pinned a kernel link's sockets at 1 kB/s: it carried 30% less, and 1 run of 6 stalled for 35 s. With it the outside check passed 4 runs of 4, with silences of at most 11 s.
      The simulated TCP counts bytes beyond a hole only once it is filled, unlike the program on Linux, so it overstates this cause. Correcting that alone left a stall of 31 s in `slowed-hop`, and it is unchanged.
   2. The smaller frames took a first hop's pay for 5 MB past 1% over the payload, in 4 runs of 8. Quanta now grow to 32 KiB as soon as a link with room takes them, and it is about 0.7%.
+  3. The check of the promises later stalled a one-hop user for 68 s on such a link with 15% loss, before any download was cancelled. That is [N120](bug-n120-crawling-exit.md).
