@@ -78,10 +78,16 @@ impl Pipes {
     ) {
         let target = Target::of(&request);
         let is_udp = matches!(target, Ok(Target::Datagrams { .. }));
+        let mut receive = request.into_body();
+        let mut queue = UploadQueue::default();
+        let reset = poll_fn(|cx| {
+            queue.fill(&mut receive, cx);
+            respond.poll_reset(cx)
+        });
         let dialled = tokio::select! {
             biased;
             dialled = self.dial(peer, target) => dialled,
-            _ = poll_fn(|cx| respond.poll_reset(cx)) => return peer.dials.lock().charge(1.0),
+            _ = reset => return peer.dials.lock().charge(1.0),
         };
         let (onward, permit) = match dialled {
             Ok(dialled) => dialled,
@@ -103,9 +109,9 @@ impl Pipes {
             permit: Some(permit),
             is_shutting_down: false,
             send,
-            receive: request.into_body(),
+            receive,
             upload: Bytes::new(),
-            queue: UploadQueue::default(),
+            queue,
             reading: true,
             writing: true,
             is_blocked: false,
