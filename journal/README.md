@@ -324,6 +324,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N114](bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
 | [N117](bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
 | [N120](bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Open** |
+| [N121](bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | **Partly fixed** |
+| [N122](bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
+| [N123](bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
+| [N124](bug-n124-unread-downloads-in-tiny-pieces.md) | Unread downloads in very small pieces end their whole session | **Open** |
+| [N125](bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | **Open** |
 
 ## Old words
 

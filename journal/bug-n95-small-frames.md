@@ -8,4 +8,4 @@
 - **Fix.** A relay's stream takes its frames from h2 at once, and joins the small ones. They still count against its window. h2 yields to the streams after each 24 KiB that it reads (`carry/small_frames.rs`).
 - **Tests.** `many_small_writes_wait_for_a_site_that_is_not_reading`, which is the first case.
 - **Cost.** A relay's task yields more often during a fast upload. That was not timed.
-- **Tries at breaking it.** None yet by another. By reading, frames still wait in h2 while their stream is being dialled, and on a network with a much lower `open_fee` h2 allows fewer.
+- **Tries at breaking it.** A tester broke it with single bytes during a slow dial ([N123](bug-n123-tiny-writes-during-a-dial.md)), and in unread downloads ([N124](bug-n124-unread-downloads-in-tiny-pieces.md)). By reading, on a network with a much lower `open_fee` h2 allows fewer.

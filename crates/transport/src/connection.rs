@@ -285,19 +285,23 @@ impl RelayConnection {
         let counter = arrivals.clone();
         let stream =
             InspectReader::new(stream, move |bytes: &[u8]| counter.lock().handle_bytes(bytes));
-        let (requests, connection) = h2::client::Builder::new()
+        let (requests, connection) = Self::http2().handshake(stream).await?;
+        // How the connection ended is told to each of its streams.
+        let task = tokio::spawn(async move { drop(connection.await) });
+        let task = AbortOnDropHandle::new(task).into();
+        Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, task })
+    }
+
+    fn http2() -> h2::client::Builder {
+        let mut builder = h2::client::Builder::new();
+        builder
             .initial_window_size(Self::STREAM_WINDOW)
             .initial_connection_window_size(Self::CONNECTION_WINDOW)
             .max_frame_size(wire::FRAME_BYTES)
             .max_send_buffer_size(Self::UNSENT_BYTES as usize)
             .max_header_list_size(16 << 10)
-            .enable_push(false)
-            .handshake(stream)
-            .await?;
-        // How the connection ended is told to each of its streams.
-        let task = tokio::spawn(async move { drop(connection.await) });
-        let task = AbortOnDropHandle::new(task).into();
-        Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, task })
+            .enable_push(false);
+        builder
     }
 
     async fn handshake<T: Transport>(
@@ -337,5 +341,34 @@ impl RelayConnection {
         let mut requests = self.requests.clone();
         poll_fn(|cx| requests.poll_ready(cx)).await?;
         Ok(requests.send_request(request, false)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // An open bug: journal/bug-n124-unread-downloads-in-tiny-pieces.md.
+    #[tokio::test]
+    #[should_panic(expected = "ENHANCE_YOUR_CALM")]
+    async fn an_unread_download_in_single_bytes_leaves_its_connection_open() {
+        let (near, far) = tokio::io::duplex(64 << 10);
+        tokio::spawn(async move {
+            let mut relay = h2::server::handshake(far).await.unwrap();
+            let (_request, mut respond) = relay.accept().await.unwrap().unwrap();
+            let mut download = respond.send_response(http::Response::new(()), false).unwrap();
+            for _ in 0..300_000 {
+                download.send_data(Bytes::from_static(b"x"), false).unwrap();
+            }
+            while relay.accept().await.is_some() {}
+        });
+        let (mut requests, connection) =
+            RelayConnection::http2().handshake::<_, Bytes>(near).await.unwrap();
+        let request = http::Request::get("https://relay.example/").body(()).unwrap();
+        let _unread = requests.send_request(request, true).unwrap();
+        // The clock moves only once every frame has been handled.
+        tokio::time::pause();
+        let ended = tokio::time::timeout(Duration::from_secs(1), connection).await;
+        assert!(ended.is_err(), "{ended:?}");
     }
 }

@@ -9,25 +9,53 @@ use std::task::Context;
 use std::time::Duration;
 
 use tokio::time::{Sleep, sleep};
+use tollgate_runtime::net::TcpStream;
 
-/// Runs while the application takes none of its download, and its upload is not taken either.
+/// Runs while nothing can be written to the application, and its upload is not taken either.
 #[derive(Default)]
-pub(super) struct DeadlockTimer(Option<Pin<Box<Sleep>>>);
+pub(super) struct DeadlockTimer(Option<Wait>);
+
+struct Wait {
+    next_look: Pin<Box<Sleep>>,
+    taken: Option<u64>,
+    /// How long `taken` has stayed the same.
+    still: Duration,
+}
 
 impl DeadlockTimer {
     /// An exit gives up on a site that has taken nothing for 75 s.
     const TIMEOUT: Duration = Duration::from_secs(80);
+    const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
     pub fn stop(&mut self) {
         self.0 = None;
     }
 
-    /// Starts the timer if need be, and fails once it has run out.
-    pub fn run(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
-        let timer = self.0.get_or_insert_with(|| Box::pin(sleep(Self::TIMEOUT)));
-        if timer.as_mut().poll(cx).is_ready() {
-            return Err(io::ErrorKind::TimedOut.into());
+    /// Starts the timer if need be, and fails once it has run out. It starts again if `taken` changes.
+    pub fn run(&mut self, cx: &mut Context<'_>, taken: impl Fn() -> Option<u64>) -> io::Result<()> {
+        let wait = self.0.get_or_insert_with(|| Wait {
+            next_look: Box::pin(sleep(Self::LOOK_INTERVAL)),
+            taken: None,
+            still: Duration::ZERO,
+        });
+        while wait.next_look.as_mut().poll(cx).is_ready() {
+            let before = std::mem::replace(&mut wait.taken, taken());
+            wait.still = if before == wait.taken {
+                wait.still + Self::LOOK_INTERVAL
+            } else {
+                Duration::ZERO
+            };
+            if wait.still >= Self::TIMEOUT {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            wait.next_look.set(sleep(Self::LOOK_INTERVAL));
         }
         Ok(())
     }
+}
+
+/// How much has reached the application's end of its socket, where the system tells. Writes would not
+/// show a slow reader: Linux allows the next only once a third of a 4 MB buffer is free.
+pub(super) fn taken_by(application: &TcpStream) -> Option<u64> {
+    application.info().map(|info| info.bytes_acked)
 }

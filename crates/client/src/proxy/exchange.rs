@@ -22,6 +22,9 @@ use tokio_util::sync::CancellationToken;
 use crate::connection::Connection;
 use crate::tasks::Tasks;
 
+/// What a site may send after its answer before it is reset. Nobody wants it, and it is paid for.
+const MOST_STRAY_BYTES: u64 = 1 << 20;
+
 /// Sends a request, and returns its answer as soon as the head of that has come. `ended` tells when the
 /// application has finished sending.
 pub(super) async fn exchange(
@@ -60,7 +63,8 @@ pub(super) async fn exchange(
         answer.as_mut().await;
         // Dropping an open stream resets it, and the exit would discard what the site has yet to read.
         if let Some(Ok(parts)) = MaybeDone::take_output(answer).filter(|_| has_content) {
-            parts.io.into_inner().read_u8().await.ok();
+            let mut rest = parts.io.into_inner().take(MOST_STRAY_BYTES);
+            tokio::io::copy(&mut rest, &mut tokio::io::sink()).await.ok();
         }
     });
     response.await

@@ -1,28 +1,33 @@
 //! An application's socket, watched while hyper is not reading it.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::sync::CancellationToken;
 use tollgate_runtime::net::TcpStream;
 
-use super::deadlock::DeadlockTimer;
+use super::deadlock::{DeadlockTimer, taken_by};
 
 /// hyper does not read between the end of a request and the end of its answer, but it writes or flushes
 /// whenever it is polled. So each of those reads ahead.
 pub(super) struct HttpSocket {
-    stream: BufReader<TcpStream>,
+    stream: TcpStream,
+    ahead: Vec<u8>,
     /// Cancelled once the application has finished sending.
     pub ended: CancellationToken,
     deadlock: DeadlockTimer,
 }
 
 impl HttpSocket {
+    const MOST_AHEAD: usize = 16 << 10;
+
     pub fn new(stream: TcpStream) -> Self {
         Self {
-            stream: BufReader::with_capacity(16 << 10, stream),
+            stream,
+            ahead: Vec::new(),
             ended: CancellationToken::new(),
             deadlock: DeadlockTimer::default(),
         }
@@ -30,19 +35,26 @@ impl HttpSocket {
 
     /// The socket, and what has been read ahead from it.
     pub fn into_parts(self) -> (TcpStream, Vec<u8>) {
-        let ahead = self.stream.buffer().to_vec();
-        (self.stream.into_inner(), ahead)
+        (self.stream, self.ahead)
     }
 
-    /// Whether the application has sent more than has been read.
+    /// Whether the application has sent so much more than has been read that its write may be blocked.
     fn look_ahead(&mut self, cx: &mut Context<'_>) -> io::Result<bool> {
-        let Poll::Ready(ahead) = Pin::new(&mut self.stream).poll_fill_buf(cx)? else {
-            return Ok(false);
-        };
-        if ahead.is_empty() {
-            self.ended.cancel();
+        while self.ahead.len() < Self::MOST_AHEAD {
+            let mut space = [MaybeUninit::uninit(); Self::MOST_AHEAD];
+            let mut more = ReadBuf::uninit(&mut space);
+            if Pin::new(&mut self.stream).poll_read(cx, &mut more)?.is_pending() {
+                return Ok(false);
+            }
+            if more.filled().is_empty() {
+                if self.ahead.is_empty() {
+                    self.ended.cancel();
+                }
+                return Ok(false);
+            }
+            self.ahead.extend_from_slice(more.filled());
         }
-        Ok(!ahead.is_empty())
+        Ok(true)
     }
 }
 
@@ -53,7 +65,12 @@ impl AsyncRead for HttpSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.deadlock.stop();
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        if self.ahead.is_empty() {
+            return Pin::new(&mut self.stream).poll_read(cx, buffer);
+        }
+        let size = self.ahead.len().min(buffer.remaining());
+        buffer.put_slice(self.ahead.drain(..size).as_slice());
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -67,7 +84,8 @@ impl AsyncWrite for HttpSocket {
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
         if written.is_pending() && self.look_ahead(cx)? {
-            self.deadlock.run(cx)?;
+            let Self { stream, deadlock, .. } = &mut *self;
+            deadlock.run(cx, || taken_by(stream))?;
         } else {
             self.deadlock.stop();
         }

@@ -94,6 +94,7 @@ impl Accepted {
         let (connection, replied) = tokio::join!(dialled, replied);
         let connection = replied.and(connection.map_err(io::Error::other))?;
         let (reader, already_sent) = early_data.into_parts();
-        pipe::carry(reader, writer, connection, &already_sent).await
+        let (unsent, _) = reader.into_inner();
+        pipe::carry(application, deadlock::taken_by, connection, &already_sent, unsent).await
     }
 }

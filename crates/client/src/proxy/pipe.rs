@@ -5,10 +5,10 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
 use tollgate_session::paths::Stall;
 
 use super::deadlock::DeadlockTimer;
@@ -22,19 +22,20 @@ impl Connection {
     ///
     /// The socket is shut down only at the end of a whole download. After an error, reset it.
     pub async fn carry(self, application: impl AsyncRead + AsyncWrite) -> io::Result<()> {
-        let (reader, writer) = tokio::io::split(application);
-        carry(reader, writer, self, &[]).await
+        carry(pin!(application), |_| None, self, &[], &[]).await
     }
 }
 
-/// Runs until both directions have ended, or either fails. `already_sent` has been sent already.
-pub(super) async fn carry(
-    reader: impl AsyncRead + Unpin,
-    mut writer: impl AsyncWrite + Unpin,
+/// Runs until both directions have ended, or either fails. Of what has been read from the application,
+/// `already_sent` has been sent, and `unsent` has not. `taken` tells how much has reached it.
+pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
+    application: A,
+    taken: impl Fn(&A) -> Option<u64>,
     mut connection: Connection,
     already_sent: &[u8],
+    unsent: &[u8],
 ) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, reader);
+    let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, unsent.chain(application));
     let mut upload = Direction::default();
     let mut download = Direction::default();
     let mut framing = Framing::default();
@@ -42,8 +43,9 @@ pub(super) async fn carry(
     let mut deadlock = DeadlockTimer::default();
     let carried = poll_fn(|cx| {
         let written = (upload.written, download.written);
+        let (_, writer) = reader.get_mut().get_mut();
         let received =
-            download.poll(cx, &mut connection, &mut writer, |bytes| framing.received(bytes))?;
+            download.poll(cx, &mut connection, writer, |bytes| framing.received(bytes))?;
         let sent = upload.poll(cx, &mut reader, &mut connection, |bytes| {
             framing.sent(bytes);
             true
@@ -52,7 +54,7 @@ pub(super) async fn carry(
             deadlock.stop();
         }
         if upload.is_held_up() && download.is_held_up() {
-            deadlock.run(cx)?;
+            deadlock.run(cx, || taken(reader.get_ref().get_ref().1))?;
         }
         match sent {
             // A destination that has stopped listening may have answered in full.

@@ -340,3 +340,98 @@ async fn many_small_writes_wait_for_a_site_that_is_not_reading() {
     assert_eq!(answer, [1]);
     until("all of it to be passed on", || signed(&client, None) == 96_001).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_small_writes_wait_for_a_site_that_is_being_dialled() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let mut bystander = client.connect("localhost", world.origin.port()).await.unwrap();
+    *world.relays[0].conduct.act.lock() = Act::Hesitate;
+    let (_, mut application) = socks(&client, 80, b"").await;
+    application.set_nodelay(true).unwrap();
+    for _ in 0..16_000 {
+        // On a busy machine the dial may time out first.
+        if application.write_u8(0).await.is_err() {
+            break;
+        }
+        // Each byte is to be a frame, and tokio's timer is too coarse.
+        std::thread::sleep(Duration::from_micros(150));
+    }
+    bystander.write_u64(1).await.unwrap();
+    bystander.read_u8().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stray_bytes_after_an_early_answer_do_not_cut_the_upload() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let upload = content(1_500_000);
+    let (mut application, mut site, _) = ask(&client, "POST", "Content-Length: 1500000\r\n").await;
+    site.write_all(OK).await.unwrap();
+    read_head(&mut application).await;
+    application.read_exact(&mut [0; 2]).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    site.write_all(b"\r\n").await.unwrap();
+    let mut arrived = Vec::new();
+    let (sent, read) = tokio::join!(application.write_all(&upload), async {
+        while (&mut site).take(16 << 10).read_buf(&mut arrived).await? > 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        std::io::Result::Ok(())
+    });
+    assert!(arrived == upload, "{} bytes, {read:?}", arrived.len());
+    sent.and(read).unwrap();
+}
+
+/// It takes 95 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_application_that_reads_slowly_is_not_taken_for_deadlocked() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let listener = listen().await;
+    let (_, tunnel) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
+    let (mut heard, mut echoed) = listener.accept().await.unwrap().0.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut heard, &mut echoed).await });
+    let (tunnel, mut upload) = tunnel.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut upload).await });
+
+    // A path of its own, which the echo does not fill.
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut plain, mut site, _) = ask(&client, "GET", "").await;
+    site.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000000000\r\n\r\n").await.unwrap();
+    read_head(&mut plain).await;
+    plain.write_all(b"\r\n").await.unwrap();
+    tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut site).await });
+
+    // A reset socket has no peer, though it may still have bytes to read.
+    let lasts = async |application: &TcpStream, bytes: usize| {
+        let reading = async {
+            while application.peer_addr().is_ok() {
+                application.try_read(&mut vec![0; bytes]).ok();
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+        };
+        timeout(Duration::from_secs(95), reading).await.is_err()
+    };
+    assert_eq!(tokio::join!(lasts(tunnel.as_ref(), 2000), lasts(&plain, 25)), (true, true));
+}
+
+/// Open: journal/bug-n121-slow-reader-taken-for-deadlocked.md. It takes 85 s.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it was reset while it was reading")]
+async fn an_application_that_reads_too_slowly_to_open_its_window_is_not_reset() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let listener = listen().await;
+    let (_, tunnel) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
+    let (mut heard, mut echoed) = listener.accept().await.unwrap().0.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut heard, &mut echoed).await });
+    let (tunnel, mut upload) = tunnel.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut upload).await });
+    for _ in 0..300 {
+        assert!(tunnel.peer_addr().is_ok(), "it was reset while it was reading");
+        tunnel.try_read(&mut [0]).ok();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -817,3 +817,19 @@ fn promise_5_without_the_ledger_any_prepaid_route_carries_within_seconds() {
         "{median:?} {slow:?} {slowest:?}"
     );
 }
+
+// An open bug: journal/bug-n125-full-paths-ask-for-no-other.md.
+#[test]
+#[should_panic(expected = "connections wait for one session's streams")]
+fn connections_beyond_the_streams_of_the_open_paths_get_another_path() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0); 8], 0);
+    world.run(20 * SECOND);
+    assert_eq!(world.good_paths(), 2);
+    (0..600).for_each(|_| world.download("crowded.example", 100 * MB));
+    world.run(5 * SECOND);
+    for relay in 0..8 {
+        let placed = world.routes.iter().filter(|route| route.1 == relay).count();
+        let streams = crate::wire::MAX_STREAMS as usize;
+        assert!(placed <= streams, "{placed} connections wait for one session's streams");
+    }
+}

@@ -1,0 +1,11 @@
+# N121: An application that reads slowly is reset as if it were deadlocked
+
+**Partly fixed.** An application whose upload is blocked for 80 s is still reset if it reads so slowly that its TCP window stays shut all that time (about 1 kB/s on Linux's loopback; other systems were not tried).
+
+- **Found by** a tester of the fix for [N88](bug-n88-blocked-writer.md), which caused it.
+- **How it showed.** An application read 0.5 to 8 kB/s while it uploaded to an echo site, or after it had pipelined a request or a stray CRLF. It was reset after 81 to 92 s, in 10 runs of 10.
+- **Cause.** Reading was judged by writes to its socket, and Linux allows the next only once a third of a 4 MB buffer is free. And any byte after a plain request counted as a blocked upload.
+- **Fix.** The timer starts again whenever the application's end has acknowledged more, which only Linux tells. After a plain request it runs only once 16 KiB wait (`proxy/deadlock.rs`, `proxy/http_socket.rs`).
+- **Tests.** `an_application_that_reads_slowly_is_not_taken_for_deadlocked`. For what is left, `an_application_that_reads_too_slowly_to_open_its_window_is_not_reset` is expected to fail: such a reader looks the same as the writer of N88, which has to be reset.
+- **Cost.** A real deadlock ends 2 s later.
+- **Tries at breaking it.** None yet by another.
