@@ -6,6 +6,6 @@
 - **How it showed.** A site took 3 s to accept, and the application wrote single bytes. After about 9,000 it was reset, and so was another connection on its path, in 4 runs of 4.
 - **Cause.** A stream began to take its frames from h2 only once the dial was over.
 - **Fix.** It takes them during the dial too (`carry/pipe.rs`). They still count against its window.
-- **Tests.** `many_small_writes_wait_for_a_site_that_is_being_dialled`.
+- **Tests.** `many_small_writes_wait_for_a_site_that_is_being_dialled`. The first case, run again, was whole 4 times of 4.
 - **Cost.** None known.
 - **Tries at breaking it.** None yet by another.
