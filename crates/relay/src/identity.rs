@@ -26,12 +26,13 @@ pub fn new_secret_generation() -> u32 {
 }
 
 /// The generation of the secret that a relay last announced, if any validator still has that descriptor.
+/// It fails unless a quorum answers, since one of them may have missed a rotation.
 pub async fn last_secret_generation(
     key: &SecretKey,
     uplink: &Uplink,
 ) -> Result<Option<u32>, CallError> {
     let locate = Locate { epoch: Epoch(0), relays: vec![key.id()] };
-    let found = uplink.locate(Signed::new(uplink.network().id(), key, locate)).await?;
+    let found = uplink.locate_by_quorum(Signed::new(uplink.network().id(), key, locate)).await?;
     let own = found.into_iter().map(|it| it.contact).find(|contact| contact.relay == key.id());
     Ok(own.and_then(|contact| {
         let ip_prefix = IpPrefix::of(contact.address.ip());

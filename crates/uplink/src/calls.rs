@@ -320,8 +320,20 @@ impl Uplink {
     /// The newest descriptors of the relays that a prober asks for, each checked. Every route is
     /// asked, since a relay that one validator hid would lose its score.
     pub async fn locate(&self, locate: Signed<Locate>) -> Result<Vec<Descriptor>, CallError> {
+        Ok(self.newest_descriptors(self.ask_all(&Request::Locate(locate)).await?))
+    }
+
+    /// The same, for when an old descriptor or none would do harm. It fails unless a quorum answers.
+    pub async fn locate_by_quorum(
+        &self,
+        locate: Signed<Locate>,
+    ) -> Result<Vec<Descriptor>, CallError> {
+        Ok(self.newest_descriptors(self.ask_quorum(&Request::Locate(locate)).await?))
+    }
+
+    fn newest_descriptors(&self, responses: Vec<Response>) -> Vec<Descriptor> {
         let mut offered = Vec::new();
-        for response in self.ask_all(&Request::Locate(locate)).await? {
+        for response in responses {
             if let Response::Listings(listings) = response {
                 offered.extend(listings.into_iter().map(|listing| listing.descriptor));
             }
@@ -336,7 +348,7 @@ impl Uplink {
                 found.extend(signed.verify_descriptor(self.network()).cloned());
             }
         }
-        Ok(found)
+        found
     }
 
     fn row<R: Row + Clone>(

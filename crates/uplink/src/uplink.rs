@@ -288,19 +288,34 @@ impl Uplink {
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
     /// Once one has responded, the others get twice the hedge delay.
     pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {
+        self.ask_all_for(1, request).await
+    }
+
+    /// The same, but it waits for all routes except as many as may lie, and fails with fewer.
+    pub(crate) async fn ask_quorum(&self, request: &Request) -> Result<Vec<Response>, CallError> {
+        let quorum = self.routes().len().saturating_sub(self.max_liars());
+        self.ask_all_for(quorum.max(1), request).await
+    }
+
+    async fn ask_all_for(
+        &self,
+        least: usize,
+        request: &Request,
+    ) -> Result<Vec<Response>, CallError> {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut asked: FuturesUnordered<_> =
             routes.iter().map(|route| exchange(&**route, request.clone())).collect();
         let mut failure = CallError::Unanswered(RpcError::Unreachable);
-        let mut responses = loop {
+        let mut responses = Vec::new();
+        while responses.len() < least {
             match asked.next().await {
-                Some(Ok(response)) => break vec![response],
+                Some(Ok(response)) => responses.push(response),
                 Some(Err(error)) if !error.is_unreachable() => failure = error,
                 Some(Err(_)) => {}
                 None => return Err(failure),
             }
-        };
+        }
         let deadline = Instant::now() + 2 * self.hedge_delay;
         while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, asked.next()).await {
             responses.extend(reply);

@@ -9,6 +9,7 @@ mod floods;
 mod offences;
 mod priority;
 mod punching;
+mod restoring;
 mod returning;
 mod settling;
 mod sharing;

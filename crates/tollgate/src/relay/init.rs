@@ -90,7 +90,9 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let mut lost_secret = "";
     if account.bonds.iter().any(|bond| bond.role == Role::Relay) {
         last_generation =
-            tollgate_relay::last_secret_generation(&key, &uplink).await.context(REMEDY)?;
+            tollgate_relay::last_secret_generation(&key, &uplink).await.with_context(|| {
+                format!("too few validators answered to tell this relay's last secret; {REMEDY}")
+            })?;
         if last_generation.is_none() {
             lost_secret = "No validator could tell its last secret, so it has a new one.\n";
         }
