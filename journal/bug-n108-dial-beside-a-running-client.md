@@ -8,4 +8,4 @@
 - **Fix.** With two hops, it reads both copies before it connects to a relay through a first hop. The plan that follows closes that session before it is paid or used.
 - **Tests.** `a_relay_that_a_command_dialled_beside_a_running_client_is_not_its_exit`, and the tester's case.
 - **Cost.** Two small files are read for each attempt at an exit.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester broke it with a command that was already running when the relay became her exit: [N126](bug-n126-running-command-dials-the-exit.md).

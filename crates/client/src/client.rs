@@ -22,7 +22,7 @@ use crate::dial::{Dialer, EarlyData};
 use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
 use crate::proxy;
-use crate::relays::access::{Access, introduce};
+use crate::relays::access::{Access, Caller, introduce};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
 use crate::status::Status;
@@ -106,8 +106,15 @@ impl Client {
         let account = key.as_ref().map(SecretKey::id);
         let dial_log = DialLog::load(&config.data, &config.key)?;
         dial_log.set_spares_exits(config.hops == Hops::Two);
-        let access =
-            Access::find_for(account, dial_log, &config, network, hooks.route.clone()).await?;
+        let access = Access::find_for(
+            Caller::Client,
+            account,
+            dial_log,
+            &config,
+            network,
+            hooks.route.clone(),
+        )
+        .await?;
         let access = Arc::new(access);
         let is_new = key.is_none();
         let key = key.unwrap_or_else(SecretKey::generate);
@@ -150,6 +157,9 @@ impl Client {
         }
         // Saved relays are the sign that it has joined, after which its page asks for no invitation.
         tasks.serve(access.clone().keep_saved(paths.clone()));
+        if config.hops == Hops::Two {
+            tasks.serve(access.clone().watch_dials(paths.clone()));
+        }
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());

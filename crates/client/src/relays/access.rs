@@ -51,6 +51,14 @@ pub struct Access {
     folder: PathBuf,
 }
 
+/// Who needs the way to the ledger.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Caller {
+    Client,
+    /// A client may be running beside it, and learning more.
+    Command,
+}
+
 impl Access {
     const FILE: &str = "relays";
     const FORMAT: u32 = 7;
@@ -69,11 +77,12 @@ impl Access {
         };
         let dial_log = DialLog::load(&config.data, &config.key)?;
         dial_log.set_spares_exits(dial_log.spares_exits() || config.hops == Hops::Two);
-        Self::find_for(account, dial_log, config, given, hook).await
+        Self::find_for(Caller::Command, account, dial_log, config, given, hook).await
     }
 
     /// `account` is that of a key which may already hold credit.
     pub(crate) async fn find_for(
+        caller: Caller,
         account: Option<AccountId>,
         dial_log: DialLog,
         config: &Config,
@@ -139,6 +148,7 @@ impl Access {
             roster: roster.clone(),
             links: links.clone(),
             spares_exits,
+            client_folder: (caller == Caller::Command).then(|| config.data.clone()),
             unanswered: Mutex::default(),
         };
         endpoints.shuffle(&mut tollgate_runtime::rng());
@@ -227,6 +237,18 @@ impl Access {
         }
     }
 
+    /// Has the client plan again whenever a command has dialled a new relay, which may be its exit.
+    pub(crate) async fn watch_dials(self: Arc<Self>, paths: Arc<Paths>) {
+        const EVERY: Duration = Duration::from_secs(1);
+        let dial_log = self.roster.lock().dial_log.clone();
+        loop {
+            tokio::time::sleep(EVERY).await;
+            if dial_log.glance() {
+                paths.wake();
+            }
+        }
+    }
+
     /// Saves the genesis and the relays, without which a user behind a firewall cannot come back.
     pub(crate) async fn save(&self) {
         let dial_log = self.roster.lock().dial_log.clone();
@@ -304,6 +326,8 @@ struct FallbackRoute {
     links: LinkCache,
     /// With two hops, a relay that may become the exit must not see the client's address.
     spares_exits: bool,
+    /// In a command, where the client saves what it has since learnt of exits.
+    client_folder: Option<PathBuf>,
     /// When each relay was last asked, unless it brought an answer. It may be cut off from the validators.
     unanswered: Mutex<BTreeMap<RelayId, Instant>>,
 }
@@ -313,13 +337,27 @@ impl FallbackRoute {
         self.unanswered.lock().get(&relay).copied()
     }
 
+    /// The client's table as it is now, if this is a command that must spare its exits.
+    async fn clients_table(&self) -> Option<RelayTable> {
+        let folder = self.client_folder.clone().filter(|_| self.spares_exits)?;
+        let saved = tollgate_runtime::spawn_blocking(move || Access::load(&folder)).await;
+        let (_, known) = saved.ok()?.ok()??;
+        Some(RelayTable { known, dial_log: self.roster.lock().dial_log.clone() })
+    }
+
     /// Some relays may be blocked, so others follow without waiting for a failure.
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
+        let newer = self.clients_table().await;
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         let spares_exits = self.spares_exits && relays.len() > 1;
         relays.retain(|relay| {
-            let may_be_exit = self.roster.lock().shows_address_to_an_exit(relay);
+            let may_be_exit = self.roster.lock().shows_address_to_an_exit(relay)
+                || newer.as_ref().is_some_and(|table| {
+                    let entry = table.known.relays.get(&relay.contact.relay);
+                    table.shows_address_to_an_exit(relay)
+                        || entry.is_some_and(|entry| table.shows_address_to_an_exit(entry))
+                });
             let is_banned =
                 relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
             !(relay.is_in_use || is_banned || spares_exits && may_be_exit)

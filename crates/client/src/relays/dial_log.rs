@@ -106,16 +106,16 @@ impl DialLog {
     pub async fn reread(&self) -> std::io::Result<()> {
         let copies = self.copies.clone().lock_owned().await;
         let current = self.current.clone();
-        let read = tollgate_runtime::spawn_blocking(move || {
-            for copy in [&copies.in_folder, &copies.beside_key] {
-                let found = LogFile::read(&copy.path)?.unwrap_or_default();
-                for relay in added(&copy.saved.dialled, &found.dialled) {
-                    push_new(&mut current.lock().dialled, relay, Self::MAX_DIALLED);
-                }
-            }
-            Ok::<_, FileError>(())
-        });
-        read.await?.map_err(std::io::Error::other)
+        let read = tollgate_runtime::spawn_blocking(move || copies.take_up_dials(&current));
+        read.await?.map(drop).map_err(std::io::Error::other)
+    }
+
+    /// The same, unless a write is under way, and says whether there was news. It is for a caller that
+    /// looks so often that the two small files stay cached, and that will try again.
+    pub fn glance(&self) -> bool {
+        self.copies
+            .try_lock()
+            .is_ok_and(|copies| copies.take_up_dials(&self.current).unwrap_or(false))
     }
 
     /// Writes this process's changes, if it has any, and with them takes up those of any other.
@@ -146,6 +146,19 @@ impl DialLog {
             Ok::<_, FileError>(())
         });
         write.await?.map_err(std::io::Error::other)
+    }
+}
+
+impl Copies {
+    fn take_up_dials(&self, current: &Mutex<Contents>) -> Result<bool, FileError> {
+        let mut is_news = false;
+        for copy in [&self.in_folder, &self.beside_key] {
+            let found = LogFile::read(&copy.path)?.unwrap_or_default();
+            for relay in added(&copy.saved.dialled, &found.dialled) {
+                is_news |= push_new(&mut current.lock().dialled, relay, DialLog::MAX_DIALLED);
+            }
+        }
+        Ok(is_news)
     }
 }
 

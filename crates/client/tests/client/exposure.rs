@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::{self, FolderLock};
@@ -179,4 +180,38 @@ async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_c
     world.add_wired(2, true).await;
     while world.fetch(&client, 1000).await.is_err() {}
     assert_eq!(world.exit_of(&client).id(), world.relays[2].id());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_command_does_not_dial_a_relay_that_has_since_become_the_exit() {
+    let world = World::new(&[false, true]).await;
+    let greeter = Access::find(&invited_to(&world, &[0], "other", Hops::Two), None, None).await;
+    let network = greeter.unwrap().uplink().network().clone();
+    let config = Config { hops: Hops::Two, ..world.config() };
+    let mut outdated = config.clone();
+    outdated.invite.as_mut().unwrap().relays.iter_mut().for_each(|relay| relay.exit = false);
+    let command = Access::find(&outdated, Some((network, Vec::new())), None).await.unwrap();
+
+    let client = world.client(config, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    client.stop().await.unwrap();
+    *world.relays[0].wire.barred.lock() = Some([127, 0, 0, 1].into());
+    assert!(command.uplink().tip().await.is_err(), "only the exit could have answered");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_leaves_an_exit_that_a_command_dials() {
+    let world = World::new(&[false, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    let client = world.client(invited_to(&world, &[0, 1], "data", Hops::Two), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+
+    Access::find(&invited_to(&world, &[1], "command", Hops::Two), None, None).await.unwrap();
+    let refused = async {
+        while !world.fetch(&client, 1000).await.is_err_and(|it| it.starts_with("no private exit")) {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let refused = tokio::time::timeout(Duration::from_secs(60), refused).await;
+    refused.expect("her exit has seen her address");
 }
