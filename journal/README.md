@@ -329,6 +329,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N123](bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
 | [N124](bug-n124-unread-downloads-in-tiny-pieces.md) | Unread downloads in very small pieces end their whole session | **Open** |
 | [N125](bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | **Open** |
+| [N126](bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
+| [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
+| [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | **Open** |
 
 ## Old words
 

@@ -8,4 +8,4 @@
 - **Fix.** It takes `f + 1` of them.
 - **Tests.** `one_validators_denial_of_a_row_gives_a_relay_no_new_quota`.
 - **Cost.** Each epoch in which the relay has no row costs one more request to every validator. Rows that all have pruned still go uncounted, which is part of N67.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester broke it with two validators that had pruned a row which the other two kept: [N128](bug-n128-quota-after-two-have-pruned.md).

@@ -399,6 +399,58 @@ async fn one_validators_denial_of_a_row_gives_a_relay_no_new_quota() {
     until("the month's count", || (relay.overview().month_bytes.0 >= before).then_some(())).await;
 }
 
+/// One of four validators. Two have pruned the old rows. The two that keep them are away until the flag is
+/// set, which happens at the latest when the recount has gone past the relay's rows.
+struct PrunedOrIsAway(Arc<Chain>, usize, Arc<AtomicBool>);
+
+#[async_trait]
+impl Route for PrunedOrIsAway {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if let Request::Payout(epoch, _) = rpc::decode_request(&request).unwrap() {
+            self.2.fetch_or(epoch == Epoch(4), Relaxed);
+            if epoch < Epoch(4) && self.1 < 2 {
+                return Err(RpcError::Pruned);
+            } else if epoch < Epoch(4) && !self.2.load(Relaxed) {
+                return Err(RpcError::Unreachable);
+            }
+        }
+        self.0.exchange(request).await
+    }
+}
+
+// An open bug: journal/bug-n128-quota-after-two-have-pruned.md.
+#[tokio::test]
+#[should_panic(expected = "waited a minute for the month's count")]
+async fn rows_that_only_some_validators_have_pruned_count_for_the_quota() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let config = || Config { monthly_quota_gb: Some(100_000), ..world.config(0) };
+    let relay = world.relay_with(0, |config| config.monthly_quota_gb = Some(100_000)).await;
+    let (tunnel, _) = world.user(&relay, 15 * MB).await;
+    let before = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    until("the receipts", || (relay.overview().statement.signed_bytes.0 == before).then_some(()))
+        .await;
+    relay.stop().await.unwrap();
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(5)));
+    for name in ["receipts", "channels", "accounts"] {
+        std::fs::remove_file(config().data.join(name)).unwrap();
+    }
+
+    let are_back = Arc::<AtomicBool>::default();
+    let start = || {
+        let validator = |place| {
+            Arc::new(PrunedOrIsAway(world.chain.clone(), place, are_back.clone())) as Arc<dyn Route>
+        };
+        let uplink = Uplink::new(world.network().clone(), (0..4).map(validator).collect());
+        tollgate_relay::start_with(config(), key(0), uplink, RelayHooks::default()).ok()
+    };
+    let relay = until("the relay to start", start).await;
+    let passed = until("the recount to go on", || are_back.load(Relaxed).then_some(()));
+    timeout(Duration::from_secs(45), passed).await.ok();
+    are_back.store(true, Relaxed);
+    until("the month's count", || (relay.overview().month_bytes.0 >= before).then_some(())).await;
+}
+
 #[tokio::test]
 async fn a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest() {
     let world = World::new().await;
