@@ -1,6 +1,6 @@
 # N81: A past committee that comes back with old or empty disks begins a second log
 
-**Partly fixed.** If a whole quorum of a past committee comes back with old copies of both its data and its list of validators, and no later member reaches it within 3 s, it goes on from that old state.
+**Partly fixed.** If a whole quorum of a past committee comes back with old or empty disks, at least one of them old, and with no newer list of validators, and no later member reaches it within 3 s, it goes on from that old state.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** The committee had grown to seven, and three of the four founders started again from their keys. After 4 s they ran a new log from the genesis, with valid certificates. A balance of 96 GB was given as 0, and 36 GB was "Sent" that the real ledger never saw.
@@ -13,6 +13,7 @@
 - **Cost.** After all validators restart at once, the log waits 3 s. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
+  A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays; that has no test.
 
 ## Why the rest cannot be closed
 

@@ -35,7 +35,7 @@ pub struct LocalNetwork {
     pub endpoints: Vec<Endpoint>,
     /// The epoch of the certified list that they came from, or zero if they are the file's own.
     pub epoch: Epoch,
-    /// That list's height, likewise.
+    /// The height of the newest list that was saved under this genesis, or zero.
     pub height: u64,
     /// The validators that the file itself names.
     pub original: Vec<Endpoint>,
@@ -51,6 +51,8 @@ struct Update {
     /// The network file's genesis and endpoints. An operator who edits them overrules this list.
     replaces: Digest,
     epoch: Epoch,
+    /// The genesis alone. No edit of the addresses overrules the height.
+    genesis: Option<Digest>,
     #[serde(default)]
     height: u64,
     endpoints: Vec<Endpoint>,
@@ -68,13 +70,16 @@ impl LocalNetwork {
         let update_path = path.with_extension("validators.toml");
         let fallback_path = fallback.map(|folder| folder.join("validators.toml"));
         let paths = fallback_path.iter().chain([&update_path]);
-        let newest = paths
-            .filter_map(|path| crate::load::<Update>(path).ok())
-            .find(|update| update.replaces == digest);
+        let updates = Vec::from_iter(paths.filter_map(|path| crate::load::<Update>(path).ok()));
+        let is_current = |update: &Update| update.replaces == digest;
+        let genesis = Some(Digest(network.genesis_hash().0));
+        let of_this_log =
+            updates.iter().filter(|update| update.genesis == genesis || is_current(update));
+        let height = of_this_log.map(|update| update.height).max().unwrap_or(0);
         let original = endpoints.clone();
-        let (epoch, height, endpoints) = newest.map_or((Epoch(0), 0, endpoints), |update| {
-            (update.epoch, update.height, update.endpoints)
-        });
+        let newest = updates.into_iter().find(is_current);
+        let (epoch, endpoints) =
+            newest.map_or((Epoch(0), endpoints), |update| (update.epoch, update.endpoints));
         Ok(Self {
             network,
             endpoints,
@@ -95,7 +100,9 @@ impl LocalNetwork {
         height: u64,
         endpoints: &[Endpoint],
     ) -> Result<(), FileError> {
-        let update = Update { replaces: self.digest, epoch, height, endpoints: endpoints.to_vec() };
+        let genesis = Some(Digest(self.network.genesis_hash().0));
+        let update =
+            Update { replaces: self.digest, epoch, genesis, height, endpoints: endpoints.to_vec() };
         let beside = crate::save_public(&self.update_path, &update);
         match (beside, &self.fallback_path) {
             (Err(_), Some(fallback)) => crate::save_public(fallback, &update),
@@ -136,5 +143,10 @@ mod tests {
         contents.endpoints = validator("edited:1");
         crate::save(&path, &contents).unwrap();
         assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "edited:1");
+        assert_eq!(LocalNetwork::load(&path, None).unwrap().height, 255);
+
+        contents.genesis.name.push('2');
+        crate::save(&path, &contents).unwrap();
+        assert_eq!(LocalNetwork::load(&path, None).unwrap().height, 0);
     }
 }

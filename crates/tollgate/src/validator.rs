@@ -156,7 +156,12 @@ async fn await_first_block(
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    if note.exists() { fs::remove_file(note).map_err(FileError::at(note)) } else { Ok(()) }
+    // One of another ceremony is for a restart that has yet to run.
+    if is_first_start && note.exists() {
+        fs::remove_file(note).map_err(FileError::at(note))
+    } else {
+        Ok(())
+    }
 }
 
 #[cfg(test)]

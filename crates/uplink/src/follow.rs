@@ -126,12 +126,14 @@ impl Follower {
     async fn update(&mut self, file: &LocalNetwork, source: Option<IpAddr>) -> bool {
         let before = self.endpoints();
         let had_list = self.epoch > Epoch(0);
+        let height = self.height;
         let seeds = ask_seeds(&file.seeds, source);
         self.poll(async { [file.original.clone(), seeds.await].concat() }).await;
         let after = self.endpoints();
         // The saved epoch keeps a restarted node from taking a list that is older than its file.
         let is_first_list = !had_list && self.epoch > Epoch(0);
-        if (after != before || is_first_list)
+        // The saved height keeps a validator whose data is rolled back from voting below it.
+        if (after != before || is_first_list || self.height > height)
             && let Err(error) = file.save_endpoints(self.epoch, self.height, &after)
         {
             tracing::warn!(%error, "the new validators' addresses were not saved");
@@ -165,7 +167,7 @@ impl Follower {
         let age = |list: &&ValidatorList| (list.epoch, list.height);
         let newest = lists.filter(|list| age(list) >= (self.epoch, self.height)).max_by_key(age);
         let Some(list) = newest.cloned() else { return };
-        self.height = list.height;
+        self.height = self.height.max(list.height);
         if list.epoch > self.epoch {
             // A liar may have kept many old lists, and give them out one by one.
             let newer = answers.iter().filter(|answer| answer.list.epoch > self.epoch).count();
