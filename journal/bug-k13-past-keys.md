@@ -7,7 +7,7 @@
 - **Fix.** None was built; the argument is below. Erasing shares is not enough, since the envelopes are public. It takes new keys with each committee, a chain of them that every reader follows, and notes that are reissued.
 - **Tests.** Expected to fail: `validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester checked the argument. It holds for a reader who has only the genesis. Rotation would still stop forged notes on the live ledger, and that is untried.
 
 ## What no fix can give
 

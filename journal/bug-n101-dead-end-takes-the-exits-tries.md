@@ -8,4 +8,4 @@
 - **Fix.** While no path works, a first hop that has answered does not wait for an exit whose last failure was a handshake through a first hop. Its own backoff paces it, until it has failed 3 times itself.
 - **Tests.** `with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_one_that_is_slow_to_answer`, and `behind_nat.sh`, which is unchanged and passed 12 times running.
 - **Cost.** While no path works, an exit that is down is tried 3 times in 2.5 s through each new first hop. So the fees that N73 records may be spent sooner.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's four newcomers behind refusing first hops were served in 1 to 18 s.

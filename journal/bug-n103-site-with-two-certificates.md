@@ -8,4 +8,4 @@
 - **Fix.** The plain handshake offers the disguise's schemes, in its order.
 - **Tests.** `a_site_with_two_certificates_is_no_impostor`, and the tester's case with nginx.
 - **Cost.** None. A site that signs only with a scheme that the browser lacks was no cover before either.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran nginx with six combinations of certificates and browser, and the sizes matched.

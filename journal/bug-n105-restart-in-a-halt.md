@@ -9,4 +9,4 @@
 - **What is left, and why.** Serving a pass takes the directory's secret and the gateway key. Both are signed by a quorum and held only in memory, and a validator that has not caught up cannot tell whether its ledger is old. Keeping them on disk was not tried.
 - **Tests.** `a_validator_that_restarts_in_a_halt_tells_a_relay_its_address`, and the tester's case with one restarted. Expected to fail: `a_validator_that_restarts_in_a_halt_serves_its_directory`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** With a restarted, wiped or returning validator in a halt, a tester's moved exit served in 7 to 11 s.

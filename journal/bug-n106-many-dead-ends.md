@@ -9,4 +9,4 @@
 - **What is left, and why.** A client cannot tell this from an exit that is down. Without that wait, an exit's restart would cost each of its users a fee at every first hop that she knows.
 - **Tests.** N101's. Expected to fail: `with_two_hops_many_first_hops_that_refuse_the_exit_are_soon_passed_over`.
 - **Cost.** N101's.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's four newcomers behind refusing first hops were served in 1 to 18 s.

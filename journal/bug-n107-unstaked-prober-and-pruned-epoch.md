@@ -8,4 +8,4 @@
 - **Fix.** One that has left discloses under the probe's own epoch, with no ticket.
 - **Tests.** `an_unstaked_prober_gets_back_the_probes_of_an_epoch_that_is_pruned`.
 - **Cost.** None. By reading, a routine pull of a pruned epoch still does not go back, for want of its ticket.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** In a tester's 5 runs all bytes came back, 3 of them with the prober also wiped and killed.

@@ -11,3 +11,4 @@
 - **Tests.** `one_refusal_names_the_lines_*`, `a_second_payment_that_was_killed_*`, `a_send_that_is_repeated_after_a_list_named_it_*` and `a_list_asks_about_a_doubtful_line_*`. Two older tests had `send` stand for a line under `--again`, and now run a list.
 - **Cost.** The history's lines gain `is_named`. After a refusal has named an interrupted payment, an equal `send` is refused once. `--again` still pays every line that is left in the file, including a doubtful one that was named.
 - **Tries at breaking it.** The tester's cases, run again by its fixer, who also removed the doubtful line that had been paid, as the refusal now says to.
+  A tester interrupted 37 random lists and ran them again as advised. Each paid exactly.

@@ -10,3 +10,4 @@
 - **Tests.** `a_command_on_a_copy_of_a_running_wallets_folder_shows_none_of_its_notes` and `a_killed_wallets_own_folder_gives_a_balance_*`. `a_command_counts_what_was_spent_on_an_old_files_channels` expected a balance from such a copy, and now keeps no notes. `a_command_on_a_copy_that_passes_for_the_original_*` is expected to fail.
 - **Cost.** A copy that has notes gives no balance until a client has run in it, or `wallet restore`. Nor does the original after a reboot. A clean stop leaves a client none.
 - **Tries at breaking it.** The tester's cases, run again by its fixer. What is left was found on reading. No disk image was tried, and nothing on Windows.
+  A tester's plain and hard-linked copies showed no notes. But the refusal advises `wallet restore`, which on the copy does show them.

@@ -9,3 +9,4 @@
 - **Tests.** `a_running_client_does_not_show_credit_that_a_killed_command_pays_late` and `a_probers_page_does_not_show_credit_that_a_command_has_paid`.
 - **Cost.** After a killed command, each request reads the account, for up to an hour or until another command settles it. If the ledger is out of reach then, requests wait 3 s and show no balance. `/health` and `/proxy.pac` do not wait.
 - **Tries at breaking it.** The tester's cases, run again by its fixer.
+  Twelve of a tester's sends, nine of them interrupted, showed no stale balance.

@@ -9,3 +9,4 @@
 - **Tests.** `a_folders_channels_are_not_listed_for_another_network`.
 - **Cost.** After a network's restart, channels are listed only once the client has run on it.
 - **Tries at breaking it.** The tester's cases, run again by its fixer.
+  A tester read it.

@@ -9,3 +9,4 @@
 - **Tests.** `a_running_wallets_balance_is_given_though_its_next_start_is_to_restore`.
 - **Cost.** None. The next start still restores, as was asked.
 - **Tries at breaking it.** The tester's cases, run again by its fixer.
+  A tester read it.

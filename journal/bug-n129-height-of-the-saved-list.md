@@ -6,6 +6,6 @@
 - **How it showed.** Three of four validators got old `data` back and kept their lists, while the fourth was paused. They forked, and a balance of 96 GB was given as 0. So did three of seven who had corrected their own addresses in the network file, with nobody paused.
 - **Cause.** The list was saved only when its addresses changed, so at height 952 it still said 0. And an edit of the network file threw its height away with its addresses.
 - **Fix.** It is saved whenever its height rises. It names its genesis, and the height holds under that genesis whatever the addresses are.
-- **Tests.** `the_saved_height_follows_the_log_though_the_members_stay_the_same`, and two more assertions in `a_newer_list_replaces_the_files_until_the_operator_edits_the_file`.
+- **Tests.** `the_saved_height_follows_the_log_though_the_members_stay_the_same`, and two more assertions in `a_newer_list_replaces_the_files_until_the_operator_edits_the_file`. The tester's first case now gives the right balance; the second was not run again.
 - **Cost.** Every node writes that small file up to twice an epoch. The height can be a term and an epoch behind the log, so a copy of `data` that is newer than that is not caught.
 - **Tries at breaking it.** None yet.

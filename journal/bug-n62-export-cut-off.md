@@ -10,3 +10,4 @@
 - **Cost.** A key whose export can never finish takes part in a restart only once its note is deleted by hand.
 - **Tries at breaking it.** A tester killed 40 exports at random moments. Each ended with the right file and note, after a second run where one was needed.
   A tester of disks found that a second export, when killed, left the first one's note in force. It no longer does: `a_second_export_that_is_cut_off_does_not_leave_the_first_in_force`.
+  Another found that a refused export replaces a good note too, so that the export must be run again.

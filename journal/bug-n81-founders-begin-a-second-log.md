@@ -14,6 +14,7 @@
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
   A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays; that has no test.
+  Two leads of that tester are untried. A validator that knows it needs a snapshot can still be cleared to vote on its old state, and a fork's list could put a height in honest members' files that the real log has not reached.
 
 ## Why the rest cannot be closed
 

@@ -9,3 +9,4 @@
 - **Tests.** `a_log_of_an_older_release_is_refused_and_left_as_it_is`, `a_certified_snapshot_that_does_not_decode_is_refused_and_not_taken_for_damaged`.
 - **Cost.** No node of an older build talks to this one, and no older network can be carried over.
 - **Tries at breaking it.** The tester's script, from 45186bb: all four validators refused, with their snapshots in place. Back on the old build, all 481 acknowledged transfers were there.
+  A tester ran an older build's folders. `run` and `export` refused them unchanged, and going back lost nothing.

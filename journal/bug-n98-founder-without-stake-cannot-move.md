@@ -9,3 +9,4 @@
 - **Tests.** `a_restarts_founder_needs_no_stake_to_give_its_address_unless_it_has_left`, and a last step in `two_survivors_of_four_restart_the_network_and_nobody_loses_anything`.
 - **Cost.** A rule of the ledger changed. The command reads the account first.
 - **Tries at breaking it.** A founder that has left, and a stranger, still need the whole stake.
+  A tester ran a restart in which a founder with no stake and a survivor each moved. Both were listed anew.

@@ -8,4 +8,4 @@
 - **Fix.** It is saved at a stop too, if the newcomer has got as far as having a key. After an error or a kill, or from the page, the link is still asked for again.
 - **Tests.** `a_newcomer_who_is_stopped_while_the_ledger_is_halted_keeps_the_invitation`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** In a tester's halt, SIGTERM and SIGINT kept the invitation. SIGHUP forgets it, as a kill does.
