@@ -9,3 +9,4 @@
 - **Tests.** `in_congestion_a_late_claim_counts_on_a_large_roster_too` is the old case, and now passes. New: `however_slow_the_log_a_tenth_of_the_relays_move_the_cutoff_by_5_s_at_most`.
 - **Cost.** A few late relays can add the log's latency to an epoch's payout wait. A lying validator that holds back one batch can make the log seem slow, so with them it can reach the 5 s that took a tenth of the roster before.
 - **Tries at breaking it.** Read only, by someone who did not write it. That found the cost above.
+  A tester read the change, and found no way past the 5 s bound. No lone late claim was staged on real nodes.

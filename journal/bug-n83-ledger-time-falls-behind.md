@@ -10,4 +10,4 @@
 - **Tests.** `the_clock_goes_back_to_a_ledger_that_did_not_count_a_halt`, `a_slow_ledger_does_not_turn_the_clock_back_and_is_seldom_read_for_its_time`, `a_relay_whose_clock_is_far_ahead_of_the_ledgers_claims_in_every_epoch`, `an_epochs_last_sweep_is_made_again_if_the_clock_that_brought_it_was_ahead`.
   The tester's case now passes: every byte was claimed and paid, and the relay was scored in each epoch after the one that the halt fell in.
 - **Cost.** While checkpoints come over 3 s late, each relay and prober sends one more read a minute, or an epoch if that is shorter. An estimate may still be 3 s ahead, and up to 9 s while the log runs at 9/10.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran uncounted halts of 1 to 70 s, one to four clocks in 1970, and a log at 9/10 pace. Every audited run saved every signed byte. A descriptor's serial can stay ahead: [N119](bug-n119-serial-ahead-of-the-ledger.md).

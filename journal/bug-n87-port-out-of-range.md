@@ -8,4 +8,4 @@
 - **Fix.** Such a request is answered with 400.
 - **Tests.** `a_port_out_of_range_is_not_taken_for_port_80`. The first case, run again, gets 400.
 - **Cost.** None.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester tried 19 forms of authority, plain and with `CONNECT`. No bad port reached port 80.

@@ -35,3 +35,4 @@
 - **Cost.** After `Busy` a batch can wait up to 6 s for that validator, and so miss a grace. While a batch is slow, newer receipts stay on the relay's disk alone, at most until the epoch's end. A sender that hangs up at once can no longer count on its transaction being logged.
   A turn in a queue is fair only to within 2 times. In overload a liar's batch can hold a transaction, once, for twice the log's latency.
 - **Tries at breaking it.** Read only. A dropped transaction leaves the grace's backlog, and a repeated one gets the first answer. One reader found that a liar's `Busy` could bring on the 6 s pause, which is mended. Another found cause 3.
+  A tester ran both overload cases, which passed, and real nodes through stalls of 7 to 30 s, a relay's restart in a stall, and three validators killed. Every signed byte was saved. A liar's `Busy` was only read. That tester found the changed test of claims as strict.

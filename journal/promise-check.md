@@ -262,3 +262,23 @@ Two passes show less than they seem to:
 - The check skips a status that answers 503, as a client's now does until its wallet has caught up. So its rules for stalls do not see a client that starts during an outage.
 
 Code has changed since 9db95d9, and these runs say nothing of that.
+
+## Testers, and more seeds
+
+Three testers who wrote none of the code took the core, the clients and the operator's tools at 97a4abd. Others then took each batch of fixes. All ran the real programs as separate processes, with a control for each find.
+**They found about 60 bugs that no seed had shown,** among them a fork ([N81](bug-n81-founders-begin-a-second-log.md)) and three ways to lose confirmed transfers ([N77](bug-n77-blocks-after-a-bad-one.md), [N80](bug-n80-snapshots-deleted.md), [N96](bug-n96-batches-after-a-bad-length.md)).
+The last of them were still finding more. Each entry says who found it.
+
+The outside check ran unchanged, once for each seed, on four cores of a machine whose load was 50 to 280.
+
+| Seed | Commit | Bugs | False alarms |
+| --- | --- | --- | --- |
+| 29101 | 97a4abd | None but [N27](bug-n27-last-exit-saw-the-address.md), which it excuses | None |
+| 29102 | 97a4abd | The same | `DIED` |
+| 29201 | daebf79 | `STALL`: 68 s behind an exit at 300 kbps ([N120](bug-n120-crawling-exit.md)) | None |
+| 29202 | 9f403a1 | None | `DIED`, `MONEY` |
+
+`DIED` and `MONEY` are the alarms of the section above. A judge that excuses one exit within 7.5 s of a full disk, and nothing else, clears both `DIED`s; a second reader checked it. The 119,880 units of `MONEY` are again the two-hop wallets' change, 59,887 and 59,993.
+In 29202 the judge missed one of its 37 planted faults, a funded user cut off, so that run says less about promise 5.
+
+The short check of one download while three first hops die now fails, and the check is wrong. Its user dials the only exit before she chooses two hops, so it needs N27. With two hops from her first start it passes.
