@@ -1,6 +1,6 @@
 # N67: An old or empty data folder gives a relay a new monthly quota
 
-**Partly fixed.** A relay that comes back with an old or empty data folder can pass its monthly quota by what it carries until it has read its count back from the ledger, and by the bytes of that month that nobody signed for or whose rows over a third of the validators have pruned, if the rest cannot be reached just then.
+**Partly fixed.** A relay that comes back with an old or empty data folder can pass its monthly quota by what it carries until it has read its count back from the ledger, and by the bytes of that month that nobody signed for or whose rows all validators have pruned.
 
 - **Found by.** A tester of the operator's tools.
 - **How it showed.** With `monthly_quota_gb = 1`, a user got 2.0 GB in one month, and the relay's status said 1.0.

@@ -266,7 +266,7 @@ Code has changed since 9db95d9, and these runs say nothing of that.
 ## Testers, and more seeds
 
 Three testers who wrote none of the code took the core, the clients and the operator's tools at 97a4abd. Others then took each batch of fixes. All ran the real programs as separate processes, with a control for each find.
-**They found about 60 bugs that no seed had shown,** among them a fork ([N81](bug-n81-founders-begin-a-second-log.md)) and three ways to lose confirmed transfers ([N77](bug-n77-blocks-after-a-bad-one.md), [N80](bug-n80-snapshots-deleted.md), [N96](bug-n96-batches-after-a-bad-length.md)).
+**They found over 50 bugs that no seed had shown,** among them a fork ([N81](bug-n81-founders-begin-a-second-log.md)) and three ways to lose confirmed transfers ([N77](bug-n77-blocks-after-a-bad-one.md), [N80](bug-n80-snapshots-deleted.md), [N96](bug-n96-batches-after-a-bad-length.md)).
 The last of them were still finding more. Each entry says who found it.
 
 The outside check ran unchanged, once for each seed, on four cores of a machine whose load was 50 to 280.
