@@ -11,3 +11,4 @@
 - **Cost.** A copy that has notes gives no balance until a client has run in it, or `wallet restore`. Nor does the original after a reboot. A clean stop leaves a client none.
 - **Tries at breaking it.** The tester's cases, run again by its fixer. What is left was found on reading. No disk image was tried, and nothing on Windows.
   A tester's plain and hard-linked copies showed no notes. But the refusal advises `wallet restore`, which on the copy does show them.
+- **Tries at breaking it.** The tester's cases, run again by its fixer. What is left was found on reading. No disk image was tried, and nothing on Windows. A tester found that the restore which the refusal advises shows the same notes: [N130](bug-n130-restore-shows-live-notes.md).

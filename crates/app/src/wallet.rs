@@ -337,7 +337,8 @@ impl Owner {
             bail!(
                 "the balance is not known yet, since this folder's data may be behind the ledger; a client or prober \
                  that is running catches up by itself, and so does `tollgate wallet restore`. Account {} has {}, \
-                 besides any notes and channels",
+                 besides any notes and channels. Before a restore, stop every other client of this key, or \
+                 validators can link the account to its next channels",
                 id.to_bech32m(),
                 account.balance
             );
