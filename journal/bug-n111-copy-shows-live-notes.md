@@ -9,6 +9,4 @@
   To refuse every file that has notes would close the rest, and leave no balance for any killed client or stopped prober. To ask about none brings back P11's wrong balance.
 - **Tests.** `a_command_on_a_copy_of_a_running_wallets_folder_shows_none_of_its_notes` and `a_killed_wallets_own_folder_gives_a_balance_*`. `a_command_counts_what_was_spent_on_an_old_files_channels` expected a balance from such a copy, and now keeps no notes. `a_command_on_a_copy_that_passes_for_the_original_*` is expected to fail.
 - **Cost.** A copy that has notes gives no balance until a client has run in it, or `wallet restore`. Nor does the original after a reboot. A clean stop leaves a client none.
-- **Tries at breaking it.** The tester's cases, run again by its fixer. What is left was found on reading. No disk image was tried, and nothing on Windows.
-  A tester's plain and hard-linked copies showed no notes. But the refusal advises `wallet restore`, which on the copy does show them.
-- **Tries at breaking it.** The tester's cases, run again by its fixer. What is left was found on reading. No disk image was tried, and nothing on Windows. A tester found that the restore which the refusal advises shows the same notes: [N130](bug-n130-restore-shows-live-notes.md).
+- **Tries at breaking it.** The tester's cases, run again by its fixer. What is left was found on reading. No disk image was tried, and nothing on Windows. A tester's plain and hard-linked copies showed no notes. That tester found that the restore which the refusal advises shows the same notes: [N130](bug-n130-restore-shows-live-notes.md).

@@ -7,7 +7,5 @@
 - **Cause.** The recount took the first "pruned" or "not found" for good.
 - **Fix.** It takes `f + 1` of them.
 - **Tests.** `one_validators_denial_of_a_row_gives_a_relay_no_new_quota`.
-- **Cost.** Each epoch in which the relay has no row costs one more request to every validator. Rows that all have pruned still go uncounted, which is N128.
-- **Tries at breaking it.** A tester broke it with two validators that had pruned a row which the other two kept: [N128](bug-n128-quota-after-two-have-pruned.md).
 - **Cost.** Each epoch in which the relay has no row costs one more request to every validator. Rows that `f + 1` have pruned can still go uncounted, which is N128.
-- **Tries at breaking it.** A tester ran its case, and the count came back. With two validators that had pruned, and the other two cut off for 15 s, it did not. That is N128.
+- **Tries at breaking it.** A tester ran its case, and the count came back. With two validators that had pruned, and the other two cut off for 15 s, it did not: [N128](bug-n128-quota-after-two-have-pruned.md).
