@@ -334,6 +334,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | **Open** |
 | [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
 | [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Open** |
+| [N131](bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
 
 ## Old words
 

@@ -30,6 +30,11 @@ impl Pacing {
         Self { first, routes: Mutex::default() }
     }
 
+    /// Whether a route's last word was that it is behind.
+    pub fn is_behind(&self, route: usize) -> bool {
+        self.routes.lock().get(&route).is_some_and(|pace| pace.behind_until.is_some())
+    }
+
     /// Waits until a route may be asked.
     pub async fn ready(&self, route: usize) {
         let until = self.routes.lock().get(&route).and_then(|pace| pace.behind_until);

@@ -192,7 +192,13 @@ impl Uplink {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let first = self.inner.preferred.load(Relaxed) + skip;
-        let mut untried = (first..first + routes.len()).map(|index| index % routes.len());
+        let mut order =
+            Vec::from_iter((first..first + routes.len()).map(|index| index % routes.len()));
+        if let Some(pacing) = &self.pacing {
+            // A route that is waiting out its own pause must not hold up the rest for the hedge delay.
+            order.sort_by_key(|&index| pacing.is_behind(index));
+        }
+        let mut untried = order.into_iter();
         let ask = |index: usize| {
             let route = &*routes[index];
             let request = request.clone();
