@@ -119,6 +119,12 @@ impl World {
         std::fs::copy(self.folder.path().join("wallet"), copy.path().join("wallet")).unwrap();
         copy
     }
+
+    /// Puts an old file back where it came from, once a wallet that was dropped has let go of the folder.
+    pub async fn put_back(&self, copy: &TempDir) {
+        sleep(Duration::from_millis(1)).await;
+        std::fs::copy(copy.path().join("wallet"), self.folder.path().join("wallet")).unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

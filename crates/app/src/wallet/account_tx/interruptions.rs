@@ -193,15 +193,21 @@ async fn a_line_that_was_paid_on_another_network_is_not_named_as_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_line_that_runs_after_it_was_named_as_unsent_is_not_paid_again() {
-    let world = World::new();
-    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
-    world.kill_a_send(Fate::RequestLost).await;
-    let told = world.check_equal_lines(2).await.unwrap_err().to_string();
-    assert!(told.ends_with("so keep them: 2"), "{told}");
-    world.replay();
-    world.look_at_history().await;
-    world.send_list(&[FRIEND], true).await.unwrap();
-    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+    for is_list in [true, false] {
+        let world = World::new();
+        world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+        world.kill_a_send(Fate::RequestLost).await;
+        let told = world.check_equal_lines(2).await.unwrap_err().to_string();
+        assert!(told.ends_with("so keep them: 2"), "{told}");
+        world.replay();
+        world.look_at_history().await;
+        if is_list {
+            world.send_list(&[FRIEND], true).await.unwrap();
+        } else {
+            world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+        }
+        assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -304,14 +310,31 @@ async fn a_send_that_is_repeated_after_other_commands_pays_once_and_the_next_pay
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_send_that_is_repeated_after_a_lists_refusal_and_another_payment_is_not_paid_unasked() {
+    let world = World::new();
+    world.kill_a_send(Fate::AnswerLost).await;
+    world.check_list().await.unwrap_err();
+    world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+    let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
+    assert!(told.contains("run this again"), "{told}");
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
-    for is_forgotten in [true, false] {
+    for (is_forgotten, is_listed) in [(true, false), (false, false), (true, true), (false, true)] {
         let world = World::new();
         world.kill_a_send(Fate::AnswerLost).await;
         if is_forgotten {
             world.outlive_transactions();
         }
-        world.look_at_history().await;
+        if is_listed {
+            world.check_list().await.unwrap_err();
+        } else {
+            world.look_at_history().await;
+        }
         if !is_forgotten {
             let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
             let time_ms = Timestamp(entry.time_ms.0 - 2 * history::DAY_MS);
