@@ -237,23 +237,15 @@ impl Flag {
             let file = File::options().write(true).create(true).truncate(false).open(path)?;
             os::inherit_owner(&file, path, parent(path))?;
             file.lock()?;
-            // If the disk is full, the file only passes for a copy.
-            if let Ok(identity) = os::identity(&file) {
-                writeln!(&file, "{identity}").ok();
-            }
             io::Result::Ok(Self { _file: file })
         };
         raise().map_err(FileError::at(path))
     }
 
-    /// Whether a flag that is down was last raised in this very file. A copy's original may still be raised.
-    pub fn was_raised_here(path: &Path) -> bool {
-        let compare = || {
-            let file = File::open(path)?;
-            let written = io::read_to_string(&file)?;
-            io::Result::Ok(written.lines().next() == Some(&os::identity(&file)?))
-        };
-        compare().unwrap_or(false)
+    /// What tells a flag's file from any copy of it, even in an image of the disk. It changes at each boot,
+    /// and only Linux can say.
+    pub fn identity(path: &Path) -> Option<String> {
+        os::identity(path)
     }
 
     /// Whether some process has it raised.

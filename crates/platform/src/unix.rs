@@ -42,17 +42,11 @@ pub fn make_public(file: &File) -> io::Result<()> {
     file.set_permissions(Permissions::from_mode(0o644))
 }
 
-/// What tells a file from a copy of it. An image of the disk differs only in its device or, on Linux, its boot.
-pub fn identity(file: &File) -> io::Result<String> {
-    let metadata = file.metadata()?;
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    Ok(format!(
-        "{} {} {} {:?}",
-        boot.trim(),
-        metadata.dev(),
-        metadata.ino(),
-        metadata.created().ok()
-    ))
+/// What tells a file from a copy of it. An image of the disk differs only in its device or its boot.
+pub fn identity(path: &Path) -> Option<String> {
+    let file = fs::metadata(path).ok()?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{} {} {} {:?}", boot.trim(), file.dev(), file.ino(), file.created().ok()))
 }
 
 pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {

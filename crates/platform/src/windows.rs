@@ -81,9 +81,9 @@ pub fn make_public(_: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// What tells a file from a copy of it.
-pub fn identity(file: &File) -> io::Result<String> {
-    Ok(format!("{:?}", file.metadata()?.created()?))
+/// Nothing that can be read here tells a file from its copy in an image of the disk.
+pub fn identity(_: &Path) -> Option<String> {
+    None
 }
 
 pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {

@@ -5,7 +5,7 @@
 //!
 //! Any other file may be an old copy. So the ledger is asked what the next start would ask it: about each channel
 //! and one-time account alone, and about the notes, which that start exchanges and buys nothing with.
-//! The notes in a copy of a folder are never asked about. Their wallet may be running, and buy channels with them.
+//! The notes in a file from another folder are never asked about. Their wallet may be running, and buy channels with them.
 
 use std::path::Path;
 use std::time::Duration;
@@ -106,7 +106,9 @@ impl Inspection<'_> {
             return Ok(false);
         }
         let has_notes = !record.notes.is_empty() || !record.intents.is_empty();
-        if has_notes && !Store::is_original(self.folder) || self.has_spent_notes(record).await? {
+        let is_original =
+            record.checked_in.is_some() && record.checked_in == Store::place(self.folder);
+        if has_notes && !is_original || self.has_spent_notes(record).await? {
             return Ok(false);
         }
         self.read_channels(record).await?;

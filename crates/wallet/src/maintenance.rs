@@ -103,6 +103,9 @@ impl Maintenance<'_> {
         let before = balance();
         let outcome = self.run_jobs().await;
         let is_checked = core.state.lock().is_checked;
+        if is_checked && !core.store.is_vouched_for() {
+            core.state.lock().record.checked_in = core.store.own_place();
+        }
         if balance() != before || is_checked != core.store.is_vouched_for() {
             core.save().await?;
             core.store.vouch(is_checked);

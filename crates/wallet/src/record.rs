@@ -187,6 +187,9 @@ pub(crate) struct WalletRecord {
     pub synced: Generation,
     /// Whether the record has to be recovered, from `synced` on.
     pub behind: bool,
+    /// The [place](crate::store::Store::place) of the wallet that bought these notes, once it has exchanged all
+    /// that it started with. No wallet elsewhere will offer them for a channel.
+    pub checked_in: Option<String>,
     pub spending: BTreeMap<Epoch, ByteCount>,
 }
 
@@ -258,6 +261,7 @@ impl WalletRecord {
             gifts: Vec::new(),
             synced: Generation(0),
             behind: false,
+            checked_in: None,
             spending: BTreeMap::new(),
         }
     }

@@ -31,7 +31,7 @@ impl Store {
     const NAME: &str = "wallet";
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     /// Flags that tell a command whether a wallet is open, and whether the ledger has borne its record out.
     /// To test the folder's own lock could make a start fail.
     const RUNNING: &str = "wallet.running";
@@ -78,6 +78,7 @@ impl Store {
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }
         let running = Flag::raise(&folder.join(Self::RUNNING)).map_err(Arc::new)?;
+        record.checked_in.take_if(|place| Some(&*place) != Self::place(folder).as_ref());
         let file =
             File { path: folder.join(Self::NAME), covered: 0, _running: running, _lock: lock };
         Ok((
@@ -111,9 +112,13 @@ impl Store {
         Ok(if is_raised(Self::RUNNING)? { Some(is_raised(Self::VOUCHED)?) } else { None })
     }
 
-    /// Whether the wallet that last saved in this folder ran here, and not in a folder that this is a copy of.
-    pub fn is_original(folder: &Path) -> bool {
-        Flag::was_raised_here(&folder.join(Self::RUNNING))
+    /// What tells a folder from a copy of it, if anything does.
+    pub fn place(folder: &Path) -> Option<String> {
+        Flag::identity(&folder.join(Self::RUNNING))
+    }
+
+    pub fn own_place(&self) -> Option<String> {
+        Self::place(&self.folder)
     }
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
