@@ -78,8 +78,12 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (folder, mut kept) = home.read()?;
     let is_attended = !no_browser && !output.json && home.config.is_none();
     let invite = invite.or(link.filter(|word| word != "run"));
+    let mut invite = invite.map(|link| link.parse()).transpose()?;
+    if invite.is_none() && home.config.is_none() {
+        invite = Access::unfinished_join(&kept.clone().within(&folder).data);
+    }
     let mut is_new = invite.is_some() || home.network.is_some();
-    kept.invite = invite.map(|link| link.parse()).transpose()?.or(kept.invite);
+    kept.invite = invite.or(kept.invite);
     let mut config = kept.clone().within(&folder);
     config.socks = socks.or(config.socks);
     config.http = http.or(config.http);

@@ -124,6 +124,9 @@ impl Client {
             access.uplink().clone(),
             access.bank().clone(),
         )?;
+        if let Some(invitation) = &config.invite {
+            access.begin_join(invitation)?;
+        }
         if is_new {
             wallet.assume_new_key();
             save_new_key(&config, &key)?;
@@ -146,7 +149,7 @@ impl Client {
         tasks.serve(Arc::new(supervisor).run());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
-            let taken = treasury.take_gift(gift).await;
+            let taken = treasury.take_gift(gift).await.inspect_err(|_| access.end_join());
             if is_new
                 && matches!(taken, Err(WalletError::SpentGift | WalletError::SmallGift { .. }))
             {

@@ -35,8 +35,8 @@ pub fn halt(reason: impl Display) -> ! {
     std::process::exit(1)
 }
 
-/// Starts catching SIGINT and SIGTERM (on Windows, Ctrl-C and a closing console) at once, and
-/// resolves when one comes.
+/// Starts catching SIGINT, SIGTERM and, except under `nohup`, SIGHUP (on Windows, Ctrl-C and a closing
+/// console) at once, and resolves when one comes.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
     crate::os::stop_signal()
 }

@@ -62,6 +62,8 @@ pub(crate) enum Caller {
 impl Access {
     const FILE: &str = "relays";
     const FORMAT: u32 = 7;
+    /// Has a newcomer's invitation from when its relays have answered until it has joined.
+    const JOINING: &str = "joining";
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
     /// invitation, in that order. It writes only the log of dials, so it can run beside a client,
@@ -180,6 +182,23 @@ impl Access {
         data.join(Self::FILE).exists()
     }
 
+    /// The invitation with which a client was joining in this folder when it was stopped or killed.
+    pub fn unfinished_join(data: &Path) -> Option<Invitation> {
+        let link = std::fs::read_to_string(data.join(Self::JOINING)).ok()?;
+        link.parse().ok().filter(|_| !Self::has_joined(data))
+    }
+
+    pub(crate) fn begin_join(&self, invitation: &Invitation) -> Result<(), FileError> {
+        if Self::has_joined(&self.folder) {
+            return Ok(());
+        }
+        files::write(&self.folder.join(Self::JOINING), invitation.to_string().as_bytes())
+    }
+
+    pub(crate) fn end_join(&self) {
+        std::fs::remove_file(self.folder.join(Self::JOINING)).ok();
+    }
+
     /// The ledger.
     pub fn uplink(&self) -> &Uplink {
         &self.uplink
@@ -261,8 +280,10 @@ impl Access {
         let path = self.folder.join(Self::FILE);
         let write =
             tollgate_runtime::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
-        if let Ok(Err(error)) = write.await {
-            tracing::warn!("the list of relays was not saved: {error}");
+        match write.await {
+            Ok(Ok(())) => self.end_join(),
+            Ok(Err(error)) => tracing::warn!("the list of relays was not saved: {error}"),
+            Err(_) => {}
         }
     }
 

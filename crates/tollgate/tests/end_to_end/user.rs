@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -470,6 +470,37 @@ fn a_user_whose_list_of_relays_is_damaged_waits_for_the_invitations_relays_to_co
 
 #[test]
 fn a_newcomer_who_is_stopped_while_the_ledger_is_halted_keeps_the_invitation() {
+    assert!(interrupt_a_join(Signal::TERM).success());
+}
+
+#[test]
+fn a_newcomer_who_is_killed_while_the_ledger_is_halted_keeps_the_invitation() {
+    interrupt_a_join(Signal::KILL);
+}
+
+#[test]
+fn a_closed_terminal_stops_a_client_cleanly_unless_it_runs_under_nohup() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let start = |wrapper: &[&str]| {
+        let client = program(&[&["client", "--invite", link][..], &ANY_PORTS].concat(), &phone);
+        let mut wrapped = Command::new(wrapper[0]);
+        wrapped.args(&wrapper[1..]).arg(client.get_program()).args(client.get_args());
+        let mut process = wrapped.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        let mut user = User { process, lines, node: net.client() };
+        user.await_connection();
+        kill_process(Pid::from_child(&user.process), Signal::HUP).unwrap();
+        user
+    };
+    // These tests may themselves be running under `nohup`.
+    assert!(start(&["env", "--default-signal=HUP"]).process.wait().unwrap().success());
+    Origin::start().download(&start(&["nohup"]).node, Proxy::Socks, 1_000_000);
+}
+
+/// Returns how the client ended, once it has been seen to join at its next start with no link.
+fn interrupt_a_join(signal: Signal) -> ExitStatus {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     let validators = net.all("validator");
@@ -477,12 +508,13 @@ fn a_newcomer_who_is_stopped_while_the_ledger_is_halted_keeps_the_invitation() {
     let phone = home(&net, "phone");
     let mut user = User::launch(&net, &phone, &["--invite", link]);
     wait("a key", || Path::new(&phone[1]).join("wallet.key").exists().then_some(()));
-    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
-    assert!(user.process.wait().unwrap().success());
+    kill_process(Pid::from_child(&user.process), signal).unwrap();
+    let ending = user.process.wait().unwrap();
 
     validators[..2].iter().for_each(|validator| net.restart(validator));
     let first_line = User::launch(&net, &phone, &[]).next_line();
     assert!(first_line["socks"].is_string(), "{first_line}");
+    ending
 }
 
 #[test]
