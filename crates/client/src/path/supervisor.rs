@@ -22,6 +22,7 @@ use super::{Command, FirstHop, Hop, Paths, State, Way};
 use crate::error::ConnectError;
 use crate::relays::FailureReason;
 use crate::relays::access::Access;
+use crate::relays::exit_flags::ExitFlag;
 use crate::session::Session;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
@@ -293,8 +294,8 @@ struct SessionTask {
 impl SessionTask {
     async fn run(&self, contact: &Contact) {
         let Supervisor { treasury, tasks, .. } = &*self.supervisor;
-        let session = match self.until_stopped(self.connect(contact)).await {
-            Some(Ok(session)) => session,
+        let (session, _exit_flags) = match self.until_stopped(self.connect(contact)).await {
+            Some(Ok(connected)) => connected,
             Some(Err(error)) => return self.fail(error.into()),
             None => return,
         };
@@ -352,17 +353,17 @@ impl SessionTask {
         self.way.lock().as_ref().map(|first| (first.id, first.session.clone()))
     }
 
-    async fn connect(&self, contact: &Contact) -> Result<Session, TunnelError> {
+    async fn connect(&self, contact: &Contact) -> Result<(Session, Vec<ExitFlag>), TunnelError> {
         let Supervisor { access, treasury, options, .. } = &*self.supervisor;
         match self.first_hop() {
             Some((_, first)) => {
                 // If a command has dialled it, the next plan closes this session before it is paid or used.
-                access.links.reread_dials().await?;
-                first.extend(contact, options).await
+                let flags = access.links.reserve_exit(contact.relay).await?;
+                Ok((first.extend(contact, options).await?, flags))
             }
             None => {
                 let link = access.links.take(contact).await?;
-                Session::on(&treasury.wallet, link, contact, options).await
+                Ok((Session::on(&treasury.wallet, link, contact, options).await?, Vec::new()))
             }
         }
     }

@@ -11,17 +11,22 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files::{self, FileError, FileLock, Problem};
 use tollgate_protocol::{ChannelId, Contact, RelayId};
 
+use super::exit_flags::{ExitFlag, ExitFlags};
+
 /// Clones share it.
 #[derive(Clone)]
 pub(crate) struct DialLog {
     current: Arc<Mutex<Contents>>,
     copies: Arc<tokio::sync::Mutex<Copies>>,
+    /// Those in the folder, and those beside the key.
+    exits: Arc<[ExitFlags; 2]>,
 }
 
 struct Copies {
@@ -62,8 +67,9 @@ impl DialLog {
         let mut current = in_folder.saved.clone();
         current.apply(&in_folder.saved, &beside_key.saved);
         current.spares_exits |= in_folder.saved.spares_exits;
+        let exits = Arc::new([&in_folder, &beside_key].map(|copy| ExitFlags::beside(&copy.path)));
         let copies = Copies { folder: folder.into(), key: key.into(), in_folder, beside_key };
-        Ok(Self { current: Arc::new(Mutex::new(current)), copies: Arc::new(copies.into()) })
+        Ok(Self { current: Arc::new(Mutex::new(current)), copies: Arc::new(copies.into()), exits })
     }
 
     /// Whether a relay that may become the exit must be kept from seeing the address.
@@ -79,14 +85,30 @@ impl DialLog {
         self.current.lock().dialled.contains(&contact.relay)
     }
 
-    /// Returns once all who will see a dial of this contact are on disk. With fewer than two hops, a
-    /// disk that fails does not stop the dial.
+    /// Returns once all who will see a dial of this contact are on disk, and fails if one is a two-hop client's
+    /// exit. With fewer than two hops, a disk that fails does not stop the dial.
     pub async fn record(&self, contact: &Contact) -> std::io::Result<()> {
-        self.assume_dialled(contact.relay);
-        if let Some(rendezvous) = contact.via {
-            self.assume_dialled(rendezvous.relay);
+        let witnesses = [contact.relay].into_iter().chain(contact.via.map(|via| via.relay));
+        let witnesses: Vec<_> = witnesses.collect();
+        // Without this look, a dial that is never made would cost the client its exit.
+        self.ensure_no_exit(&witnesses).await?;
+        witnesses.iter().for_each(|&relay| self.assume_dialled(relay));
+        self.save().await.or_else(|error| if self.spares_exits() { Err(error) } else { Ok(()) })?;
+        self.ensure_no_exit(&witnesses).await
+    }
+
+    /// It waits a moment, since a client that makes a first hop of an exit has only just closed that session.
+    async fn ensure_no_exit(&self, relays: &[RelayId]) -> std::io::Result<()> {
+        const LOOKS: usize = 10;
+        const PAUSE: Duration = Duration::from_millis(50);
+        let is_exit = |&relay: &RelayId| self.exits.iter().any(|flags| flags.is_raised(relay));
+        for _ in 0..LOOKS {
+            if !relays.iter().any(is_exit) {
+                return Ok(());
+            }
+            tokio::time::sleep(PAUSE).await;
         }
-        self.save().await.or_else(|error| if self.spares_exits() { Err(error) } else { Ok(()) })
+        Err(std::io::Error::other("a client with two hops is using it as an exit"))
     }
 
     pub fn assume_dialled(&self, relay: RelayId) {
@@ -102,16 +124,21 @@ impl DialLog {
         self.current.lock().exit_channels.contains(&channel)
     }
 
-    /// Takes up the dials that other processes have logged.
-    pub async fn reread(&self) -> std::io::Result<()> {
+    /// Keeps a relay from being dialled for as long as the flags live, and then takes up the dials that other
+    /// processes have logged. Where no flag can be written, only [`Self::glance`] shows a later dial.
+    pub async fn reserve_exit(&self, exit: RelayId) -> std::io::Result<Vec<ExitFlag>> {
         let copies = self.copies.clone().lock_owned().await;
-        let current = self.current.clone();
-        let read = tollgate_runtime::spawn_blocking(move || copies.take_up_dials(&current));
-        read.await?.map(drop).map_err(std::io::Error::other)
+        let Self { current, exits, .. } = self.clone();
+        let reserve = tollgate_runtime::spawn_blocking(move || {
+            let places = exits.iter().take(if copies.key.exists() { 2 } else { 1 });
+            let flags = places.filter_map(|flags| flags.raise(exit).ok()).collect();
+            copies.take_up_dials(&current).map(|_| flags)
+        });
+        reserve.await?.map_err(std::io::Error::other)
     }
 
-    /// The same, unless a write is under way, and says whether there was news. It is for a caller that
-    /// looks so often that the two small files stay cached, and that will try again.
+    /// Takes up others' dials, unless a write is under way, and says whether there was news. It is for a caller
+    /// that looks so often that the two small files stay cached, and that will try again.
     pub fn glance(&self) -> bool {
         self.copies
             .try_lock()
@@ -258,6 +285,39 @@ mod tests {
         let via = Some(Rendezvous { relay, address, pin, bridge_secret, disguise });
         load(folder.path()).record(&Contact { via, ..contact(2) }).await.unwrap();
         assert!(load(folder.path()).contains(&Contact { relay, ..contact(3) }));
+    }
+
+    #[tokio::test]
+    async fn an_exit_is_not_dialled_even_as_a_rendezvous_until_its_last_session_has_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let Contact { relay, address, pin, bridge_secret, disguise, .. } = contact(1);
+        let via = Some(Rendezvous { relay, address, pin, bridge_secret, disguise });
+        let client = load(folder.path());
+        let command = load(folder.path());
+        let first = client.reserve_exit(relay).await.unwrap();
+        let second = client.reserve_exit(relay).await.unwrap();
+        drop(first);
+        command.record(&contact(1)).await.unwrap_err();
+        command.record(&Contact { via, ..contact(2) }).await.unwrap_err();
+        command.record(&contact(3)).await.unwrap();
+        assert!(!load(folder.path()).contains(&contact(1)));
+        drop(second);
+        command.record(&contact(1)).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_becomes_an_exit_while_its_dial_is_being_logged_is_not_dialled() {
+        let folder = tempfile::tempdir().unwrap();
+        let client = load(folder.path());
+        let command = load(folder.path());
+        let slow_disk = command.copies.lock().await;
+        let exit = contact(1);
+        let mut record = std::pin::pin!(command.record(&exit));
+        assert!(futures::poll!(&mut record).is_pending());
+        let _flags = client.reserve_exit(exit.relay).await.unwrap();
+        assert!(!client.contains(&exit));
+        drop(slow_disk);
+        record.await.unwrap_err();
     }
 
     #[tokio::test]

@@ -17,6 +17,7 @@ use tollgate_session::Liveness;
 use tollgate_transport::{RelayConnection, TunnelError};
 
 use super::dial_log::DialLog;
+use super::exit_flags::ExitFlag;
 
 /// Makes every first connection to a relay. Clones share their connections.
 #[derive(Clone)]
@@ -76,12 +77,12 @@ impl LinkCache {
         self.dial_log.record(contact).await.map_err(unrecorded)
     }
 
-    /// With two hops, learns whom wallet commands have dialled meanwhile.
-    pub async fn reread_dials(&self) -> Result<(), TunnelError> {
-        if self.dial_log.spares_exits() {
-            self.dial_log.reread().await.map_err(unrecorded)?;
+    /// With two hops, keeps wallet commands from dialling an exit, and learns whom they have dialled meanwhile.
+    pub async fn reserve_exit(&self, exit: RelayId) -> Result<Vec<ExitFlag>, TunnelError> {
+        if !self.dial_log.spares_exits() {
+            return Ok(Vec::new());
         }
-        Ok(())
+        self.dial_log.reserve_exit(exit).await.map_err(unrecorded)
     }
 
     /// Whether the log has a dial of this relay, from this run or an earlier one.

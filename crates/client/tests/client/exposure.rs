@@ -200,12 +200,29 @@ async fn a_running_command_does_not_dial_a_relay_that_has_since_become_the_exit(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_knows_nothing_of_a_running_client_does_not_dial_its_exit() {
+    let world = World::new(&[false, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    let client = world.client(invited_to(&world, &[0, 1], "data", Hops::Two), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+
+    let config = invited_to(&world, &[1], "command", Hops::Two);
+    let Err(error) = Access::find(&config, None, None).await else {
+        panic!("her exit has seen her address")
+    };
+    assert!(error.to_string().contains("using it as an exit"), "{error}");
+    world.fetch(&client, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_client_leaves_an_exit_that_a_command_dials() {
     let world = World::new(&[false, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
     let client = world.client(invited_to(&world, &[0, 1], "data", Hops::Two), 1).await;
     world.fetch(&client, 1000).await.unwrap();
 
+    // As if no flag could be written there.
+    std::fs::remove_dir_all(world.folder.path().join("wallet.dialled.exits")).unwrap();
     Access::find(&invited_to(&world, &[1], "command", Hops::Two), None, None).await.unwrap();
     let refused = async {
         while !world.fetch(&client, 1000).await.is_err_and(|it| it.starts_with("no private exit")) {
