@@ -610,7 +610,11 @@ impl Pool {
     /// Whether a relay would be available if it had no sessions.
     fn is_eligible(&self, relay: &Relay, first: Option<RelayId>, search: Search) -> bool {
         let clock = search.clock;
-        let cap = self.backoff_cap(self.fees_at(relay) == 0, search);
+        // The first hops that were tried may all be at fault, so a waiting user soon tries one more.
+        let has_new_way = relay.was_out_of_reach
+            && search.tally.is_urgent
+            && first.is_some_and(|first| self.session_with(first).is_none());
+        let cap = self.backoff_cap(has_new_way || self.fees_at(relay) == 0, search);
         relay.candidate.weight > 0.0
             && relay.banned_until.is_none_or(|until| clock.has_reached(until))
             && self.is_acceptable(relay, search)

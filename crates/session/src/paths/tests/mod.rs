@@ -681,9 +681,7 @@ fn with_two_hops_a_first_hop_that_refuses_every_exit_gives_way_to_one_that_is_sl
     }
 }
 
-/// Open: see `journal/bug-n106-many-dead-ends.md`.
 #[test]
-#[should_panic(expected = "no path in a minute")]
 fn with_two_hops_many_first_hops_that_refuse_the_exit_are_soon_passed_over() {
     let mut relays = vec![Relay { refuses_relays: true, ..volunteer(20.0) }; 6];
     relays.extend([volunteer(20.0), exit(20.0)]);
