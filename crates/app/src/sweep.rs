@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
+use tollgate_protocol::Params;
 use tollgate_wallet::{Balance, Wallet};
+
+use crate::wallet::history::DAY_MS;
 
 /// How long to wait for a ledger that takes nothing in. A prober's large stock takes many deposits.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,7 +22,12 @@ pub async fn sweep_notes(wallet: &Wallet) {
             _ => break,
         }
     }
-    crate::output::error_line(
-        "The ledger did not answer. Run this again within a year, or its notes will expire.",
-    );
+    let params = wallet.network().params();
+    if params.redeem_generations < Params::FOR_EVER {
+        let epochs = params.redeem_generations.saturating_mul(params.generation_epochs);
+        let days = epochs.saturating_mul(params.epoch_ms) / DAY_MS;
+        crate::output::error_line(format_args!(
+            "The ledger did not answer. Run this again within {days} days, or its notes will expire."
+        ));
+    }
 }

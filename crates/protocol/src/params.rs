@@ -41,7 +41,8 @@ document! {
         pub notice_epochs: u64,
         /// The length of a generation of notes. A note buys things in its own and the next.
         pub generation_epochs: u64,
-        /// For how many generations after its own a note can still be paid into an account.
+        /// For how many generations after its own a note can still be paid into an account. Any fewer than
+        /// [`Params::FOR_EVER`] bound a validator's disk, and cost a killed wallet its notes if it stays off longer.
         pub redeem_generations: u64,
         /// The size of a probe committee.
         #[serde(rename = "committee_seats", alias = "committee_size")]
@@ -58,6 +59,9 @@ document! {
 impl Params {
     /// The least that an account must hold to be kept for nothing, if no fee was paid to open it.
     pub const KEPT_FREE: Amount = Amount(64 << 20);
+
+    /// More generations than any network will see, in a number that TOML and JSON hold exactly.
+    pub const FOR_EVER: u64 = u32::MAX as u64;
 
     /// The usual rules for epochs of this length. The comments assume ten minutes.
     pub fn for_epoch_ms(epoch_ms: u64) -> Self {
@@ -83,7 +87,7 @@ impl Params {
             // Epochs of under a minute are for tests, which cannot wait for 144.
             notice_epochs: if epoch_ms < 60_000 { 3 } else { DAY },
             generation_epochs: 7 * DAY,
-            redeem_generations: 52,
+            redeem_generations: Self::FOR_EVER,
             committee_size: 9,
             // Short epochs are for tests, and must still have room for three pulls and the probes.
             probe_ms: (epoch_ms / 40).min(200),

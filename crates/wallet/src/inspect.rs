@@ -20,7 +20,7 @@ use crate::error::WalletError;
 use crate::maintenance::within;
 use crate::record::{Balance, ChannelStage, KeyChain, KeySlot, WalletRecord};
 use crate::store::Store;
-use crate::withdraw::CONCURRENT_JOBS;
+use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
 
 pub(crate) struct Inspection<'a> {
     pub key: &'a SecretKey,
@@ -63,10 +63,13 @@ impl Inspection<'_> {
         let current = params.generation(self.uplink.latest().ok_or(CallError::Forged)?.epoch);
         let blind = |slot: KeySlot| BlindedNote::new(&self.note_key(slot), slot.generation);
         let next: Vec<_> = before.next_slots(current, params).into_iter().map(blind).collect();
-        if before.has_missed_void(current, params) && !self.is_new_key
-            || self.uplink.are_paid_for(&next).await?.contains(&true)
-        {
+        if before.has_missed_void(current, params) && !self.is_new_key {
             return Ok(None);
+        }
+        for next in next.chunks(GAP_LIMIT) {
+            if self.uplink.are_paid_for(next).await?.contains(&true) {
+                return Ok(None);
+            }
         }
         let Some(mut record) = self.record(is_running)? else { return Ok(None) };
         let next_of_account = |record: &WalletRecord| record.cursor(current, KeyChain::Account);

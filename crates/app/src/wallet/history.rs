@@ -75,7 +75,7 @@ pub(super) struct Entry {
 }
 
 /// How long a payment that is asked for again may be taken for a repeat.
-pub(super) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The credit has moved whether or not this can be written, so a failure is only logged.
 pub fn record(key_file: &Path, network: NetworkId, event: Event) {
