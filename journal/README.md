@@ -145,7 +145,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [W10](bug-w10-gift-shown-before-it-is-taken.md) | A gift is shown as taken while its giver can still take it back | Fixed |
 | [W5](bug-w5-cut-streams.md) | A cut download or upload ends as if whole | Fixed |
 | [W19](bug-w19-second-devices-notes.md) | A running wallet never finds the notes that a second device withdrew | Fixed |
-| [W14](bug-w14-notes-expire.md) | Notes expire after a clean stop, and after a kill | **Partly fixed** |
+| [W14](bug-w14-notes-expire.md) | Notes expire after a clean stop, and after a kill | Fixed |
 | [W12](bug-w12-void-generation.md) | A restore misses what a busy wallet parked, once that generation is void | Fixed |
 | [W13](bug-w13-change-of-a-pass.md) | The change of every pass is left behind | Fixed |
 | [W16](bug-w16-two-sends-at-once.md) | Two equal sends at once both say "Sent", and one is paid | Fixed |
@@ -310,7 +310,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N103](bug-n103-site-with-two-certificates.md) | A cover site with two certificates is taken for an impostor | Fixed |
 | [N104](bug-n104-restored-relay-loses-its-secret.md) | A relay that is restored from its key has a secret that its users do not know | Fixed |
 | [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
-| [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | **Partly fixed** |
+| [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | Fixed |
 | [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
 | [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
 | [N110](bug-n110-reset-after-a-pause.md) | An exit's kernel resets the end of an upload to a site that had paused | Fixed |
@@ -318,7 +318,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N118](bug-n118-quota-on-one-validators-word.md) | One validator's denial of a row gives a relay a new quota | Fixed |
 | [N119](bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | **Open** |
 | [N109](bug-n109-refusal-that-leads-to-a-second-payment.md) | Following a list's refusal pays a line twice | Fixed |
-| [N111](bug-n111-copy-shows-live-notes.md) | `wallet balance` on a copy of a folder links the account to later channels | **Partly fixed** |
+| [N111](bug-n111-copy-shows-live-notes.md) | `wallet balance` on a copy of a folder links the account to later channels | Fixed |
 | [N112](bug-n112-pending-payment-shown-as-credit.md) | A killed command's payment, or any in a prober's folder, is still shown as credit | Fixed |
 | [N113](bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
 | [N114](bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
@@ -333,7 +333,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
 | [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | **Open** |
 | [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
-| [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Open** |
+| [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
 | [N131](bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
 
 ## Old words

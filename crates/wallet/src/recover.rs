@@ -218,7 +218,10 @@ impl Core {
         (!batch.is_empty()).then_some(batch)
     }
 
-    async fn spent_among(&self, slots: &[KeySlot]) -> Result<BTreeSet<KeySlot>, CallError> {
+    pub(crate) async fn spent_among(
+        &self,
+        slots: &[KeySlot],
+    ) -> Result<BTreeSet<KeySlot>, CallError> {
         let serials = slots.iter().map(|slot| (slot.generation, self.note_key(*slot).public()));
         let TxResult::Notes(spent) = self.ask(Query::Notes(serials.collect())).await?.result else {
             return Err(CallError::Forged);

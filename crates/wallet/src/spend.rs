@@ -206,7 +206,10 @@ impl Core {
         let spend = self.sign_spend(intent);
         let is_to_account = intent.purpose == Purpose::Deposit(self.key.id());
         let uplink = if is_to_account { &self.account_uplink } else { &self.uplink };
-        let outcome = uplink.submit(Transaction::Spend(spend)).await;
+        let outcome = match self.check_before_opening(intent).await {
+            Ok(()) => uplink.submit(Transaction::Spend(spend)).await,
+            Err(error) => Err(error),
+        };
         // The reading comes first, so that the notes are never in neither place.
         if is_to_account && let Ok(answer) = &outcome {
             self.record_account(self.key.id(), answer)?;
@@ -217,6 +220,25 @@ impl Core {
         // again. If this fails the intent is still on disk, and nothing is lost.
         self.save().await.ok();
         Ok(answer)
+    }
+
+    /// Gives the refusal that the ledger would, if another copy of the wallet has taken an opening's notes.
+    ///
+    /// That copy showed them beside the account, and even a refused opening names its relay. The question
+    /// shows only what the opening would.
+    async fn check_before_opening(&self, intent: &Intent) -> Result<(), CallError> {
+        let Purpose::Channel(relay) = intent.purpose else { return Ok(()) };
+        let slots: Vec<_> = intent.notes.iter().map(|(slot, _)| *slot).collect();
+        let are_fresh = slots.iter().all(|slot| self.state.lock().is_fresh(slot));
+        if are_fresh || self.spent_among(&slots).await?.is_empty() {
+            return Ok(());
+        }
+        // This very opening may have spent them, and lost its answer.
+        let channel = self.uplink.channels(vec![self.channel_id(intent.first())]).await?.pop();
+        match channel.flatten() {
+            Some(channel) if channel.terms.relay == relay => Ok(()),
+            _ => Err(Refusal::SpentNote.into()),
+        }
     }
 
     fn take_outcome(&self, intent: &Intent, outcome: &Result<Answer, CallError>) {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -77,11 +78,17 @@ pub(crate) struct State {
     pub is_new_key: bool,
     /// Withdrawals that were sent and may yet run, under their first slot.
     pub unanswered: BTreeMap<KeySlot, Transaction>,
+    /// When the newest notes were ordered.
+    pub bought: BTreeMap<KeySlot, Instant>,
     /// Channels that the file is known to have had.
     pub saved_channels: BTreeSet<ChannelId>,
 }
 
 impl State {
+    /// A restore links the account to every channel that there is by then, so one that is opened this soon
+    /// after its notes were bought gains little by asking about them. A newcomer is spared the wait.
+    pub const FRESH_FOR: Duration = Duration::from_secs(3);
+
     /// The balance, if its parts agree with each other. They are learnt at different times, so credit that is
     /// moving between them could otherwise be counted in both, or in neither.
     pub fn known_balance(&self) -> Option<Balance> {
@@ -123,6 +130,10 @@ impl State {
 
     pub fn is_usable(&self, slot: &KeySlot) -> bool {
         !self.is_stale(slot) && !self.record.shown.contains(slot)
+    }
+
+    pub fn is_fresh(&self, slot: &KeySlot) -> bool {
+        self.bought.get(slot).is_some_and(|at| at.elapsed() < Self::FRESH_FOR)
     }
 
     pub fn is_stale(&self, slot: &KeySlot) -> bool {

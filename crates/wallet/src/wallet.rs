@@ -111,6 +111,7 @@ impl Wallet {
                 unread_payments: 0,
                 is_new_key: false,
                 unanswered: BTreeMap::new(),
+                bought: BTreeMap::new(),
                 saved_channels: Default::default(),
             }),
             account_lock: tokio::sync::Mutex::new(()),

@@ -273,12 +273,14 @@ impl Core {
             unanswered
                 .insert(first, Transaction::Account(Signed::new(network, key, order.clone())));
         }
+        let ordered = Instant::now();
         let outcome = self.order(key, order).await;
         if matches!(outcome, Ok(_) | Err(CallError::Refused(_))) {
             self.state.lock().unanswered.remove(&first);
         }
         let account = {
             let state = &mut *self.state.lock();
+            state.bought.retain(|_, at| at.elapsed() < State::FRESH_FOR);
             for (slot, size) in reservation.slots.iter().zip(sizes) {
                 let Some(blinded_note) = state.record.blinded_notes.get_mut(slot) else { continue };
                 match &outcome {
@@ -286,6 +288,7 @@ impl Core {
                         blinded_note.paid = Some(*size);
                         // The ledger sells a note only once, so no other run has had this one.
                         state.record.shown.remove(slot);
+                        state.bought.insert(*slot, ordered);
                     }
                     Err(
                         CallError::Refused(_) | CallError::Unanswered(RpcError::NotAdmitted(_)),

@@ -144,7 +144,7 @@ async fn change_comes_back_as_notes_and_nothing_in_the_log_joins_a_channel_to_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn with_notes_in_stock_an_opening_is_the_only_thing_that_the_ledger_sees() {
+async fn with_notes_in_stock_the_ledger_sees_nothing_that_the_opening_does_not_show() {
     let world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
     wallet.expect(SIZE, 8);
@@ -154,7 +154,11 @@ async fn with_notes_in_stock_an_opening_is_the_only_thing_that_the_ledger_sees()
     sleep(EPOCH).await;
     let mut seen = world.chain.log().split_off(before);
     seen.retain(|tx| !matches!(tx, Transaction::Beacon(_)));
-    assert!(matches!(seen[..], [Transaction::Spend(_)]), "{seen:?}");
+    let [Transaction::Query { query, .. }, Transaction::Spend(spend)] = &seen[..] else {
+        panic!("{seen:?}")
+    };
+    let serials = spend.notes.iter().map(|note| (note.generation, note.key));
+    assert_eq!(*query, Query::Notes(serials.collect()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -123,6 +123,8 @@ async fn paying_for_a_wallets_point_shows_the_payer_that_note_and_no_other() {
         wallet.expect(SIZE, 8);
         sleep(EPOCH).await;
         let channel = world.open(&wallet).await.unwrap();
+        // The opening has asked about its own note.
+        assert_eq!(std::mem::take(&mut *carrier.serials.lock()).len(), 1);
         if at_restart {
             drop(wallet);
             *bank.funds.lock() = Some(world.gift.key());
