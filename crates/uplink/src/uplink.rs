@@ -275,6 +275,15 @@ impl Uplink {
 
     /// Whether more routes than may lie answer this with one of these errors.
     pub async fn is_denied(&self, request: &Request, errors: &[RpcError]) -> bool {
+        self.is_denied_by(self.max_liars() + 1, request, errors).await
+    }
+
+    /// Whether every route does.
+    pub async fn is_denied_by_all(&self, request: &Request, errors: &[RpcError]) -> bool {
+        self.is_denied_by(self.routes().len(), request, errors).await
+    }
+
+    async fn is_denied_by(&self, least: usize, request: &Request, errors: &[RpcError]) -> bool {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut asked: FuturesUnordered<_> =
@@ -284,7 +293,7 @@ impl Uplink {
             if matches!(reply, Err(CallError::Unanswered(error)) if errors.contains(&error)) {
                 denials += 1;
             }
-            if denials > self.max_liars() {
+            if denials >= least {
                 return true;
             }
         }

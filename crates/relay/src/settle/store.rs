@@ -19,7 +19,7 @@ use tollgate_session::relay::StoredChannel;
 
 use super::{Accounts, Unsaved};
 
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// The number of a write, and what was unacknowledged then.
 type Receipts = (u64, Vec<Unsaved>);

@@ -418,13 +418,31 @@ impl Route for PrunedOrIsAway {
     }
 }
 
-// An open bug: journal/bug-n128-quota-after-two-have-pruned.md.
 #[tokio::test]
-#[should_panic(expected = "waited a minute for the month's count")]
 async fn rows_that_only_some_validators_have_pruned_count_for_the_quota() {
+    recount_beside_pruned_validators(false).await;
+}
+
+#[tokio::test]
+async fn pruned_rows_that_the_statement_went_on_without_count_for_the_quota() {
+    recount_beside_pruned_validators(true).await;
+}
+
+async fn recount_beside_pruned_validators(has_backup: bool) {
     let world = World::with(Params::for_epoch_ms(20_000)).await;
     let config = || Config { monthly_quota_gb: Some(100_000), ..world.config(0) };
-    let relay = world.relay_with(0, |config| config.monthly_quota_gb = Some(100_000)).await;
+    let first_run = || world.relay_with(0, |config| config.monthly_quota_gb = Some(100_000));
+    let files = ["receipts", "channels", "accounts"].map(|name| config().data.join(name));
+    let mut backup = None;
+    if has_backup {
+        first_run().await.stop().await.unwrap();
+        world.chain.run_until(|checkpoint| checkpoint.settled == Some(Epoch(0)));
+        let relay = first_run().await;
+        until("the first row", || relay.overview().latest).await;
+        relay.stop().await.unwrap();
+        backup = Some(files.clone().map(|path| std::fs::read(path).unwrap()));
+    }
+    let relay = first_run().await;
     let (tunnel, _) = world.user(&relay, 15 * MB).await;
     let before = world.download(&tunnel, 5 * MB).await;
     tunnel.close().await;
@@ -432,8 +450,11 @@ async fn rows_that_only_some_validators_have_pruned_count_for_the_quota() {
         .await;
     relay.stop().await.unwrap();
     world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(5)));
-    for name in ["receipts", "channels", "accounts"] {
-        std::fs::remove_file(config().data.join(name)).unwrap();
+    for (place, path) in files.iter().enumerate() {
+        match &backup {
+            Some(backup) => std::fs::write(path, &backup[place]).unwrap(),
+            None => std::fs::remove_file(path).unwrap(),
+        }
     }
 
     let are_back = Arc::<AtomicBool>::default();
