@@ -101,6 +101,7 @@ pub fn start_with(
     let credit = CreditRule::new(params, config.limit());
     let pending = PendingClaims::new(id, params, unsaved);
     let sessions = SessionTable::new(Sessions::new(pending, credit, archive.channels));
+    sessions.with(|sessions| sessions.handle_unplaced(archive.accounts.unplaced()));
     let earnings = Arc::new(Earnings::new(archive.accounts, uplink.clone()));
     let status = watch::Sender::<Status>::default();
     let registration = watch::Sender::default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{Request, RpcError};
-use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout, RelayId};
+use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout, RelayId, Transaction};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use super::{Earnings, EpochRecord, ledger_time};
@@ -102,8 +102,15 @@ impl Payouts {
                     .ok();
             }
             let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
+            let unplaced = self.earnings.accounts.lock().unplaced_with(&record);
+            if let Some(unplaced) = unplaced {
+                // If this fails, receipts are held in doubt, and it is tried again with the next row.
+                timeout(Duration::from_secs(5), self.check_channels(unplaced, epoch)).await.ok();
+            }
             self.sessions.with(|sessions| {
-                self.earnings.accounts.lock().handle_settled(record, &sessions.claims)
+                let mut accounts = self.earnings.accounts.lock();
+                accounts.handle_settled(record, sessions.waiting_in_rows(epoch));
+                sessions.handle_unplaced(accounts.unplaced());
             });
             self.update_limits();
             self.earnings.archive_soon();
@@ -120,6 +127,19 @@ impl Payouts {
             let too_much = limits.limit.over_ms(2 * epoch_ms);
             limits.is_over_cap = row.is_some_and(|row| row.held_bytes > too_much);
         });
+    }
+
+    /// Asks for the totals of the channels that the `unplaced` bytes of that epoch may be on.
+    async fn check_channels(&self, unplaced: Epoch, settled: Epoch) {
+        let unchecked = self.sessions.with(|sessions| sessions.unchecked(unplaced));
+        for batch in unchecked.chunks(Transaction::MAX_ITEMS) {
+            let Ok(states) = self.uplink.channels(batch.to_vec()).await else { return };
+            self.sessions.with(|sessions| {
+                for state in states.into_iter().flatten() {
+                    sessions.handle_checked(state, settled);
+                }
+            });
+        }
     }
 
     async fn close_named(&self, channels: Vec<ChannelId>) {

@@ -139,7 +139,8 @@ impl Recount {
             match self.uplink.payout(epoch, self.id).await {
                 Ok((row, summary)) => return Ok(Some((row.signed_bytes, summary.end_ms))),
                 Err(CallError::Unanswered(error)) if NO_ROW.contains(&error) => {
-                    if error == RpcError::NotFound && self.uplink.is_denied(&request, &[error]).await
+                    if error == RpcError::NotFound
+                        && self.uplink.is_denied(&request, &[error]).await
                     {
                         return Ok(None);
                     } else if self.uplink.is_denied(&request, &NO_ROW).await {

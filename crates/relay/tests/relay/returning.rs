@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
-use tollgate_protocol::{ByteCount, Descriptor, Epoch, Params, Query, Timestamp, Transaction};
+use tollgate_protocol::{
+    ByteCount, Claims, Descriptor, Epoch, Params, Query, Receipt, Signed, Timestamp, Transaction,
+};
 use tollgate_relay::{Config, Relay, RelayHooks};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
@@ -286,6 +288,77 @@ async fn a_receipt_whose_payout_overtakes_its_acknowledgement_is_shown_once() {
     until("the payout", || relay.overview().latest).await;
     let statement = statement();
     assert!(statement.signed_bytes.0 <= moved, "a receipt is shown twice: {statement:?}");
+}
+
+/// A validator that can leave questions about channels unanswered.
+struct IgnoresQueries(Arc<Chain>, AtomicBool);
+
+#[async_trait]
+impl Route for IgnoresQueries {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Submit(Transaction::Query { query: Query::Channels(_), .. })
+                if self.1.load(Relaxed) =>
+            {
+                Err(RpcError::Unreachable)
+            }
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
+/// A client saves a receipt for 2 MB itself. Once the relay has that row, it downloads 1 MB and then 2 more.
+async fn hand_over_a_saved_receipt(is_attached: bool, is_answered: bool) {
+    let world = World::new().await;
+    let validator = Arc::new(IgnoresQueries(world.chain.clone(), false.into()));
+    let uplink = Uplink::new(world.network().clone(), vec![validator.clone()]);
+    let relay =
+        tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).unwrap();
+    relay.listed().await;
+    let funding = world.channel(relay.id(), 15 * MB);
+    let attach = async || world.attach(&relay, &funding).await.unwrap().0;
+    let early = if is_attached { Some(attach().await) } else { None };
+    let network = world.network().id();
+    let receipts = vec![*Receipt::sign(network, &funding.key, ByteCount(2 * MB))];
+    let claims = Signed::new(network, &key(1), Claims { receipts, close: Vec::new() });
+    world.chain.submit(Transaction::Claims(claims));
+    validator.1.store(!is_answered, Relaxed);
+
+    // A newcomer's proof is how this relay learns that the ledger's clock has jumped.
+    world.chain.run_until(|checkpoint| checkpoint.settled.is_some());
+    world.user(&relay, 3 * MB).await;
+    let statement = || relay.overview().statement;
+    until("the row", || (statement().signed_bytes.0 == 2 * MB).then_some(())).await;
+    let tunnel = match early {
+        Some(tunnel) => tunnel,
+        None => attach().await,
+    };
+    world.download(&tunnel, MB).await;
+    world.download(&tunnel, 2 * MB).await;
+    sleep(Duration::from_secs(1)).await;
+    let shown = statement().signed_bytes.0;
+    let total = signed(&tunnel);
+    assert!(shown <= total, "a receipt is shown twice: {total} as {shown}");
+    if is_answered {
+        let is_exact = || statement().signed_bytes.0 == signed(&tunnel);
+        until("the exact figure", || is_exact().then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_that_a_prober_saves_an_epoch_before_it_hands_it_over_is_shown_once() {
+    hand_over_a_saved_receipt(true, true).await;
+}
+
+#[tokio::test]
+async fn a_receipt_that_was_saved_before_its_channel_was_ever_offered_is_shown_once() {
+    hand_over_a_saved_receipt(false, true).await;
+}
+
+#[tokio::test]
+async fn a_receipt_that_was_saved_before_is_shown_once_though_no_channel_can_be_looked_up() {
+    hand_over_a_saved_receipt(true, false).await;
+    hand_over_a_saved_receipt(false, false).await;
 }
 
 /// A relay with a quota carries 5 MB, and comes back so many epochs later without its count of them.

@@ -5,6 +5,10 @@
 //! remembers what it has been paid. A relay cannot tell whether its disk was rolled back, so it
 //! trusts its memory only for what happened after a *horizon*: the ledger's height when this process
 //! started. For an older proof it asks the ledger, and carries on without the answer if none comes.
+//!
+//! Anyone may save a receipt, so a row can also have bytes that the relay has no receipt for: *unplaced*
+//! bytes. Their receipts may still come. So after such a row the relay checks each channel's total on the
+//! ledger, and counts as news only what is above it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
@@ -14,7 +18,7 @@ use tollgate_protocol::{
 use tollgate_runtime::Instant;
 
 use super::lease::Lease;
-use super::{ChannelCredit, LedgerTime, Output, PendingClaims, SessionId, Sessions};
+use super::{ChannelCredit, LedgerTime, Output, PendingClaims, SessionId, Sessions, Unsaved};
 use crate::wire::{Attach, Binding, Ending, FromRelay, Highest, MAX_CHANNELS, Rejection};
 
 /// About 20 MB. Beyond it, idle channels are forgotten, and looked up again if they return.
@@ -84,6 +88,9 @@ pub(super) struct Channel {
     proof: Option<Box<Proof>>,
     /// Nothing can have happened to it that this record lacks.
     is_confirmed: bool,
+    /// The highest total that the ledger has given, and the newest epoch that had settled when it gave one.
+    saved: ByteCount,
+    checked: Option<Epoch>,
 }
 
 impl Channel {
@@ -97,6 +104,8 @@ impl Channel {
             receipt: stored.receipt,
             proof: None,
             is_confirmed: false,
+            saved: ByteCount::ZERO,
+            checked: None,
         };
         if let Some(unsaved) = claims.get(stored.terms.id) {
             if unsaved.receipt.is_some_and(|receipt| channel.account.raise(receipt.total).0 > 0) {
@@ -105,6 +114,11 @@ impl Channel {
             channel.is_closed |= unsaved.close;
         }
         (stored.terms.id, channel)
+    }
+
+    fn note_saved(&mut self, saved: ByteCount, settled: Option<Epoch>) {
+        self.saved = self.saved.max(saved);
+        self.checked = self.checked.max(settled);
     }
 
     /// The evidence for its total.
@@ -151,10 +165,46 @@ impl Sessions {
 
     /// Whether the ledger may know more of this channel than the relay does.
     pub fn is_in_doubt(&self, credentials: &Credentials) -> bool {
+        let Checkpoint { height, settled, .. } = credentials.checkpoint;
         match self.channels.get(&credentials.state.terms.id) {
-            Some(channel) => !channel.is_confirmed && !channel.is_closed,
-            None => self.horizon.is_none_or(|horizon| credentials.checkpoint.height <= horizon),
+            Some(channel) if channel.is_closed => false,
+            Some(channel) => !channel.is_confirmed || settled.max(channel.checked) < self.unplaced,
+            None => self.horizon.is_none_or(|horizon| height <= horizon) || settled < self.unplaced,
         }
+    }
+
+    /// The newest epoch whose row had unplaced bytes, if there was one.
+    pub fn handle_unplaced(&mut self, epoch: Option<Epoch>) {
+        self.unplaced = epoch;
+    }
+
+    /// The channels that are in use or have a receipt waiting, and were last checked before this epoch settled.
+    pub fn unchecked(&self, epoch: Epoch) -> Vec<ChannelId> {
+        let is_wanted = |(id, channel): &(&ChannelId, &Channel)| {
+            channel.checked < Some(epoch)
+                && (channel.lease.is_in_use() || self.claims.get(**id).is_some())
+        };
+        self.channels.iter().filter(is_wanted).map(|(id, _)| *id).collect()
+    }
+
+    /// Takes a channel as the ledger had it after this epoch had settled.
+    pub fn handle_checked(&mut self, state: ChannelState, settled: Epoch) {
+        let channel = self.channels.get_mut(&state.terms.id);
+        if let Some(channel) = channel.filter(|channel| channel.account.terms == state.terms) {
+            channel.note_saved(state.saved, Some(settled));
+        }
+    }
+
+    /// How much of the waiting receipts may be in the rows up to this epoch's.
+    pub fn waiting_in_rows(&self, epoch: Epoch) -> ByteCount {
+        let in_rows = |unsaved: &Unsaved| {
+            let channel = self.channels.get(&unsaved.channel);
+            let checked = channel.filter(|channel| channel.checked >= Some(epoch));
+            let above = checked.zip(unsaved.receipt);
+            let above = above.map(|(channel, receipt)| receipt.total.saturating_sub(channel.saved));
+            unsaved.bytes.saturating_sub(above.unwrap_or_default())
+        };
+        self.claims.unsaved().map(in_rows).sum()
     }
 
     /// Takes the ledger's fresh answer about a channel. A session that has been signing below the
@@ -172,6 +222,7 @@ impl Sessions {
             self.preempt(terms.id, holder);
         }
         let channel = self.channel(terms);
+        channel.note_saved(saved, proof.checkpoint().unverified().settled);
         if channel.account.raise(saved).0 > 0 {
             channel.proof = Some(Box::new(proof));
         }
@@ -239,7 +290,7 @@ impl Sessions {
         time: LedgerTime,
         now: Instant,
     ) -> Result<(Highest, bool), Rejection> {
-        let Credentials { state, receipt, .. } = credentials;
+        let Credentials { state, checkpoint, receipt } = credentials;
         let channel_id = state.terms.id;
         let session = self.sessions.get(&id).filter(|session| session.ending.is_none());
         let session = session.ok_or(Rejection::Resting)?;
@@ -261,16 +312,13 @@ impl Sessions {
         channel.is_confirmed = !is_in_doubt;
         channel.is_closed |= state.closed;
         channel.account.raise(state.saved);
+        channel.note_saved(state.saved, checkpoint.settled);
         let newer =
             receipt.filter(|receipt| receipt.total > channel.account.paid && !channel.is_closed);
         if let Some(receipt) = newer {
             let more = channel.account.raise(receipt.total);
             channel.receipt = Some(*receipt);
-            self.claims.handle_receipt(*receipt, more, time);
-            if is_in_doubt {
-                self.claims.doubt(channel_id, more);
-            }
-            self.revision += 1;
+            self.claim(*receipt, more, is_in_doubt, time);
         }
         let channel = self.channel(state.terms);
         if channel.is_closed || channel.account.left().0 == 0 {
@@ -310,9 +358,19 @@ impl Sessions {
             session.meter.write_off(self.rule.first_window());
             self.retire(receipt.channel);
         }
-        self.claims.handle_receipt(**receipt, more, time);
-        self.revision += 1;
+        self.claim(**receipt, more, false, time);
         Ok(Some(more))
+    }
+
+    /// Queues a receipt that is `more` above its channel's last.
+    fn claim(&mut self, receipt: Receipt, more: ByteCount, is_in_doubt: bool, time: LedgerTime) {
+        let channel = &self.channels[&receipt.channel];
+        let news = more.min(receipt.total.saturating_sub(channel.saved));
+        self.claims.handle_receipt(receipt, news, time);
+        if is_in_doubt || channel.checked < self.unplaced {
+            self.claims.doubt(receipt.channel, news);
+        }
+        self.revision += 1;
     }
 
     /// A channel's record, which is made if there is none.
