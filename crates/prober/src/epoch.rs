@@ -123,7 +123,14 @@ fn send(round: &ProbeRound, reports: &[Report]) {
         // The ticket is read last, so that it is there for any routine pull among the channels.
         let said =
             Reports { epoch: round.epoch(), ticket: round.ticket(), reports, channels: vec![] };
-        round.prober.spawn(round.prober.clone().submit(round.epoch(), said, disclosures));
+        let prober = round.prober.clone();
+        round.prober.spawn(async move {
+            let epoch = said.epoch;
+            let count = said.reports.len();
+            if !prober.submit(epoch, said, &disclosures).await {
+                tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
+            }
+        });
     }
 }
 
@@ -180,30 +187,29 @@ impl ProberState {
     async fn disclose_earlier(self: Arc<Self>, end: Epoch, now: Epoch) {
         for (epoch, channels) in self.undisclosed_before(end, now) {
             // A routine pull goes back only with its own epoch's ticket.
-            let (epoch, ticket) = match self.uplink.draw(epoch).await {
-                Ok(draw) => {
-                    let randomness = draw.beacon.signature().randomness();
-                    (epoch, Some(Lottery::enter(&self.key, randomness).ticket()))
-                }
-                // One that has left is heard only about the epochs in which it was on the roster.
-                Err(CallError::Unanswered(RpcError::Pruned)) if self.has_left(now).await => {
-                    (epoch, None)
-                }
+            let ticket = match self.uplink.draw(epoch).await {
+                Ok(draw) => draw.roster.prober_place(self.id).map(|_| {
+                    Lottery::enter(&self.key, draw.beacon.signature().randomness()).ticket()
+                }),
                 // The epoch had no draw, or nobody has kept it.
-                Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => (now, None),
+                Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => None,
                 Err(_) => continue,
             };
+            // The ledger hears a prober only under an epoch whose draw it was in. A channel that opened
+            // late may be of an epoch that had no draw, or by which the prober had left.
+            let recent = (now.0.saturating_sub(Reports::LATE_EPOCHS)..=now.0).rev().map(Epoch);
+            let others = recent.filter(|&other| other != epoch && ticket.is_none());
+            let epochs = Vec::from_iter(std::iter::once(epoch).chain(others));
             let batches = std::iter::repeat_with(|| channels.take());
             for disclosures in batches.take_while(|disclosures| !disclosures.is_empty()) {
-                let said = Reports { epoch, ticket, reports: vec![], channels: vec![] };
-                self.clone().submit(now, said, disclosures).await;
+                for &epoch in &epochs {
+                    let said = Reports { epoch, ticket, reports: vec![], channels: vec![] };
+                    if self.submit(now, said, &disclosures).await {
+                        break;
+                    }
+                }
             }
         }
-    }
-
-    async fn has_left(&self, now: Epoch) -> bool {
-        let draw = self.uplink.draw(now).await;
-        draw.is_ok_and(|draw| draw.roster.probers.iter().all(|prober| prober.id != self.id))
     }
 
     /// The wallet's channels that are still to be disclosed, closed ones too, by the epoch of their opening.
@@ -233,9 +239,9 @@ impl ProberState {
     }
 
     /// Adds the disclosures to what is `said`, and keeps sending it until the ledger has it or the epoch
-    /// `last` has settled.
-    async fn submit(self: Arc<Self>, last: Epoch, said: Reports, disclosures: Disclosures) {
-        let Self { uplink, key, status, wallet, .. } = &*self;
+    /// `last` has settled. Returns whether the ledger took it.
+    async fn submit(&self, last: Epoch, said: Reports, disclosures: &Disclosures) -> bool {
+        let Self { uplink, key, status, wallet, .. } = self;
         let network = uplink.network().id();
         let epoch = said.epoch;
         let count = said.reports.len();
@@ -248,18 +254,19 @@ impl ProberState {
                     self.disclosed.lock().extend(disclosures.ids());
                     // A restart in this epoch tells by the wallet's channels whom it has probed.
                     if self.stop.is_cancelled() {
-                        return;
+                        return true;
                     }
                     // They are linked to the prober now anyway, so their change needs no blinding.
                     for id in disclosures.ids() {
                         wallet.give_back(id, ChangeTo::Account);
                     }
-                    return status.acknowledged(epoch, count.saturating_sub(refused.len()));
+                    status.acknowledged(epoch, count.saturating_sub(refused.len()));
+                    return true;
                 }
                 Ok(_) | Err(CallError::Refused(_)) => break,
                 Err(_) => backoff.pause().await,
             }
         }
-        tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
+        false
     }
 }
