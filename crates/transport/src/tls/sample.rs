@@ -43,13 +43,13 @@ impl SampleHello {
     }
 
     /// Succeeds if the holder of this certificate's key wrote the server's hello and each record of the
-    /// flight, and the flight goes at least as far as its `Finished`.
+    /// flight, and the flight goes at least as far as its `Finished`. Returns how many records follow that.
     pub fn verify_answer(
         self,
         server_hello: &[u8],
         flight: &[Vec<u8>],
         certificate: &CertificateDer<'_>,
-    ) -> Option<()> {
+    ) -> Option<usize> {
         let ServerHello { suite, share: (group, share), .. } = ServerHello::decode(server_hello)?;
         let suite = Suite::of(suite)?;
         let shared = match group {
@@ -85,7 +85,8 @@ impl SampleHello {
         // Some servers send tickets or settings without waiting for the client's `Finished`.
         let master_secret = suite.next_secret(&handshake_secret, &zeros);
         let mut key = suite.record_key(&master_secret, "s ap traffic", &transcript)?;
-        (is_signed && records.all(|record| key.open(record).is_some())).then_some(())
+        let early = records.len();
+        (is_signed && records.all(|record| key.open(record).is_some())).then_some(early)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What an observer sees of a server's half of a handshake, and how to measure that on a real site.
 
-use std::io::{self, Write as _};
+use std::io::{self, Read as _, Write as _};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ use crate::io::Transport;
 /// HTTP/2's connection preface (RFC 9113, section 3.4). A `SETTINGS` frame after it would be
 /// acknowledged in a record of 26 bytes, where a browser gets that together with its first response.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+/// An empty `SETTINGS` frame, and the acknowledgement that a server must send (RFC 9113, section 6.5.3).
+const SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+const SETTINGS_ACK: [u8; 9] = [0, 0, 0, 4, 1, 0, 0, 0, 0];
 
 /// One handshake of a server, as seen on the wire.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +63,7 @@ impl Shape {
     /// A pause this long is taken for the end of a flight. It is longer than most round trips, since
     /// a long flight waits for an acknowledgement halfway.
     const QUIET: Duration = Duration::from_millis(500);
+    const ACK_TIMEOUT: Duration = Duration::from_secs(5);
 
     /// For a server with no site to copy: OpenSSL's four records, with a small ECDSA certificate whose
     /// size differs from server to server.
@@ -79,7 +83,8 @@ impl Shape {
     /// Measures a site on two connections. The first sends the disguise's own hello, which decides how
     /// the site compresses and staples its certificate. The second completes a plain handshake,
     /// whose certificate must be good for the site's `name` under these roots, unless there are none.
-    /// A record counts only if it opens under a key that this certificate has signed for.
+    /// A record counts only if it opens under a key that this certificate has signed for, and none can be
+    /// left out, since the second connection is read up to an answer that comes after them all.
     pub async fn measure<T: Transport, Connecting: Future<Output = io::Result<T>>>(
         connect: impl Fn() -> Connecting,
         disguise: Disguise,
@@ -98,25 +103,29 @@ impl Shape {
         if read_record(&mut site).await? != CHANGE_CIPHER_SPEC {
             return Err(UnfitSite::Handshake);
         }
-        let flight = read_flight(&mut site).await?;
+        let mut flight = read_flight(&mut site).await?;
         if flight.is_empty() {
             return Err(UnfitSite::Handshake);
         }
         let mut site = connect().await?;
-        let mut tls =
+        let (mut tls, early) =
             finish_plain_handshake(&mut site, name, roots, suite, disguise.browser).await?;
         let certificate = tls.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.ok_or(UnfitSite::Handshake)?;
-        sample.verify_answer(&hello, &flight, certificate).ok_or(UnfitSite::Impostor)?;
+        let seen = sample.verify_answer(&hello, &flight, certificate).ok_or(UnfitSite::Impostor)?;
+        // The first connection is never finished, so nothing there shows that its last records have come.
+        flight.extend(early.into_iter().skip(seen));
 
         let mut afterwards = read_genuine_flight(&mut site, &mut tls).await?;
         // A browser sends its preface a moment later, so the site answers it in a record of its own.
         tls.writer().write_all(PREFACE)?;
         site.write_all(&take_outgoing(&mut tls)?).await?;
         afterwards.extend(read_genuine_flight(&mut site, &mut tls).await?);
-        let [flight, afterwards] = [flight, afterwards].map(|records| {
+        let [flight, mut afterwards]: [Vec<_>; 2] = [flight, afterwards].map(|records| {
             records.iter().map(|record| (record.len() - HEADER_BYTES) as u16).collect()
         });
+        let late = timeout(Self::ACK_TIMEOUT, read_late_records(&mut site, &mut tls)).await;
+        afterwards.extend(late.map_err(io::Error::from)??);
         Ok(Self { suite, group, has_version_first, flight, afterwards, delay })
     }
 
@@ -162,6 +171,53 @@ async fn read_genuine_flight(
     Ok(records)
 }
 
+/// The lengths of the records that the site sent before it acknowledged our settings, and that are still to
+/// come. Someone on the way may have held them back, but TLS takes no later record without them.
+async fn read_late_records(
+    site: &mut impl Transport,
+    tls: &mut ClientConnection,
+) -> Result<Vec<u16>, UnfitSite> {
+    tls.writer().write_all(&SETTINGS)?;
+    site.write_all(&take_outgoing(tls)?).await?;
+    let mut sizes = Vec::new();
+    let mut total = 0;
+    let mut frames = Vec::new();
+    // This ends with `WouldBlock`.
+    let _ = tls.reader().read_to_end(&mut frames);
+    loop {
+        let record = read_record(site).await?;
+        receive(tls, &record)?;
+        let size = record.len() - HEADER_BYTES;
+        total += size;
+        if size < SHORTEST_RECORD || total > MOST_BYTES {
+            return Err(UnfitSite::Handshake);
+        }
+        let before = frames.len();
+        let _ = tls.reader().read_to_end(&mut frames);
+        let Some(ack) = find_settings_ack(&frames) else {
+            sizes.push(size as u16);
+            continue;
+        };
+        // A site that is given our preface late may answer it in the same record.
+        if ack > before {
+            sizes.push((size - (frames.len() - ack)) as u16);
+        }
+        return Ok(sizes);
+    }
+}
+
+/// Where it begins among these HTTP/2 frames.
+fn find_settings_ack(frames: &[u8]) -> Option<usize> {
+    let mut start = 0;
+    loop {
+        let header @ &[high, middle, low, ..] = frames.get(start..)?.first_chunk::<9>()?;
+        if *header == SETTINGS_ACK {
+            return Some(start);
+        }
+        start += header.len() + u32::from_be_bytes([0, high, middle, low]) as usize;
+    }
+}
+
 fn receive(tls: &mut ClientConnection, mut record: &[u8]) -> Result<(), UnfitSite> {
     while !record.is_empty() {
         // Rustls takes nothing after the site's `close_notify`.
@@ -186,14 +242,14 @@ fn take_outgoing(tls: &mut ClientConnection) -> io::Result<Vec<u8>> {
     Ok(outgoing)
 }
 
-/// Sends our `Finished`, after reading whatever the site sent without waiting for it.
+/// Sends our `Finished`, after reading whatever the site sent without waiting for it. It returns those records too.
 async fn finish_plain_handshake(
     site: &mut impl Transport,
     name: &str,
     roots: Option<Arc<RootCertStore>>,
     suite: u16,
     browser: BrowserId,
-) -> Result<ClientConnection, UnfitSite> {
+) -> Result<(ClientConnection, Vec<Vec<u8>>), UnfitSite> {
     // A ticket's length depends on the suite's hash.
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|known| u16::from(known.suite()) != suite);
@@ -213,12 +269,12 @@ async fn finish_plain_handshake(
         site.write_all(&take_outgoing(&mut tls)?).await?;
         receive(&mut tls, &read_record(site).await?)?;
     }
-    read_genuine_flight(site, &mut tls).await?;
+    let early = read_genuine_flight(site, &mut tls).await?;
     site.write_all(&take_outgoing(&mut tls)?).await?;
     if tls.alpn_protocol() != Some(b"h2") {
         return Err(UnfitSite::NoHttp2);
     }
-    Ok(tls)
+    Ok((tls, early))
 }
 
 type Scheme = (SignatureScheme, &'static [&'static dyn SignatureVerificationAlgorithm]);
@@ -253,12 +309,13 @@ impl CertificateCheck for AnySite {
 mod tests {
     use std::cell::Cell;
 
+    use parking_lot::Mutex;
     use rustls::ServerConfig;
     use rustls::crypto::SupportedKxGroup;
     use rustls::crypto::aws_lc_rs::kx_group::{X25519, X25519MLKEM768};
     use rustls::server::{ClientHello, ResolvesServerCert};
     use rustls::sign::CertifiedKey;
-    use tokio::io::{AsyncReadExt, duplex, split};
+    use tokio::io::{AsyncReadExt, DuplexStream, duplex, split};
     use tokio_rustls::TlsAcceptor;
 
     use super::super::records::counted;
@@ -282,7 +339,27 @@ mod tests {
             .with_single_cert(vec![certificate.der().clone()], key.into())
             .unwrap();
         config.alpn_protocols = vec![b"h2".to_vec()];
+        config.send_half_rtt_data = true;
         (Arc::new(config).into(), roots)
+    }
+
+    /// When a site sends its own HTTP/2 settings.
+    #[derive(Clone, Copy, PartialEq, Eq)]
+    enum Settings {
+        Never,
+        WithItsHandshake,
+        WithItsAck,
+    }
+
+    async fn serve(site: TlsAcceptor, link: DuplexStream, settings: Settings) -> io::Result<usize> {
+        let at = |moment| if settings == moment { &SETTINGS[..] } else { &[] };
+        let early = |tls: &mut rustls::ServerConnection| {
+            tls.writer().write_all(at(Settings::WithItsHandshake)).unwrap();
+        };
+        let mut stream = site.accept_with(link, early).await?;
+        stream.read_exact(&mut [0; PREFACE.len() + SETTINGS.len()]).await?;
+        stream.write_all(&[at(Settings::WithItsAck), &SETTINGS_ACK].concat()).await?;
+        stream.read_to_end(&mut Vec::new()).await
     }
 
     /// Measures with these two answering the first connection and the second.
@@ -293,8 +370,7 @@ mod tests {
         let count = Cell::new(0);
         let connect = async || {
             let (near, far) = duplex(1 << 16);
-            let handshake = servers[count.replace(1)].accept(far);
-            tokio::spawn(async { handshake.await?.read_to_end(&mut Vec::new()).await });
+            tokio::spawn(serve(servers[count.replace(1)].clone(), far, Settings::Never));
             Ok(near)
         };
         let disguise = Disguise { site: NAME.parse().ok(), ..Disguise::default() };
@@ -360,14 +436,20 @@ mod tests {
     async fn measure_through(
         tamper: impl Fn(usize, usize, Vec<u8>) -> Vec<u8> + Copy + Send + 'static,
     ) -> Result<Shape, UnfitSite> {
+        measure_site_through(Settings::Never, tamper).await
+    }
+
+    async fn measure_site_through(
+        settings: Settings,
+        tamper: impl Fn(usize, usize, Vec<u8>) -> Vec<u8> + Copy + Send + 'static,
+    ) -> Result<Shape, UnfitSite> {
         let (real, roots) = site(&[NAME], X25519MLKEM768);
         let count = Cell::new(0);
         let connect = async || {
             let connection = count.replace(1);
             let (near, middle) = duplex(1 << 16);
             let (onward, far) = duplex(1 << 16);
-            let handshake = real.accept(far);
-            tokio::spawn(async { handshake.await?.read_to_end(&mut Vec::new()).await });
+            tokio::spawn(serve(real.clone(), far, settings));
             let (mut from_relay, mut to_relay) = split(middle);
             let (mut from_site, mut to_site) = split(onward);
             tokio::spawn(async move { copy(&mut from_relay, &mut to_site).await });
@@ -386,6 +468,8 @@ mod tests {
     /// Rustls sends its hello, a `ChangeCipherSpec`, the rest of its handshake, and later its tickets.
     const HANDSHAKE_RECORD: usize = 2;
     const TICKETS_RECORD: usize = 3;
+    /// Or what it sends without waiting for the client's `Finished`.
+    const EARLY_RECORD: usize = 3;
 
     #[tokio::test(start_paused = true)]
     async fn someone_on_the_way_to_the_site_cannot_add_records_of_his_own() {
@@ -401,9 +485,7 @@ mod tests {
         }
     }
 
-    /// Open: see `journal/bug-k19-padding-and-cover-site.md`.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "he hid the tickets")]
     async fn someone_on_the_way_to_the_site_cannot_hide_its_tickets() {
         let measured = measure_through(|_, number, record| match number {
             TICKETS_RECORD.. => Vec::new(),
@@ -411,5 +493,55 @@ mod tests {
         });
         let Ok(Shape { afterwards, .. }) = measured.await else { return };
         assert!(!afterwards.is_empty(), "he hid the tickets");
+    }
+
+    /// Passes each of the second connection's records from the `first` on only together with the `last`.
+    fn holding_back(first: usize, last: usize) -> impl Fn(usize, usize, Vec<u8>) -> Vec<u8> + Copy {
+        let held: &Mutex<Vec<u8>> = Box::leak(Box::default());
+        move |connection, number, record| match (connection, number) {
+            (0, number) if number >= first => Vec::new(),
+            (1, number) if (first..last).contains(&number) => {
+                held.lock().extend(record);
+                Vec::new()
+            }
+            _ => [std::mem::take(&mut *held.lock()), record].concat(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn tickets_that_are_held_back_until_the_sites_last_answer_still_count() {
+        let plain = measure_through(|_, _, record| record).await.unwrap();
+        let held = measure_through(holding_back(TICKETS_RECORD, TICKETS_RECORD + 1)).await.unwrap();
+        assert!(!plain.afterwards.is_empty());
+        assert_eq!(held.afterwards, plain.afterwards);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn settings_count_though_they_share_a_record_with_the_sites_last_answer() {
+        let shape =
+            measure_site_through(Settings::WithItsAck, |_, _, record| record).await.unwrap();
+        assert_eq!(shape.afterwards.last(), Some(&26));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_early_record_cannot_be_hidden_on_the_connection_that_is_never_finished() {
+        let hide = |connection, number, record| match (connection, number) {
+            (0, EARLY_RECORD..) => Vec::new(),
+            _ => record,
+        };
+        let plain = measure_site_through(Settings::WithItsHandshake, |_, _, record| record).await;
+        let hidden = measure_site_through(Settings::WithItsHandshake, hide).await;
+        assert_eq!(hidden.unwrap().flight[1..], plain.unwrap().flight[1..]);
+    }
+
+    /// Open: see `journal/bug-k19-padding-and-cover-site.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "he moved a record")]
+    async fn someone_on_the_way_to_the_site_cannot_make_an_early_record_a_late_one() {
+        let delay = holding_back(EARLY_RECORD, EARLY_RECORD + 1);
+        let Ok(shape) = measure_site_through(Settings::WithItsHandshake, delay).await else {
+            return;
+        };
+        assert!(shape.flight.len() > 1, "he moved a record to {:?}", shape.afterwards);
     }
 }
