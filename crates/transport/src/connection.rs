@@ -117,8 +117,7 @@ impl RelayConnection {
         {
             return Err(TunnelError::Unreachable("validators have not seen it there".into()));
         }
-        let pool = forwarder.map(|forwarder| forwarder.windows);
-        let transport = socket.call(&request, contact, port, pool).await;
+        let transport = socket.call(&request, contact, port, forwarder).await;
         Ok(Box::new(transport.map_err(|error| unreachable(&error))?))
     }
 

@@ -18,6 +18,7 @@ use super::own_network::AddressGuard;
 use super::resolver::Resolver;
 use super::source_address::SourceAddresses;
 use crate::budget::Budget;
+use crate::reachability::CheckLimit;
 use crate::schedule::queue_bytes;
 use crate::{Config, ExitConfig, PayingClient};
 
@@ -42,6 +43,7 @@ pub struct Internet {
     resolver: Resolver,
     uplink: Uplink,
     windows: WindowPool,
+    checks: CheckLimit,
     /// When each address and key was last seen to be a relay's.
     relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
 }
@@ -61,6 +63,7 @@ impl Internet {
             resolver: Resolver::default(),
             uplink: uplink.clone(),
             windows: WindowPool::default(),
+            checks: CheckLimit::new(),
             relays: Mutex::default(),
         }
     }
@@ -133,6 +136,7 @@ impl Internet {
             network: self.uplink.network().id(),
             validators: self.uplink.validators(),
             windows: &self.windows,
+            may_check: &|| self.checks.allows(next.address.ip()),
         };
         let dial = || RelayConnection::dial(next, self.source, Some(&forwarder));
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();

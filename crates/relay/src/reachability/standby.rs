@@ -22,7 +22,8 @@ use crate::budget::Budget;
 const PING_EVERY: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(6);
 
-/// A rate limit on datagrams to callers, for whose addresses there is only the rendezvous's word.
+/// A rate limit on datagrams to peers who have not answered. For a caller's address there is only the
+/// rendezvous's word, and for a next hop's only sightings of any age.
 pub(crate) struct CheckLimit {
     limit: Limit<RoutedPrefix>,
     began: Instant,
@@ -37,8 +38,8 @@ impl CheckLimit {
         Self { limit: Limit::new(Self::PER_PREFIX_PER_S, Self::ALL_PER_S), began: Instant::now() }
     }
 
-    fn allows(&self, caller: IpAddr) -> bool {
-        self.limit.allows(RoutedPrefix::of(caller), 1, self.began.elapsed())
+    pub fn allows(&self, peer: IpAddr) -> bool {
+        self.limit.allows(RoutedPrefix::of(peer), 1, self.began.elapsed())
     }
 }
 

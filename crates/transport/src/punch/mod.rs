@@ -85,8 +85,8 @@ impl Statement for Acceptance {
 /// What a relay needs to call other relays for its clients.
 ///
 /// It sends no datagram to a rendezvous that has not shaken hands as a relay, nor to a port whose
-/// owner has not asked for it.
-#[derive(Debug)]
+/// owner has not asked for it. The sighting that vouches for an address may be old, so checks are also
+/// rate-limited.
 pub struct Forwarder<'a> {
     /// The relay's network.
     pub network: NetworkId,
@@ -94,6 +94,8 @@ pub struct Forwarder<'a> {
     pub validators: Vec<ValidatorId>,
     /// All that next hops can make it buffer.
     pub windows: &'a WindowPool,
+    /// Whether a check may go unasked to the next hop's address.
+    pub may_check: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl Forwarder<'_> {
@@ -177,12 +179,14 @@ impl PunchSocket {
         request: &PunchRequest,
         contact: &Contact,
         port: u16,
-        pool: Option<&WindowPool>,
+        forwarder: Option<&Forwarder<'_>>,
     ) -> io::Result<impl Transport + use<>> {
+        let may_check = || forwarder.is_none_or(|forwarder| (forwarder.may_check)());
+        let pool = forwarder.map(|forwarder| forwarder.windows);
         let relay = SocketAddr::new(contact.address.ip(), port);
         let secret = contact.bridge_secret;
         let relay =
-            ice::punch(&self.socket, ice::Side::Caller, relay, secret, request.nonce, || true)
+            ice::punch(&self.socket, ice::Side::Caller, relay, secret, request.nonce, may_check)
                 .await?;
         quic::connect(self.socket, relay, contact.into(), pool).await
     }
