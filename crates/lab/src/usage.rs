@@ -17,10 +17,15 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// Asks the kernel.
+    /// Asks the kernel. A child that has only just been spawned has no figures.
     pub fn of(pid: u32) -> Option<Self> {
         const TICKS_PER_S: f64 = 100.0;
         let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+        // `spawn` can return while the child still shares our memory, and so our command line.
+        let own = std::fs::read("/proc/self/cmdline").ok()?;
+        if pid != std::process::id() && std::fs::read(format!("/proc/{pid}/cmdline")).ok()? == own {
+            return None;
+        }
         let status = read("status")?;
         let stat = read("stat")?;
         let bytes = |name| {
@@ -30,5 +35,21 @@ impl Usage {
         let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         let cpu_s = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_PER_S;
         Some(Self { bytes: bytes("VmRSS:")?, peak_bytes: bytes("VmHWM:")?, cpu_s })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A thread shares our memory under an id of its own, as a child does until it has started its program.
+    #[test]
+    fn our_own_memory_is_not_counted_as_anothers() {
+        let of_a_thread = || {
+            let path = std::fs::read_link("/proc/thread-self").unwrap();
+            Usage::of(path.file_name().unwrap().to_str().unwrap().parse().unwrap())
+        };
+        assert!(std::thread::spawn(of_a_thread).join().unwrap().is_none());
+        assert!(Usage::of(std::process::id()).is_some());
     }
 }
