@@ -21,4 +21,4 @@
   A prober with over 4/9 of the eligible stake may then set the score alone, and routine pulls are up to 4/9 rarer.
 - **Tries at breaking it.** The ring that broke the first fix is a test, and now burns nothing. A second fixer read the change and ran the 30 cases. The mean score was 95 to 99% of the truth, and under 99% only where the ring reports zero.
   By reading, a ring still gets one epoch in 145, and now and then three of the four small places beside a prober that holds four. With under five honest probers it can withhold scores, as it could by leaving.
-  A tester found a further cost. A short outage of small honest probers also makes a prefix contested. If 9 places are then narrowed to 8, a prober with 4 of them stops its scores by being down, and its pay is held meanwhile. By reading, those 4 can also lower a score, and a tenth of the stake gains no power to raise one. That tester found the changed tests as strict.
+  A tester found a further cost. A short outage of small honest probers also makes a prefix contested. If 9 places are then narrowed to 8, a prober with 4 of them stops its scores by being down, and its pay is held meanwhile ([N138](bug-n138-narrowed-committee-needs-one-prober.md)). By reading, those 4 can also lower a score, and a tenth of the stake gains no power to raise one. That tester found the changed tests as strict.

@@ -1,0 +1,11 @@
+# N138: One prober that is down stops a contested prefix's scores for a day
+
+**Fixed.**
+
+- **Found by** a tester of the fix for [L1](bug-l1-committee-places.md).
+- **How it showed.** A short outage of three small probers made a prefix contested. A prober with 4 of the 9 places then went down, and the score was withheld for 144 epochs, though the other 5 places would have given one. No score was wrong, and pay was only held.
+- **Cause.** Narrowing left 8 places, of which that prober had half, and nothing but time ended it.
+- **Fix.** An epoch in which most places are silent ends the narrowing. A ring cannot bring that about, since narrowing never leaves it half of the places.
+- **Tests.** `a_prober_with_a_minority_of_the_stake_that_is_down_stops_a_contested_score_for_one_epoch_only`.
+- **Cost.** Such an outage still withholds one score. After it, and after any epoch without reports, a ring can hold one more score down before the prefix is contested again.
+- **Tries at breaking it.** L1's rings were run again, and pass.
