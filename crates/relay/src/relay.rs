@@ -90,7 +90,7 @@ pub fn start_with(
     let address =
         listener.local_addr().map_err(|error| ListenError::Other(config.listen, error))?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
-    let (store, unsaved, archive) = Store::open(&config.data)?;
+    let (store, unsaved, archive) = Store::open(&config.data, (uplink.network().id(), key.id()))?;
     if let Some(checkpoint) = archive.checkpoint {
         uplink.observe(checkpoint);
     }

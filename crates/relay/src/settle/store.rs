@@ -7,19 +7,22 @@
 //!
 //! A damaged file is set aside, and
 //! the relay carries on: `channels` has older copies of the receipts, clients resend their newest, and
-//! the ledger has the rest.
+//! the ledger has the rest. A file of another network or relay is refused, and left as it is.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::{ByteCount, Checkpoint, Receipt};
+use tollgate_protocol::{ByteCount, Checkpoint, NetworkId, Receipt, RelayId};
 use tollgate_session::relay::StoredChannel;
 
 use super::{Accounts, Unsaved};
 
 const FORMAT: u32 = 8;
+
+/// Whose files they are. Each begins with this. A network keeps its id through a restart.
+type Owner = (NetworkId, RelayId);
 
 /// The number of a write, and what was unacknowledged then.
 type Receipts = (u64, Vec<Unsaved>);
@@ -51,15 +54,16 @@ impl Archive {
 #[derive(Clone)]
 pub(crate) struct Store {
     folder: PathBuf,
+    owner: Owner,
     /// Of the last write.
     serial: u64,
     _lock: Arc<FolderLock>,
 }
 
 impl Store {
-    pub fn open(folder: &Path) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
+    pub fn open(folder: &Path, owner: Owner) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
         let lock = FolderLock::take(folder)?.into();
-        let mut store = Self { folder: folder.to_owned(), serial: 0, _lock: lock };
+        let mut store = Self { folder: folder.to_owned(), owner, serial: 0, _lock: lock };
         let (checkpoint, channels, copy): (_, _, Receipts) =
             store.load("channels")?.unwrap_or_default();
         let accounts = store.load("accounts")?.unwrap_or_default();
@@ -83,11 +87,12 @@ impl Store {
         let store = self.clone();
         let write = move || {
             let path = |name| store.folder.join(name);
+            let owner = store.owner;
             if let Some(Archive { checkpoint, channels, accounts }) = archive {
-                files::save(&path("channels"), FORMAT, &(checkpoint, channels, &receipts))?;
-                files::save(&path("accounts"), FORMAT, &accounts)?;
+                files::save(&path("channels"), FORMAT, &(owner, checkpoint, channels, &receipts))?;
+                files::save(&path("accounts"), FORMAT, &(owner, accounts))?;
             }
-            files::save(&path("receipts"), FORMAT, &receipts)
+            files::save(&path("receipts"), FORMAT, &(owner, receipts))
         };
         let written = tollgate_runtime::spawn_blocking(write).await;
         written.map_err(|error| FileError::at(&self.folder)(std::io::Error::from(error)))?
@@ -95,14 +100,20 @@ impl Store {
 
     fn load<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, FileError> {
         let path = self.folder.join(name);
-        match files::load(&path, FORMAT) {
+        match files::load::<(Owner, T)>(&path, FORMAT) {
             Err(error @ FileError { problem: Problem::Damaged, .. }) => {
                 tracing::warn!("{error}; carrying on without it");
                 std::fs::rename(&path, path.with_extension("damaged"))
                     .map_err(FileError::at(&path))?;
                 Ok(None)
             }
-            loaded => loaded,
+            Ok(Some((owner, _))) if owner != self.owner => {
+                let whose = if owner.0 == self.owner.0 { "relay's key" } else { "network" };
+                Err(FileError::at(&self.folder)(Problem::Invalid(format!(
+                    "this folder belongs to another {whose}; set `data` to a new one"
+                ))))
+            }
+            loaded => Ok(loaded?.map(|(_, content)| content)),
         }
     }
 }

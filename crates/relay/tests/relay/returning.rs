@@ -252,6 +252,33 @@ async fn a_total_that_a_wiped_relay_had_forgotten_is_not_shown_as_newly_signed()
     assert_eq!(signed(), since);
 }
 
+#[tokio::test]
+async fn the_folder_of_another_network_or_key_is_refused_and_still_serves_its_own() {
+    let trial = World::with(Params::for_epoch_ms(20_000)).await;
+    let real = World::new().await;
+    let relay = trial.relay().await;
+    let (tunnel, funding) = trial.user(&relay, 15 * MB).await;
+    trial.chain.cut(true);
+    let moved = trial.download(&tunnel, MB).await;
+    tunnel.close().await;
+    relay.stop().await.unwrap();
+
+    for (world, relay, whose) in [(&real, 0, "another network"), (&trial, 1, "another relay")] {
+        let refusal = || {
+            let uplink = Uplink::new(world.network().clone(), vec![world.chain.clone()]);
+            let hooks = RelayHooks::default();
+            let started = tollgate_relay::start_with(trial.config(0), key(relay), uplink, hooks);
+            let error = started.err().unwrap_or_else(|| panic!("it runs on the files of {whose}"));
+            // The last run may still hold the folder's lock.
+            error.to_string().contains(whose).then_some(())
+        };
+        until("a refusal", refusal).await;
+    }
+    trial.chain.cut(false);
+    let _relay = trial.relay().await;
+    until("the claim", || (trial.on_ledger(&funding).saved.0 == moved).then_some(())).await;
+}
+
 /// A validator that logs claims, and whose acknowledgements are lost.
 struct LosesAcknowledgements(Arc<Chain>);
 
