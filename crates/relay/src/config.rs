@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tollgate_config::anchor;
 use tollgate_platform::files::FileError;
-use tollgate_protocol::{Disguise, Params, Rate};
+use tollgate_protocol::{ByteCount, Disguise, Params, Rate};
 use tollgate_runtime::net;
 use tollgate_transport::padding::Padding;
 
@@ -97,6 +97,9 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The lowest speed that a relay may have.
+    pub(crate) const SLOWEST: Rate = Rate(100_000);
+
     /// Reads a configuration. Its paths count from its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_config::load(path)?;
@@ -115,6 +118,10 @@ impl Config {
             MONTH_MS * u128::from(params.probe_budget_ms()) / u128::from(params.epoch_ms);
         let highest = u64::try_from(probe_bits * 1_000 / probed_ms.max(1)).unwrap_or(u64::MAX);
         self.claim().min(Rate(highest))
+    }
+
+    pub(crate) fn quota(&self) -> Option<ByteCount> {
+        self.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)))
     }
 
     /// The speed that its operator says it has.
@@ -149,13 +156,12 @@ impl Config {
 
     /// The first setting that makes no sense, if there is one.
     pub fn validation_error(&self) -> Option<&'static str> {
-        const SLOWEST: Rate = Rate(100_000);
         let rules = [
             (
-                self.claim() >= SLOWEST,
+                self.claim() >= Self::SLOWEST,
                 "claim_mbps must be set to the link's upload speed, at least 0.1",
             ),
-            (self.limit() >= SLOWEST, "limit_mbps must be at least 0.1"),
+            (self.limit() >= Self::SLOWEST, "limit_mbps must be at least 0.1"),
             (
                 self.exit.published().is_none_or(|policy| policy.fits()),
                 "[exit] lists too many ports and allowed hosts: about 100 hosts or 1,000 ports fit",

@@ -177,8 +177,7 @@ pub(crate) async fn follow_ledger(
 }
 
 fn drain_reason(config: &Config, used: ByteCount) -> Option<DrainReason> {
-    let quota = config.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)));
-    if quota.is_some_and(|quota| used >= quota) {
+    if config.quota().is_some_and(|quota| used >= quota) {
         return Some(DrainReason::QuotaUsed);
     }
     let is_outside = config.hours.is_some_and(|hours| !hours.contains(crate::hours::now().time()));

@@ -140,6 +140,9 @@ impl Overview {
                 format!("The relay is resting: {reason}."),
                 "It takes no new users.",
             );
+        } else if relay.scheduler.is_paying_off() {
+            let advice = "A relay that rests is not measured, and so gets none of its held pay.";
+            overview.add_notice(false, "Users are slowed, to make the quota last.", advice);
         }
         if let Some(reachability) = registration.reachability
             && let Some(advice) = reachability.advice()

@@ -134,6 +134,7 @@ pub fn start_with(
         earnings: earnings.clone(),
         status: status.subscribe(),
         scheduler: scheduler.clone(),
+        is_claim_lowered: config.claim_within_quota(params) < config.claim(),
         on_paid: hooks.on_paid,
     };
     let host = Host {
@@ -157,7 +158,8 @@ pub fn start_with(
         traffic,
         status.clone(),
     ));
-    if config.monthly_quota_gb.is_some() {
+    if let Some(quota) = config.quota() {
+        tasks.spawn(crate::settle::quota::pace(quota, sources.clone()));
         tasks.spawn(crate::settle::quota::recount(
             id,
             uplink.clone(),

@@ -369,12 +369,30 @@ fn a_channel_that_has_downloaded_before_has_no_burst() {
 fn a_relay_that_is_over_its_cap_slows_to_its_score_and_is_still_measured_in_full() {
     let mut world = busy(50, 100.0, 40, 3);
     let score = Some(Rate::mbps(20));
-    world.scheduler.set_limits(Limits { limit: Rate::mbps(50), score, is_over_cap: true });
+    world.scheduler.set_limits(Limits {
+        limit: Rate::mbps(50),
+        score,
+        is_over_cap: true,
+        paying_off: None,
+    });
     world.run(1.0);
     assert!((16.0..19.0).contains(&world.run(3.0).mbps.iter().sum::<f64>()));
     let probe = probe(&mut world, USER, 5.0);
     world.run(2.0);
     assert!(world.run(3.0).mbps[probe] > 46.0);
+}
+
+#[test]
+fn a_relay_that_is_paying_off_slows_its_users_and_is_still_measured_at_its_score() {
+    let mut world = busy(50, 100.0, 40, 3);
+    let score = Some(Rate::mbps(4));
+    let limits = Limits { limit: Rate::mbps(50), score, is_over_cap: false, paying_off: score };
+    world.scheduler.set_limits(limits);
+    world.run(3.0);
+    assert!((0.4..0.6).contains(&world.run(10.0).mbps.iter().sum::<f64>()));
+    let probe = probe(&mut world, USER, 5.0);
+    world.run(2.0);
+    assert!(world.run(3.0).mbps[probe] > 4.0);
 }
 
 /// Runs for 30 s while a user starts a burst on a new channel every 5 s. Returns one connection's share.

@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{Request, RpcError};
-use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout, RelayId, Transaction};
+use tollgate_protocol::{
+    ByteCount, ChannelId, Epoch, EpochSummary, Params, Payout, Rate, RelayId, Transaction,
+};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use super::{Earnings, EpochRecord, ledger_time};
@@ -65,6 +67,8 @@ pub(crate) struct Payouts {
     pub earnings: Arc<Earnings>,
     pub status: watch::Receiver<Status>,
     pub scheduler: Scheduler,
+    /// A monthly quota has lowered its claim, so pay is held whenever its users get their full speed.
+    pub is_claim_lowered: bool,
     pub on_paid: Option<PayoutObserver>,
 }
 
@@ -120,11 +124,11 @@ impl Payouts {
     /// Tells the scheduler of the newest score.
     fn update_limits(&self) {
         let row = self.earnings.accounts.lock().epochs().back().and_then(|record| record.payout);
-        let epoch_ms = self.uplink.network().params().epoch_ms;
+        let params = self.uplink.network().params();
         self.scheduler.change_limits(|limits| {
             limits.score = row.and_then(|row| row.capacity_bps);
-            // Held pay is lost only after a week, so a score that is wrong for a while slows nobody.
-            let too_much = limits.limit.over_ms(2 * epoch_ms);
+            let lowered_score = limits.score.filter(|_| self.is_claim_lowered);
+            let too_much = most_held(params, limits.limit, lowered_score);
             limits.is_over_cap = row.is_some_and(|row| row.held_bytes > too_much);
         });
     }
@@ -258,5 +262,30 @@ impl Payouts {
         let unsaved = earliest_unsaved();
         let late = self.earnings.accounts.lock().earliest_after(epoch);
         [unsaved, late].into_iter().flatten().fold(epoch.next(), Epoch::min).previous()
+    }
+}
+
+/// How much pay may be held before users are slowed. It is lost only after a week, so a score that is wrong for
+/// a while slows nobody, nor does one that a quota has lowered.
+fn most_held(params: &Params, limit: Rate, lowered_score: Option<Rate>) -> ByteCount {
+    let half_a_week_ms = params.epoch_ms.saturating_mul(params.hold_epochs / 2);
+    limit
+        .over_ms(2 * params.epoch_ms)
+        .max(lowered_score.unwrap_or_default().over_ms(half_a_week_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_claim_that_a_quota_has_lowered_makes_held_pay_no_backlog() {
+        let params = Params::for_epoch_ms(600_000);
+        let config = Config { claim_mbps: 50.0, monthly_quota_gb: Some(500), ..Config::default() };
+        let score = config.claim_within_quota(&params);
+        let most = most_held(&params, config.limit(), Some(score));
+        assert!(Some(most) >= config.quota());
+        assert!(most < score.over_ms(params.hold_epochs * params.epoch_ms), "pay would burn");
     }
 }

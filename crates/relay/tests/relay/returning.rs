@@ -442,6 +442,33 @@ async fn an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledge
     recount_the_month(false, 2, true).await;
 }
 
+#[tokio::test]
+async fn a_relay_slows_down_before_its_quota_ends_with_pay_held() {
+    let world = World::new().await;
+    // Two seconds of this link are all but 1 MB of the quota.
+    let limit = |config: &mut Config| {
+        config.monthly_quota_gb = Some(1);
+        config.claim_mbps = 3_996.0;
+    };
+    let relay = world.relay_with(0, limit).await;
+    let is_slowed = || {
+        let notices = relay.overview().notices;
+        notices.iter().any(|notice| notice.what.contains("slowed")).then_some(())
+    };
+    let (tunnel, _) = world.user(&relay, 15 * MB).await;
+    assert_eq!(is_slowed(), None);
+    let download = async {
+        world.download(&tunnel, 2 * MB).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = download => {}
+        () = until("the relay to slow down", is_slowed) => {}
+    }
+    let more = timeout(Duration::from_secs(3), world.download(&tunnel, 5 * MB)).await;
+    assert!(more.is_err(), "it still carries at full speed");
+}
+
 /// A validator that has kept only the summary of epoch 1.
 struct HasPruned(Arc<Chain>);
 
