@@ -259,7 +259,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | Fixed |
 | [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | Fixed |
 | [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | Fixed |
-| [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | **Open** |
+| [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | Fixed |
 | [N73](bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
 | [N76](bug-n76-retired-secret-returns.md) | A relay that is restored from its key answers to a secret that it had retired | Fixed |
 | [N60](bug-n60-unbounded-reads.md) | One validator can keep another's disk, link and processor busy | Fixed |
@@ -331,10 +331,15 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N125](bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | **Open** |
 | [N126](bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
 | [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
-| [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | **Open** |
+| [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
 | [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
 | [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
 | [N131](bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
+| [N137](bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
+| [N138](bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
+| [N139](bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
+| [N142](bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | **Partly fixed** |
+| [N143](bug-n143-relays-folder-on-another-network.md) | A relay runs on the data folder of another network | Fixed |
 
 ## Old words
 

@@ -5,16 +5,26 @@
 - **Found by.** The check of the promises, row 55. The documents had admitted it.
 - **How it showed.** In the ledger's tests, a relay that gives users 30 Mbps scores 100, three identities on one link of 100 Mbps score 300, and a link on call scores about twice its mean.
 - **Cause.** A score is a function of probers' reports and of receipts, and each cheat can make both the same as an honest relay's.
-- **Fix.** None. The attempts, and why no rule can succeed:
+- **Fix.** None. No rule can succeed against the first. Against the others, those that were tried failed:
   - *Favouring probes.* Three designs disguised probes, and [all lost](covert-audits.md). Take an honest relay of 100 whose users ask for 30, which must score 100. A cheat that holds its users to 30, and serves every newcomer in full, shows the same reports and receipts.
     A prober cannot be older than its draw, so it is always a newcomer. Scoring by receipts in place of probes fails too, since a relay can sign its own for the 2% fee.
-  - *One link in several prefixes.* Identities that are pulled at different times read exactly as separate links would. Only pulling them together tells, and nothing says which to pull together.
+  - *One link in several prefixes.* Identities that are pulled at different times read exactly as separate links would. Only pulling them together tells, and no report says which to pull together.
     Pulling all at once takes probers with as much bandwidth as all the relays. At the target's size they have about a twentieth of that.
+    So random twentieths of the prefixes were pulled together, in a model in which a tenth of the pullers lie. The scores of an honest link, and of one with 3 and with 10 identities, as multiples of that link:
+
+    | The score is | Honest | 3 identities | 10 |
+    | --- | ---: | ---: | ---: |
+    | The median of five pulls, as now | 0.99 | 2.99 | 8.95 |
+    | The same, with one set kept for all five | 0.99 | 2.86 | 8.04 |
+    | The second lowest | 0.92 | 2.90 | 7.25 |
+    | The lowest | 0.59 | 2.45 | 5.17 |
+
+    Two identities meet in a twentieth of their pulls, and a liar lowers a tenth of anyone's. So a rule that believes one low pull costs honest relays as much as it costs the cheat.
+    That does not exclude a search, which pulls a set again and halves it to find who slows whom. None was built. Its pulls would need a time that many probers share, so a ring would know it, and could have a fast link on call.
   - *A link on call.* [Scrutiny](score-attacks.md#a-fast-link-on-call-scrutiny) took it from 4.4 times the mean link to 2.2, and two harsher rules only to 2.1 and 2.0.
     A relay that switches as each probe begins is a case of favouring probes.
 - **Tests.** Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `identities_in_different_prefixes_on_one_link_together_score_only_that_link`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link`.
   The first two give the scorer the reports that such a cheat earns, which are also an honest relay's.
 - **Cost.** None.
 - **Tries at breaking it.** The argument of the audits' journal was read again by someone who did not make it, and holds for every rule that reads only reports and receipts. It leaves users' own votes, which were [tried](witnesses.md), and which a ring with free clients can buy.
-  No new design was built.
-  A tester checked the argument. It holds for a relay that favours probes. For several prefixes it claims too much: pulling random sets of them together is neither tried nor excluded.
+  A tester checked the argument. It holds for a relay that favours probes. For several prefixes it claimed too much, and now claims only what the model shows.

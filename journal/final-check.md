@@ -182,3 +182,9 @@ We [corrected how catch-up is counted](checker.md#what-catch-up-is-counted-from)
 
 Seven runs. A wallet cloned during a partition took the first device's channels (24 in `siege`), a throttled relay lost users in `every-event`, and catch-up took 1.7 epochs after a partition that began in a grace.
 One false alarm timed a forwarded read from its forwarding: see [when a read begins](checker.md#when-a-read-begins).
+
+## "Money is not conserved", once
+
+An outside check once said so, on a machine at a load of 120, and did not keep the reply. It says the same when `/v1/supply` gives no answer in 3 s, or answers 503, and that is all that it can have been.
+The reply is the ledger's `issued` and its seven parts, read under one lock. The executor holds that lock for the whole of a block, and at its end compares the same figures, in checked arithmetic. If they differ the process exits with the lock still held.
+A snapshot is checked likewise as it is read. So no validator can send parts that do not add up. But before it answers it waits for a fresh block, which a starved machine can take over 3 s to make.
