@@ -277,8 +277,12 @@ The outside check ran unchanged, once for each seed, on four cores of a machine 
 | 29102 | 97a4abd | The same | `DIED` |
 | 29201 | daebf79 | `STALL`: 68 s behind an exit at 300 kbps ([N120](bug-n120-crawling-exit.md)) | None |
 | 29202 | 9f403a1 | None | `DIED`, `MONEY` |
+| 29203 | 20daef9 | None | `CUT` |
+| 29204 | e95df0a | None, but inconclusive | None |
 
 `DIED` and `MONEY` are the alarms of the section above. A judge that excuses one exit within 7.5 s of a full disk, and nothing else, clears both `DIED`s; a second reader checked it. The 119,880 units of `MONEY` are again the two-hop wallets' change, 59,887 and 59,993.
-In 29202 the judge missed one of its 37 planted faults, a funded user cut off, so that run says less about promise 5.
+In 29203 the check's own origin gave up after 90 s and closed cleanly, and the application got exactly what it had sent. Those two streams finished only 78 s after the congestion had ended.
+One of the judge's 37 planted faults, a funded user cut off, needs a transfer that ends before the first fault. 29202 and 29204 had none, so they say less about promise 5.
+A tester ran and traced the first two seeds. The other four were run by someone who wrote some of the fixes.
 
 The short check of one download while three first hops die now fails, and the check is wrong. Its user dials the only exit before she chooses two hops, so it needs N27. With two hops from her first start it passes.
