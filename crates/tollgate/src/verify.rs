@@ -6,16 +6,19 @@ mod books;
 mod histories;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tollgate_app::output::Output;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
-use tollgate_protocol::{Amount, ByteCount, Digest, Epoch, Version};
-use tollgate_uplink::{CallError, Uplink};
+use tollgate_protocol::{
+    Amount, ByteCount, Checkpoint, Digest, Epoch, Query, Transaction, Version,
+};
+use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use self::audit::Audit;
 
@@ -25,6 +28,7 @@ use self::audit::Audit;
 /// committee is drawn again and every score worked out again. No score may exceed what its majority measured, no pay may exceed its
 /// cap or what was signed, none may be held or burned against the rules, and the money must add up.
 /// Of epochs whose rows the validators have pruned, only the summaries are checked.
+/// Unless a quorum confirms where the epochs end, it checks those that it finds, and then fails.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tollgate verify --network devnet/network.toml")]
 pub struct Arguments {
@@ -51,7 +55,9 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
     let alone = |endpoint| Uplink::direct(network.clone(), std::slice::from_ref(endpoint), None);
     let each: Vec<_> = endpoints.iter().map(alone).collect();
-    let epochs = settled_epochs(&uplink).await?;
+    let offered = offered_epochs(&uplink).await?;
+    let confirmed = confirmed_epochs(&uplink).await;
+    let epochs = confirmed.unwrap_or(offered);
     let mut audit = Audit::new(network.clone());
     let mut verdict = Verdict { epochs, ..Verdict::default() };
     let progress = ProgressBar::new(epochs);
@@ -88,6 +94,11 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         verdict.amount += payouts.iter().map(|row| row.amount).sum();
     }
     progress.finish_and_clear();
+    ensure!(
+        confirmed.is_some(),
+        "the first {epochs} epochs are sound, but no quorum confirmed that they are the last: \
+         the ledger has halted, or this machine is cut off from it"
+    );
     let mut text = match verdict {
         Verdict { root: Some(root), scores, payouts, paid_bytes, .. } => format!(
             "Verified {epochs} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
@@ -117,13 +128,32 @@ async fn is_pruned(validators: &[Uplink], max_liars: usize, epoch: Epoch) -> boo
         .is_some()
 }
 
-/// Asks every validator, so that one cannot hide the newest epochs behind an old checkpoint.
-async fn settled_epochs(uplink: &Uplink) -> anyhow::Result<u64> {
+/// The most that any validator within reach knows of. A certificate does not show that it is the newest.
+async fn offered_epochs(uplink: &Uplink) -> anyhow::Result<u64> {
     const ADVICE: &str = "no validator of this network answered; check the file's endpoints";
     let tips = uplink.ask_all(&Request::Tip).await.context(ADVICE)?;
     let counts = tips.iter().filter_map(|response| {
         let Response::Tip(tip) = response else { return None };
-        Some(tip.verify(uplink.network()).ok()?.settled.map_or(0, |epoch| epoch.next().0))
+        Some(settled_by(tip.verify(uplink.network()).ok()?))
     });
     counts.max().context(ADVICE)
+}
+
+/// How many had settled at some moment during this call: a quorum certifies the query's random nonce.
+async fn confirmed_epochs(uplink: &Uplink) -> Option<u64> {
+    const TIMEOUT: Duration = Duration::from_secs(30);
+    let read = async {
+        let mut backoff = Backoff::default();
+        loop {
+            match uplink.submit(Transaction::query(Query::Accounts(Vec::new()))).await {
+                Ok(answer) => return settled_by(&answer.checkpoint),
+                Err(_) => backoff.pause().await,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, read).await.ok()
+}
+
+fn settled_by(checkpoint: &Checkpoint) -> u64 {
+    checkpoint.settled.map_or(0, |epoch| epoch.next().0)
 }

@@ -1,4 +1,4 @@
-//! A history whose old rows are gone can still be verified.
+//! What `verify` says of a history whose old rows are gone, or whose end cannot be confirmed.
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -33,4 +33,20 @@ fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
         (verdict["pruned_epochs"].as_u64() > Some(0)).then_some(verdict)
     });
     assert!(verdict["payouts"].as_u64() > Some(0), "{verdict}");
+}
+
+#[test]
+fn verify_does_not_take_the_end_of_the_books_from_a_validator_that_is_cut_off() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let validators = net.all("validator");
+    let (alone, others) = validators.split_last().unwrap();
+    wait("an epoch", || alone.settled());
+    for validator in others {
+        net.signal(validator, Signal::STOP);
+    }
+
+    let audit = tollgate(&["verify", "--network", net.path("network.toml").to_str().unwrap()]);
+    let complaint = String::from_utf8_lossy(&audit.stderr);
+    assert!(!audit.status.success(), "one validator's word was taken");
+    assert!(complaint.contains("epochs are sound, but no quorum confirmed"), "{complaint}");
 }
