@@ -144,7 +144,9 @@ impl Dialer {
             };
             debug!(%error, "the path failed");
             let is_denied = matches!(error, TunnelError::Denied(_));
-            if tried.len() == ATTEMPTS
+            // One exit's policy or reach says nothing of another's, so each open path gets a try.
+            let is_final = error.is_destinations_fault() || error == Denial::Forbidden.into();
+            if tried.len() >= ATTEMPTS && !is_final
                 || error == Denial::BadTarget.into()
                 || !(is_denied || early_data.is_repeatable())
             {
@@ -153,10 +155,6 @@ impl Dialer {
             if self.has_new_policy(path, &to, &error).await {
                 slot = self.wait_for_slot(&to).await?;
                 continue;
-            }
-            let is_final = error.is_destinations_fault() || error == Denial::Forbidden.into();
-            if is_final && !failures.is_empty() {
-                return Err(error.into());
             }
             slot = match self.paths.assign(&to, &tried) {
                 Some(other) => other,

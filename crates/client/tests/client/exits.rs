@@ -1,8 +1,11 @@
 //! Each destination goes to an exit whose policy allows it.
 
-use tollgate_client::ConnectError;
+use std::time::Duration;
 
-use crate::world::World;
+use tollgate_client::ConnectError;
+use tollgate_transport::Denial;
+
+use crate::world::{Act, World};
 
 /// Two exits that allow only HTTPS.
 async fn cautious_world() -> World {
@@ -34,4 +37,32 @@ async fn a_destination_that_no_exit_allows_is_refused_without_being_shown_to_any
     assert!(matches!(client.connect("localhost", 81).await, Err(ConnectError::NoExit)));
     let asked = world.relays.iter().flat_map(|relay| relay.conduct.targets.lock().clone());
     assert!(!format!("{:?}", asked.collect::<Vec<_>>()).contains("port: 81"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_destination_is_reached_by_whichever_one_open_path_can() {
+    let world = World::new(&[true; 3]).await;
+    let client = world.client(world.config(), 2).await;
+    // A third path is opened only for a heavy load.
+    let load = async {
+        while client.status().paths.len() < 3 {
+            world.fetch(&client, 3_000_000).await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(90), load).await.expect("a third path");
+    for able in 0..3 {
+        for (place, relay) in world.relays.iter().enumerate() {
+            let denial = Act::Deny(Denial::Forbidden);
+            *relay.conduct.act.lock() = if place == able { Act::Honest } else { denial };
+        }
+        let outcome = world.fetch(&client, 1000).await;
+        assert!(outcome.is_ok(), "only {able} allows it: {outcome:?}");
+    }
+
+    for relay in &world.relays {
+        *relay.conduct.act.lock() = Act::Deny(Denial::Refused);
+        relay.conduct.targets.lock().clear();
+    }
+    world.fetch(&client, 1000).await.unwrap_err();
+    assert!(world.relays.iter().all(|relay| relay.conduct.targets.lock().len() == 1));
 }
