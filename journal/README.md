@@ -340,6 +340,15 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N139](bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
 | [N142](bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | **Partly fixed** |
 | [N143](bug-n143-relays-folder-on-another-network.md) | A relay runs on the data folder of another network | Fixed |
+| [N155](bug-n155-verify-takes-one-validators-word.md) | `verify` takes a cut-off validator's word for where the epochs end | Fixed |
+| [N156](bug-n156-page-states-a-stale-balance.md) | The page's forms state a balance that the ledger has not borne out | Fixed |
+| [N157](bug-n157-key-named-by-a-link.md) | `send-list` pays again if the key is named by a symbolic link | Fixed |
+| [N158](bug-n158-history-of-another-key.md) | Keys with like names share a history | Fixed |
+| [N159](bug-n159-late-gift-not-listed.md) | A gift that is pasted in an outage is missing from the history | Fixed |
+| [N160](bug-n160-second-start-replaces-the-page-key.md) | A second start replaces the running client's `page.key` | Fixed |
+| [N161](bug-n161-list-after-the-clock-is-set.md) | `send-list` pays again after the machine's clock is set | Fixed |
+| [N162](bug-n162-two-exits-refuse-for-three.md) | A site is unreachable if two exits of three refuse it | Fixed |
+| [N163](bug-n163-lock-left-by-root.md) | A wallet command that is run as root stops a service's page from giving credit | Fixed |
 
 ## Old words
 

@@ -156,6 +156,12 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     Ok(SecretKey::from_seed(seed))
 }
 
+/// The file with this extension that goes with a key, by whichever symbolic link the key is named.
+pub fn beside(key_file: &Path, extension: &str) -> PathBuf {
+    let target = key_file.is_symlink().then(|| key_file.canonicalize().ok()).flatten();
+    target.as_deref().unwrap_or(key_file).with_extension(extension)
+}
+
 /// Writes a key file.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     write(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
@@ -219,8 +225,10 @@ impl FileLock {
     }
 
     fn open(path: &Path) -> Result<File, FileError> {
-        os::open_private(path, File::options().write(true).create(true).truncate(false))
-            .map_err(FileError::at(path))
+        let file = os::open_private(path, File::options().write(true).create(true).truncate(false));
+        let file = file.map_err(FileError::at(path))?;
+        os::inherit_owner(&file, path, parent(path)).map_err(FileError::at(path))?;
+        Ok(file)
     }
 }
 
@@ -324,7 +332,10 @@ mod tests {
         (0..2).for_each(|_| write(&path("service/relay.toml"), b"").unwrap());
         append(&path("service/history"), b"").unwrap();
         FolderLock::take(&path("service/data/wallet")).unwrap();
-        for name in ["service/relay.toml", "service/history", "service/data/wallet/lock"] {
+        FileLock::take(&path("service/lock")).unwrap();
+        for name in
+            ["service/relay.toml", "service/history", "service/data/wallet/lock", "service/lock"]
+        {
             assert_eq!(owner(name), SERVICE, "{name}");
         }
         symlink(path("roots"), path("service/link")).unwrap();

@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
+use tollgate_platform::files;
 use tollgate_protocol::{AccountTx, Epoch, NetworkId, Signed, codec};
 
 use crate::Wallet;
@@ -42,7 +43,7 @@ impl CommandWatch {
 
     /// Where a key's history is.
     pub fn file_of(key_file: &Path) -> PathBuf {
-        key_file.with_extension("history")
+        files::beside(key_file, "history")
     }
 
     /// If a command may have used the account, has it read again, and waits a moment for the new balance.

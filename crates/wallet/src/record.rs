@@ -8,6 +8,7 @@ use serde::Serialize;
 use tollgate_protocol::{
     AccountId, AccountTx, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination,
     Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, Reports, SecretKey,
+    Timestamp,
 };
 
 use crate::gift::Gift;
@@ -152,7 +153,8 @@ pub(crate) struct PendingNote {
 pub(crate) enum GiftStage {
     /// With the transfer that may have been sent.
     Taking(Option<AccountTx>),
-    Taken,
+    /// When, and how much arrived.
+    Taken(Timestamp, Amount),
     /// It had nothing to take.
     Gone,
 }

@@ -20,7 +20,7 @@ impl Core {
         {
             let record = &mut self.state.lock().record;
             match record.stage_of(gift) {
-                Some(GiftStage::Taken) => return Ok(Amount::ZERO),
+                Some(GiftStage::Taken(..)) => return Ok(Amount::ZERO),
                 Some(GiftStage::Taking(_)) => {}
                 // It may not have been paid for yet when it was last read.
                 Some(GiftStage::Gone) | None => record.set_stage(gift, GiftStage::Taking(None)),
@@ -62,7 +62,9 @@ impl Core {
         let (moved, left) = self.empty_into_account(&gift.key(), Some(gift)).await?;
         // Even an empty gift may have gone there, by a transfer whose answer was lost.
         self.read_account(self.key.id()).await?;
-        let stage = if moved > Amount::ZERO { GiftStage::Taken } else { GiftStage::Gone };
+        let now = self.uplink.now().unwrap_or_default();
+        let stage =
+            if moved > Amount::ZERO { GiftStage::Taken(now, moved) } else { GiftStage::Gone };
         self.state.lock().record.set_stage(gift, stage);
         self.save().await?;
         match (moved, left) {

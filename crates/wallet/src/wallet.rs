@@ -12,7 +12,8 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId, SecretKey,
+    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId,
+    SecretKey, Timestamp,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::Uplink;
@@ -21,7 +22,7 @@ use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::inspect::Inspection;
 use crate::pass::Pass;
-use crate::record::{self, Balance, ChangeTo, ChannelStage, Parity};
+use crate::record::{self, Balance, ChangeTo, ChannelStage, GiftStage, Parity};
 use crate::size::ChannelSize;
 use crate::state::{Core, State};
 use crate::store::Store;
@@ -180,6 +181,19 @@ impl Wallet {
     ) -> Result<Vec<ChannelRecord>, WalletError> {
         let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
         Ok(record.as_ref().map(channels_of).unwrap_or_default())
+    }
+
+    /// When each of the latest gifts arrived, and how much, going by the file in this folder.
+    pub fn saved_gifts(
+        folder: &Path,
+        network: &Network,
+    ) -> Result<Vec<(Timestamp, Amount)>, WalletError> {
+        let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
+        let taken = |(_, stage)| match stage {
+            GiftStage::Taken(time, amount) => Some((time, amount)),
+            GiftStage::Taking(_) | GiftStage::Gone => None,
+        };
+        Ok(record.into_iter().flat_map(|record| record.gifts).filter_map(taken).collect())
     }
 
     /// The relays at which a recovery has found channels that the record lacked. Each is told once.

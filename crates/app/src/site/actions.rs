@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Form;
@@ -10,16 +11,17 @@ use axum::response::{Html, Redirect};
 use qrcode::{Color, EcLevel, QrCode};
 use serde::Deserialize;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 use tollgate_client::Client;
 use tollgate_platform::files;
 use tollgate_protocol::Amount;
-use tollgate_wallet::{Gift, Invitation, Link, key_of, phrase_of};
+use tollgate_wallet::{Balance, Gift, Invitation, Link, key_of, phrase_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
 use super::state::{Join, Running, Site};
 use super::visitor::{Owner, Visitor};
-use crate::wallet::{self, history};
+use crate::wallet;
 
 type Page = Html<String>;
 
@@ -82,15 +84,16 @@ pub async fn redeem_form(Owner(visitor): Owner, Running(client): Running) -> Pag
 }
 
 pub async fn redeem(
-    State(site): State<Arc<Site>>,
     Owner(visitor): Owner,
     Running(client): Running,
     Form(fields): Form<Fields>,
 ) -> Page {
-    match finish(take(site, client.clone(), fields.link.clone())).await {
+    match finish(take(client.clone(), fields.link.clone())).await {
         Ok(()) => {
-            let done =
-                visitor.format("redeem-done", &[("amount", &client.wallet().balance().total())]);
+            let done = match known_balance(&client).await {
+                Some(balance) => visitor.format("redeem-done", &[("amount", &balance.total())]),
+                None => visitor.text("redeem-done-unknown"),
+            };
             redeem_page(&visitor, &client, "", page::notice(Tone::Good, done, ""))
         }
         Err(error) => {
@@ -153,17 +156,13 @@ async fn finish(
     tokio::spawn(work).await?
 }
 
-async fn take(site: Arc<Site>, client: Arc<Client>, text: String) -> anyhow::Result<()> {
+async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
     let link: Link = text.parse()?;
     if let Link::Invitation(invitation) = &link {
         client.introduce(invitation)?;
     }
     if let Some(gift) = link.gift() {
-        let amount = client.wallet().redeem(gift).await?;
-        if amount > Amount::ZERO {
-            let network = client.wallet().network().id();
-            history::record(&site.wallet_key, network, history::Event::Redeemed { amount });
-        }
+        client.wallet().redeem(gift).await?;
     }
     Ok(())
 }
@@ -173,7 +172,7 @@ async fn give(site: Arc<Site>, client: Arc<Client>, typed: String) -> anyhow::Re
     if !typed.trim().is_empty() {
         let amount = gigabytes(&typed)?;
         client.wallet().refresh().await?;
-        ensure!(amount <= most_to_give(&client), BadAmount::TooMuch);
+        ensure!(amount <= most_to_give(&client, client.wallet().balance()), BadAmount::TooMuch);
         let key = files::read_key(&site.wallet_key)?;
         let gift = Gift::new(amount);
         wallet::fund(gift, client.account_uplink(), &key, &site.wallet_key).await?;
@@ -185,9 +184,20 @@ async fn give(site: Arc<Site>, client: Arc<Client>, typed: String) -> anyhow::Re
     Ok(())
 }
 
-fn most_to_give(client: &Client) -> Amount {
-    let wallet = client.wallet();
-    wallet.balance().account.saturating_sub(wallet.network().params().transfer_fee())
+fn most_to_give(client: &Client, balance: Balance) -> Amount {
+    balance.account.saturating_sub(client.wallet().network().params().transfer_fee())
+}
+
+/// Waits a moment for it, since a gift that has just arrived is often being turned into notes.
+async fn known_balance(client: &Client) -> Option<Balance> {
+    let deadline = Instant::now() + Duration::from_secs(3);
+    loop {
+        let balance = client.wallet().known_balance();
+        if balance.is_some() || Instant::now() >= deadline {
+            return balance;
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
 }
 
 /// Reads a number of gigabytes as it is typed on a Latin, Persian, Arabic or Chinese keyboard.
@@ -218,7 +228,11 @@ fn redeem_page(visitor: &Visitor, client: &Client, link: &str, outcome: Markup) 
 
 fn invite_page(visitor: &Visitor, client: &Client, outcome: Markup) -> Page {
     let fee = client.wallet().network().params().transfer_fee();
-    let hint = visitor.format("invite-hint", &[("most", &most_to_give(client)), ("fee", &fee)]);
+    let mut hint = visitor.format("invite-hint", &[("fee", &fee)]);
+    if let Some(balance) = client.wallet().known_balance() {
+        let most = visitor.format("invite-most", &[("most", &most_to_give(client, balance))]);
+        hint = format!("{most} {hint}");
+    }
     let form = html! {
         form method="post" action=(visitor.link("/invite")) {
             label {

@@ -9,6 +9,7 @@ mod state;
 mod visitor;
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
@@ -18,7 +19,7 @@ use axum::routing::get;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::{Client, Config};
-use tollgate_platform::files;
+use tollgate_platform::files::{self, FileError, FileLock, Problem};
 use tollgate_runtime::net::TcpListener;
 use tollgate_wallet::CommandWatch;
 
@@ -33,6 +34,7 @@ pub struct Server {
     /// Until there is something to show. Requests wait in their queues meanwhile.
     listeners: Vec<TcpListener>,
     stop: CancellationToken,
+    _key_lock: Option<FileLock>,
 }
 
 impl Server {
@@ -40,6 +42,7 @@ impl Server {
         let listener = tollgate_web::listen(address)?;
         let owners_listener = listen_at_new_origin()?;
         files::create_folder(&config.data)?;
+        let key_lock = lock_page_key(&config.data)?;
         let (sender, joins) = mpsc::channel(1);
         let site = Arc::new(Site {
             address: listener.local_addr()?,
@@ -52,7 +55,7 @@ impl Server {
             invitation: Default::default(),
         });
         let listeners = vec![listener, owners_listener];
-        Ok(Self { site, joins, listeners, stop: CancellationToken::new() })
+        Ok(Self { site, joins, listeners, stop: CancellationToken::new(), _key_lock: key_lock })
     }
 
     /// Where it was asked to listen.
@@ -129,6 +132,15 @@ fn listen_at_new_origin() -> Result<TcpListener, tollgate_web::ListenError> {
         .or_else(|_| tollgate_web::listen((Ipv4Addr::LOCALHOST, 0).into()))
 }
 
+/// Refuses a second start in this folder before it replaces the first one's key. The wallet's lock comes too late
+/// for that. A folder that cannot be written needs no lock.
+fn lock_page_key(data: &Path) -> Result<Option<FileLock>, FileError> {
+    match FileLock::try_take(&data.join("page.lock")) {
+        Ok(None) => Err(FileError::at(data)(Problem::InUse)),
+        taken => Ok(taken.unwrap_or_default()),
+    }
+}
+
 /// Each start has its own, since a tab or a bookmark shows the old one to whoever has the port meanwhile.
 /// The file is only for its owner's scripts, so the page is served even if it cannot be written.
 fn page_key(config: &Config) -> String {
@@ -152,6 +164,17 @@ mod tests {
         let key = start().site.key.clone();
         assert_ne!(key, overheard);
         assert!(files::read_secret(&config.data.join("page.key")).unwrap().starts_with(&key));
+    }
+
+    #[tokio::test]
+    async fn a_second_start_in_the_same_folder_leaves_the_first_ones_key() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::default().within(folder.path());
+        let start = || Server::listen(([127, 0, 0, 1], 0).into(), &config);
+        let running = start().unwrap();
+        start().ok();
+        let saved = files::read_secret(&config.data.join("page.key")).unwrap();
+        assert!(saved.starts_with(&running.site.key));
     }
 
     /// A browser gives a service worker every request to its origin.

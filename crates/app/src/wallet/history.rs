@@ -1,5 +1,5 @@
 //! `tollgate wallet history`. The ledger keeps no account's past, so this is what one machine remembers:
-//! a line of JSON beside the key for each payment that was made here, and the wallet's channels.
+//! a line of JSON beside the key for each payment that was made here, and the wallet's channels and gifts.
 //!
 //! It is also the write-ahead log of [`Orders`](super::account_tx::Orders). A transaction has one line from before it
 //! is sent, and a later one, which replaces that, for how it ended. [`CommandWatch`] reads `order` and `outcome` too.
@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tollgate_platform::clock;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{AccountId, Amount, ByteCount, NetworkId, RelayId, Timestamp};
 use tollgate_uplink::Uplink;
@@ -77,34 +76,33 @@ pub(super) struct Entry {
 /// How long a payment that is asked for again may be taken for a repeat.
 pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-/// The credit has moved whether or not this can be written, so a failure is only logged.
-pub fn record(key_file: &Path, network: NetworkId, event: Event) {
-    let entry = Entry {
-        time_ms: clock::now(),
-        network: Some(network),
-        event,
-        outcome: Outcome::Done,
-        order: None,
-        is_unreported: false,
-        is_named: false,
-    };
-    if let Err(error) = append(key_file, &entry) {
-        tracing::warn!("this will be missing from `tollgate wallet history`: {error}");
-    }
+/// A line of the file. Keys whose names differ only in their extension share it, as do those that had one name in turn.
+#[derive(Serialize, Deserialize)]
+struct Line {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    owner: Option<AccountId>,
+    #[serde(flatten)]
+    entry: Entry,
+}
+
+fn owner(key_file: &Path) -> Option<AccountId> {
+    files::read_key(key_file).ok().map(|key| key.id())
 }
 
 /// Returns once the entry would survive a power cut.
 pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
+    let line = serde_json::json!(Line { owner: owner(key_file), entry: entry.clone() });
     // The line break comes first, so that a line which a crash cut short spoils no other.
-    files::append(
-        &CommandWatch::file_of(key_file),
-        format!("\n{}", serde_json::json!(entry)).as_bytes(),
-    )
+    files::append(&CommandWatch::file_of(key_file), format!("\n{line}").as_bytes())
 }
 
 /// What this machine has done with the key in the last 24 hours.
-pub(super) fn last_day(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
-    let since = Timestamp(clock::now().0.saturating_sub(DAY_MS));
+pub(super) fn last_day(
+    key_file: &Path,
+    network: NetworkId,
+    now: Timestamp,
+) -> Result<Vec<Entry>, FileError> {
+    let since = Timestamp(now.0.saturating_sub(DAY_MS));
     Ok(read(key_file, network)?.into_iter().filter(|entry| entry.time_ms >= since).collect())
 }
 
@@ -129,29 +127,37 @@ pub fn show(
         let time_ms = uplink.start_of(params.opening(channel.expires)).unwrap_or_default();
         let relay = channel.relay;
         let signed_bytes = channel.signed_bytes;
-        entries.push(Entry {
+        entries.push(Entry::done(
             time_ms,
-            network: None,
-            event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
-            outcome: Outcome::Done,
-            order: None,
-            is_unreported: false,
-            is_named: false,
-        });
+            Event::Channel { relay, signed_bytes, fee: params.open_fee },
+        ));
+    }
+    let gifts = data.map(|data| Wallet::saved_gifts(data, uplink.network()));
+    for (time_ms, amount) in gifts.transpose()?.unwrap_or_default() {
+        entries.push(Entry::done(time_ms, Event::Redeemed { amount }));
     }
     entries.sort_by_key(|entry| entry.time_ms);
     let mut lines: Vec<_> = entries.iter().map(Entry::describe).collect();
     if entries.iter().any(|entry| matches!(entry.event, Event::Gave { .. })) {
         lines.push(format!("Every gift's link is in {}.", super::gifts_file(key_file).display()));
     }
-    lines.push(
-        "Not listed: the invitation that you joined by, what others sent, stakes, and what was done on other machines."
-            .into(),
-    );
+    lines.push("Not listed: what others sent, stakes, and what was done on other machines.".into());
     output.show(&entries, lines.join("\n"))
 }
 
 impl Entry {
+    fn done(time_ms: Timestamp, event: Event) -> Self {
+        Self {
+            time_ms,
+            network: None,
+            event,
+            outcome: Outcome::Done,
+            order: None,
+            is_unreported: false,
+            is_named: false,
+        }
+    }
+
     pub fn describe(&self) -> String {
         let (sign, amount, what) = match self.event {
             Event::Other => (' ', Amount::ZERO, "a stake or a vote".into()),
@@ -174,7 +180,7 @@ impl Entry {
     }
 }
 
-/// The last line about each transaction on one network.
+/// The last line about each of this key's transactions on one network.
 pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
     let path = CommandWatch::file_of(key_file);
     let bytes = match std::fs::read(&path).map_err(FileError::at(&path)) {
@@ -183,8 +189,11 @@ pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, Fi
     };
     let mut entries = Vec::new();
     let mut places = BTreeMap::new();
-    for entry in bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Entry>) {
-        if entry.network.is_some_and(|other| other != network) {
+    let owner = owner(key_file);
+    for line in bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Line>) {
+        let entry = line.entry;
+        let is_anothers = line.owner.zip(owner).is_some_and(|(writer, owner)| writer != owner);
+        if is_anothers || entry.network.is_some_and(|other| other != network) {
             continue;
         }
         let place = entry.order.clone().map(|order| *places.entry(order).or_insert(entries.len()));
@@ -198,7 +207,42 @@ pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, Fi
 
 #[cfg(test)]
 mod tests {
+    use tollgate_platform::clock;
+    use tollgate_protocol::SecretKey;
+
     use super::*;
+
+    fn record(key_file: &Path, network: NetworkId, event: Event) {
+        append(key_file, &Entry { network: Some(network), ..Entry::done(clock::now(), event) })
+            .unwrap();
+    }
+
+    #[test]
+    fn a_key_has_none_of_the_history_of_another_with_a_like_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let network = NetworkId([1; 32]);
+        let [one, two] = ["treasury.one", "treasury.two"].map(|name| folder.path().join(name));
+        for key_file in [&one, &two] {
+            files::write_key(key_file, &SecretKey::generate()).unwrap();
+        }
+        record(&one, network, Event::Gave { amount: Amount(6) });
+        assert_eq!(read(&one, network).unwrap().len(), 1);
+        assert!(read(&two, network).unwrap().is_empty());
+        files::write_key(&one, &SecretKey::generate()).unwrap();
+        assert!(read(&one, network).unwrap().is_empty());
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_key_that_is_named_by_a_link_has_the_same_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let network = NetworkId([1; 32]);
+        let [key_file, link] = ["wallet.key", "link.key"].map(|name| folder.path().join(name));
+        files::write_key(&key_file, &SecretKey::generate()).unwrap();
+        std::os::unix::fs::symlink(&key_file, &link).unwrap();
+        record(&key_file, network, Event::Gave { amount: Amount(6) });
+        assert_eq!(last_day(&link, network, clock::now()).unwrap().len(), 1);
+    }
 
     #[test]
     fn a_line_that_was_cut_short_hides_no_other() {

@@ -329,6 +329,55 @@ fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_i
     assert_eq!((&after["where"]["notes"], &after["where"]["returning"]), (&0.into(), &0.into()));
 }
 
+/// What the owner is shown for a form that has a link in it.
+fn post_link(client: &Node, path: &str, link: &str) -> String {
+    let key = &fs::read_to_string(client.data.join("page.key")).unwrap()[..32];
+    let host = client.api.trim_start_matches("http://");
+    let body = format!("link={link}&amount=none");
+    let mut stream = std::net::TcpStream::connect(host).unwrap();
+    write!(
+        stream,
+        "POST {path}?key={key} HTTP/1.0\r\nHost: {host}\r\nContent-Length: {}\r\n\
+         Content-Type: application/x-www-form-urlencoded\r\n\r\n{body}",
+        body.len()
+    )
+    .unwrap();
+    std::io::read_to_string(stream).unwrap()
+}
+
+#[test]
+fn the_pages_forms_state_no_balance_that_the_ledger_has_not_borne_out() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let contacts = text(&wallet(&owner, &["invite"])["link"]);
+    wallet(&owner, &["gift", "1GB"]);
+    net.all("validator")[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+
+    let added = post_link(&net.client(), "/redeem", &contacts);
+    assert!(added.contains("Done. Your credit is not known"), "{added}");
+    let invite = post_link(&net.client(), "/invite", "");
+    assert!(invite.contains("Giving costs") && !invite.contains("give up to"), "{invite}");
+}
+
+#[test]
+fn a_gift_that_is_pasted_in_an_outage_is_in_the_history_once_it_arrives() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let gift = text(&wallet(&owner, &["gift", "700MB"])["link"]);
+    let validators = net.all("validator");
+    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    assert!(!post_link(&net.client(), "/redeem", &gift).contains("Done."));
+    validators.iter().for_each(|validator| net.restart(validator));
+
+    let arrivals = wait("the gift to be listed", || {
+        let history = program(&["wallet", "history"], &owner).output().unwrap().stdout;
+        let mut entries: Vec<Value> = serde_json::from_slice(&history).ok()?;
+        entries.retain(|entry| entry["event"] == "redeemed" && entry["amount"] == 700_000_000);
+        Some(entries.len()).filter(|&count| count > 0)
+    });
+    assert_eq!(arrivals, 1);
+}
+
 #[test]
 fn a_running_client_does_not_show_credit_that_a_command_has_given_away() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);

@@ -47,7 +47,7 @@ impl World {
         let key = SecretKey::generate();
         let funds = vec![Allocation { account: key.id(), amount: FUNDS }];
         let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), funds);
-        let ledger = Mutex::new((Ledger::new(authority.network()), 0, Timestamp(1)));
+        let ledger = Mutex::new((Ledger::new(authority.network()), 0, clock::now()));
         let folder = tempfile::tempdir().unwrap();
         let fate = Mutex::new(Fate::Answered);
         Arc::new(Self { authority, key, folder, fate, ledger, kept: Mutex::default() })
@@ -270,7 +270,7 @@ async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
     let world = World::new();
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
     let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(2)).unwrap();
-    let history = history::last_day(&world.key_file(), world.network()).unwrap();
+    let history = history::last_day(&world.key_file(), world.network(), clock::now()).unwrap();
     let told = list::ensure_unsent(&lines, &history).unwrap_err().to_string();
     assert!(told.contains("last day: 1;") && told.ends_with("so keep them: 2"), "{told}");
 }
@@ -468,4 +468,25 @@ async fn nothing_is_sent_that_could_not_be_recorded() {
     let payment = Action::Transfer { to: FRIEND, amount: AMOUNT };
     orders.submit(&world.key, payment, Event::Other).await.unwrap_err();
     assert!(world.kept.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_is_refused_though_it_was_first_sent_while_the_machines_clock_was_days_behind() {
+    let world = World::new();
+    let ahead = clock::now().plus_ms(2 * history::DAY_MS);
+    world.ledger.lock().2 = ahead;
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
+    assert!(entry.time_ms >= ahead, "it will seem two days old once the clock is set");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_is_refused_though_the_machines_clock_has_jumped_days_ahead() {
+    let world = World::new();
+    let behind = Timestamp(clock::now().0 - 2 * history::DAY_MS);
+    world.ledger.lock().2 = behind;
+    world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+    let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
+    history::append(&world.key_file(), &Entry { time_ms: behind, ..entry }).unwrap();
+    world.check_list().await.unwrap_err();
 }
