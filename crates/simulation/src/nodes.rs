@@ -85,7 +85,7 @@ impl Launch {
             user: place,
             client: client.clone(),
             record: self.record.clone(),
-            habit: plan.habit,
+            habits: plan.habits.clone(),
             bug: self.bug,
         });
         let watch_wallet = async {

@@ -42,7 +42,8 @@ pub struct UserPlan {
     pub access: Access,
     pub arrives: Duration,
     pub hops: Hops,
-    pub habit: Habit,
+    /// It keeps each of them, independently of the others.
+    pub habits: Vec<Habit>,
     pub first_channel_mib: u64,
     /// The relays in its invitation.
     pub invited_to: Vec<usize>,
@@ -59,9 +60,10 @@ pub enum Habit {
     Browse,
     /// Opens dozens of connections at once.
     Crowd,
-    /// Like [`Self::Upload`], it gives some of its transfers up halfway.
     Download,
     Upload,
+    /// Begins long downloads and uploads, and gives them up halfway.
+    GiveUp,
     /// Uploads to several sites at once, which stop reading for a while.
     UploadToDeafSites,
 }
@@ -177,8 +179,8 @@ impl Plan {
             let mut user = user(rng, relays.len());
             user.access.down.mbps = 30.0;
             user.invited_to = (0..relays.len()).sample(rng, 3);
-            let habit = pick(rng, &[Habit::Browse, Habit::Download]);
-            UserPlan { hops: Hops::Auto, habit, first_channel_mib: 64, ..user }
+            let habits = vec![pick(rng, &[Habit::Browse, Habit::Download])];
+            UserPlan { hops: Hops::Auto, habits, first_channel_mib: 64, ..user }
         };
         Self {
             epoch: Duration::from_secs(60),
@@ -281,10 +283,10 @@ impl Display for RelayPlan {
 
 impl Display for UserPlan {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self { access, hops, habit, first_channel_mib: mib, invited_to, .. } = self;
+        let Self { access, hops, habits, first_channel_mib: mib, invited_to, .. } = self;
         write!(
             f,
-            "{habit:?}, hops {hops:?}, {mib} MiB channels, invited to {invited_to:?}; {access}"
+            "{habits:?}, hops {hops:?}, {mib} MiB channels, invited to {invited_to:?}; {access}"
         )
     }
 }
@@ -303,9 +305,11 @@ fn relay(rng: &mut SmallRng, place: usize) -> RelayPlan {
 }
 
 fn user(rng: &mut SmallRng, relays: usize) -> UserPlan {
-    use Habit::{Browse, Cancel, Chat, Crowd, Download, Upload, UploadToDeafSites};
-    const HABITS: &[Habit] =
-        &[Cancel, Chat, Browse, Browse, Crowd, Download, Download, Upload, UploadToDeafSites];
+    use Habit::{Browse, Cancel, Chat, Crowd, Download, GiveUp, Upload, UploadToDeafSites};
+    let mut habits = vec![pick(rng, &[Chat, Browse, Browse, Download, Upload])];
+    if rng.random_bool(0.5) {
+        habits.push(pick(rng, &[Cancel, Crowd, GiveUp, UploadToDeafSites]));
+    }
     let queue = Duration::from_millis(pick(rng, &[50, 200]));
     let loss = pick(rng, &[0.0, 0.0, 0.015]);
     let down = Shape { mbps: log_uniform(rng, 2.0..30.0), queue, loss };
@@ -319,7 +323,7 @@ fn user(rng: &mut SmallRng, relays: usize) -> UserPlan {
         access: Access { up, down, delay, caps_backoff: rng.random() },
         arrives: seconds(rng, 5.0..15.0),
         hops: pick(rng, &[Hops::Auto, Hops::One, Hops::Two]),
-        habit: pick(rng, HABITS),
+        habits,
         first_channel_mib: pick(rng, &[4, 16, 64, 64]),
         invited_to,
         knows_validators: rng.random_bool(0.25),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tollgate_client::Client;
 use tollgate_runtime::net::{TcpListener, TcpStream};
@@ -64,7 +65,7 @@ pub struct Applications {
     pub user: usize,
     pub client: Arc<Client>,
     pub record: SharedRecord,
-    pub habit: Habit,
+    pub habits: Vec<Habit>,
     pub bug: Option<Bug>,
 }
 
@@ -72,26 +73,31 @@ impl Applications {
     /// Alternates between activity and silence, so that some faults strike idle paths.
     pub async fn run(self: Arc<Self>, seed: u64) {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut bulk = Vec::<tokio::task::JoinHandle<()>>::new();
-        let mut next_habit = now();
+        // For each habit, its open transfers and when it may begin more. A stampede displaces the first.
+        let mut bulk: Vec<(Vec<JoinHandle<()>>, _)> =
+            self.habits.iter().map(|_| (Vec::new(), now())).collect();
         loop {
             self.record.lock().users[self.user].is_active = true;
             let rests_at = now() + seconds(rng, 45.0..240.0);
             while now() < rests_at {
                 self.start(Request::new(rng, 100..1000, 100..8000));
-                if self.habit == Habit::Cancel {
+                if self.habits.contains(&Habit::Cancel) {
                     let sizes = (100, 4_000_000);
                     let patience = seconds(rng, 0.3..2.0);
                     self.start(Request { site: 0, sizes, pause: Duration::ZERO, patience });
                 }
-                bulk.retain(|transfer| !transfer.is_finished());
-                while self.record.lock().stampedes > 0 && bulk.len() < 4 {
-                    bulk.push(self.start(Request::new(rng, 100..1000, 500_000..2_000_000)));
+                for (open, _) in &mut bulk {
+                    open.retain(|transfer| !transfer.is_finished());
                 }
-                if bulk.is_empty() && now() >= next_habit {
-                    next_habit = now() + seconds(rng, 10.0..30.0);
-                    let requests = self.habitual_transfers(rng);
-                    bulk.extend(requests.into_iter().map(|request| self.start(request)));
+                while self.record.lock().stampedes > 0 && bulk[0].0.len() < 4 {
+                    bulk[0].0.push(self.start(Request::new(rng, 100..1000, 500_000..2_000_000)));
+                }
+                for (&habit, (open, next)) in self.habits.iter().zip(&mut bulk) {
+                    if open.is_empty() && now() >= *next {
+                        *next = now() + seconds(rng, 10.0..30.0);
+                        let requests = Self::habitual_transfers(habit, rng);
+                        open.extend(requests.into_iter().map(|request| self.start(request)));
+                    }
                 }
                 sleep(seconds(rng, REQUEST_GAP)).await;
             }
@@ -100,21 +106,22 @@ impl Applications {
         }
     }
 
-    /// What its habit has it begin, when the last such transfers have ended.
-    fn habitual_transfers(&self, rng: &mut SmallRng) -> Vec<Request> {
-        let (count, up, down) = match self.habit {
+    /// What a habit has it begin, when the last such transfers have ended.
+    fn habitual_transfers(habit: Habit, rng: &mut SmallRng) -> Vec<Request> {
+        let (count, up, down) = match habit {
             Habit::Chat | Habit::Cancel => (0, 0..1, 0..1),
             Habit::Browse => (rng.random_range(2..8), 100..2000, 2000..150_000),
             Habit::Crowd => (rng.random_range(25..60), 100..1000, 100..8000),
-            Habit::Download => (1, 100..1000, 500_000..4_000_000),
             Habit::Upload => (1, 200_000..1_500_000, 100..1000),
+            Habit::GiveUp if rng.random_ratio(1, 3) => (1, 200_000..1_500_000, 100..1000),
+            Habit::Download | Habit::GiveUp => (1, 100..1000, 500_000..4_000_000),
             Habit::UploadToDeafSites => (rng.random_range(2..6), 400_000..1_500_000, 100..1000),
         };
         let request = |_| {
             let mut request = Request::new(rng, up.clone(), down.clone());
-            if self.habit == Habit::UploadToDeafSites {
+            if habit == Habit::UploadToDeafSites {
                 request.pause = seconds(rng, 10.0..60.0);
-            } else if count == 1 && rng.random_bool(0.25) {
+            } else if habit == Habit::GiveUp {
                 request.patience = seconds(rng, 0.5..10.0);
             }
             request
@@ -122,7 +129,7 @@ impl Applications {
         (0..count).map(request).collect()
     }
 
-    fn start(self: &Arc<Self>, request: Request) -> tokio::task::JoinHandle<()> {
+    fn start(self: &Arc<Self>, request: Request) -> JoinHandle<()> {
         let Request { site, sizes, pause, patience } = request;
         let id = self.record.lock().begin_transfer(self.user, sizes, pause);
         let this = self.clone();

@@ -199,7 +199,7 @@ impl Record {
             return;
         }
         transfer.state = if outcome.is_ok() { State::Completed(now()) } else { State::Failed };
-        let Transfer { user, sizes: (up, down), pause, started, delivered, .. } = *transfer;
+        let Transfer { user, sizes: (up, down), started, delivered, .. } = *transfer;
         let silence = now().saturating_sub(transfer.silent_since);
         let relays = transfer.relays.clone();
         let summary = format!(
@@ -210,10 +210,6 @@ impl Record {
         let summary = format!("{summary}, FAILED after {silence:.1?} of silence: {error}");
         self.trace(format_args!("{summary}"));
 
-        // A relay may reset an upload that its site is not reading. The news can wait behind other bytes.
-        if !pause.is_zero() && delivered < up {
-            return;
-        }
         // Giving up on a connection that has been silent for the whole bound cuts nothing off.
         let since = started.saturating_sub(SETTLING_TIME);
         let Some(&exit) = relays.last().filter(|_| silence < STALL_BOUND) else { return };
