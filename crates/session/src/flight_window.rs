@@ -64,8 +64,10 @@ impl FlightWindow {
             let round_trip = now.saturating_duration_since(written);
             self.least_round_trip = self.least_round_trip.min(round_trip);
         }
-        if flight.written > self.flight.written {
-            self.timed.get_or_insert((flight.written, now));
+        // A write's first byte is timed, since on a slow way its last waits behind the others.
+        let first = self.flight.written + 1;
+        if (flight.acknowledged + 1..=flight.written).contains(&first) {
+            self.timed.get_or_insert((first, now));
         }
         let horizon = self.least_round_trip + Self::ACKNOWLEDGEMENT_DELAY;
         let age = now.saturating_duration_since(std::mem::replace(&mut self.updated, now));
@@ -150,9 +152,7 @@ mod tests {
             let mut way = Way::new();
             way.run(5, rate, true);
             assert_eq!(way.run(20, rate, true), 20 * rate);
-            // On the slowest way the first flight is itself a queue, so the round trip reads as the longest.
-            let most = FlightWindow::LEAST + if rate == 2_000 { 2 * rate } else { rate };
-            assert!(way.queue() < most, "{} at {rate}", way.queue());
+            assert!(way.queue() < FlightWindow::LEAST + rate, "{} at {rate}", way.queue());
         }
     }
 
