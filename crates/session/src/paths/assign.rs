@@ -112,7 +112,8 @@ impl Pool {
     /// One that has less than so many opening fees' worth may not last until an opening is known to have failed.
     const LAST_FEES: u64 = 8;
 
-    /// Whether a path could take a connection now: to this destination, or to most.
+    /// Whether a path could take a connection to this destination now. Given none, whether a path to most
+    /// is open, however full.
     pub fn has_path(&self, to: Option<&Destination>, besides: &[SessionId]) -> bool {
         self.eligible(to, besides).next().is_some()
     }
@@ -136,9 +137,6 @@ impl Pool {
     ) -> Option<Assignment> {
         self.used = now;
         let mut paths: Vec<_> = self.eligible(Some(to), tried).collect();
-        if paths.iter().any(|&path| self.has_free_streams(path)) {
-            paths.retain(|&path| self.has_free_streams(path));
-        }
         let pin = self.pins.get(&to.site).copied();
         let home = self.home(&to.site);
         let is_home_eligible = home.is_some_and(|home| paths.contains(&home));
@@ -282,7 +280,7 @@ impl Pool {
     }
 
     /// Whether another stream would open at once, with some left for the session's own use.
-    fn has_free_streams(&self, path: SessionId) -> bool {
+    pub(super) fn has_free_streams(&self, path: SessionId) -> bool {
         const RESERVED: usize = 16;
         self.sessions[&path].connections.len() + RESERVED < wire::MAX_STREAMS as usize
     }
@@ -302,7 +300,10 @@ impl Pool {
         besides: &[SessionId],
     ) -> impl Iterator<Item = SessionId> {
         self.paths().filter(move |&path| {
-            !besides.contains(&path) && self.is_open(path) && self.relay_of(path).serves(to)
+            !besides.contains(&path)
+                && self.is_open(path)
+                && self.relay_of(path).serves(to)
+                && (to.is_none() || self.has_free_streams(path))
         })
     }
 

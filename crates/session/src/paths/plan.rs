@@ -5,6 +5,7 @@
 //! wait on itself. An attempt that is overdue is not cancelled. It only stops counting, and another
 //! starts beside it, as in Happy Eyeballs (RFC 8305). No fee is paid until a relay has shaken hands.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -28,7 +29,8 @@ const MAX_BACKOFF_EPOCHS: u32 = 3;
 /// battery in a router or a relay's restart is over by then.
 const PREPAID_EXIT_WAIT: Duration = Duration::from_secs(30 * 60);
 
-/// Some paths that are wanted: the standing ones, or one for a destination that those do not serve.
+/// Some paths that are wanted: the standing ones, or one for a destination that those do not serve or have
+/// no stream left for.
 struct Goal {
     to: Option<Destination>,
     /// How many are worth paying for.
@@ -45,6 +47,8 @@ struct Tally {
     /// Those of them that are reliable, however slow.
     working: usize,
     good: usize,
+    /// Paths that would be open, but have no stream left for the goal's destination.
+    full: usize,
     /// Paths being built that are not overdue.
     prompt: usize,
     /// Those, and any that are overdue only because they wait for the ledger.
@@ -101,7 +105,7 @@ impl Pool {
         self.consider_discovery(&goals[0]);
     }
 
-    /// The standing goal, and then one for each waiting destination that needs a special exit.
+    /// The standing goal, and then one for each waiting destination that needs another exit.
     fn goals(&self, clock: &Clock) -> Vec<Goal> {
         let most = self.settings.paths.max(2);
         let day = self.epoch().saturating_mul(self.params.channel_epochs as u32);
@@ -115,7 +119,12 @@ impl Pool {
         let most = if self.settings.keep_relays { most } else { wanted };
         let mut goals = vec![Goal { to: None, wanted, most }];
         let is_standing_met = self.has_path(None, &[]);
+        // Thousands may be waiting, and those that the same exits serve need the same path.
+        let mut seen = BTreeSet::new();
         for to in self.waiters.values().flatten() {
+            if !seen.insert(Vec::from_iter(self.relays.values().map(|it| to.is_served_by(it)))) {
+                continue;
+            }
             let is_special = |relay: &Relay| to.is_served_by(relay) && !relay.is_standing_exit;
             if is_standing_met || self.relays.values().any(is_special) {
                 goals.push(Goal { to: Some(to.clone()), wanted: 1, most: 1 });
@@ -145,7 +154,9 @@ impl Pool {
             if self.hops(id).any(|hop| Some(hop) == without) || is_ending || is_redial {
                 continue;
             }
-            if serves && self.is_open(id) {
+            if serves && self.is_open(id) && goal.to.is_some() && !self.has_free_streams(id) {
+                tally.full += 1;
+            } else if serves && self.is_open(id) {
                 tally.open += 1;
                 tally.working += usize::from(self.is_reliable(id));
                 tally.good += usize::from(self.is_good(id));
@@ -533,7 +544,7 @@ impl Pool {
     fn converted_exits(&self, goal: &Goal, tally: Tally, clock: &Clock) -> Vec<Step> {
         let is_locked_out = self.settings.hops == Hops::Two
             && tally.is_urgent
-            && tally.prompt == 0
+            && tally.prompt + tally.full == 0
             && (self.is_ledger_unreachable || self.direct_sessions().next().is_none());
         let mut exits: Vec<_> = self.undialled_exits().collect();
         if !is_locked_out || exits.len() < 2 {

@@ -816,9 +816,7 @@ fn promise_5_without_the_ledger_any_prepaid_route_carries_within_seconds() {
     );
 }
 
-// An open bug: journal/bug-n125-full-paths-ask-for-no-other.md.
 #[test]
-#[should_panic(expected = "connections wait for one session's streams")]
 fn connections_beyond_the_streams_of_the_open_paths_get_another_path() {
     let mut world = World::new(Hops::Auto, &[exit(20.0); 8], 0);
     world.run(20 * SECOND);
@@ -830,4 +828,38 @@ fn connections_beyond_the_streams_of_the_open_paths_get_another_path() {
         let streams = crate::wire::MAX_STREAMS as usize;
         assert!(placed <= streams, "{placed} connections wait for one session's streams");
     }
+    assert_eq!(world.routes.len(), 600);
+}
+
+#[test]
+fn connections_that_no_path_has_streams_for_take_those_that_fall_free() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0)], 0);
+    world.run(20 * SECOND);
+    (0..600).for_each(|_| world.download("crowded.example", 10_000));
+    assert!(world.finish(10 * SECOND).is_some());
+}
+
+#[test]
+fn bursts_of_connections_buy_only_the_paths_that_they_fill() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0); 30], 0);
+    for _ in 0..3 {
+        world.run(60 * SECOND);
+        (0..5 * 240).for_each(|_| world.download("crowded.example", MB / 10));
+        assert!(world.finish(60 * SECOND).is_some());
+    }
+    assert_eq!(world.channels.len(), 5);
+}
+
+#[test]
+fn full_paths_are_no_reason_to_give_exits_up_while_the_ledger_is_away() {
+    let exposed = |connections| {
+        let mut world = World::new(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+        world.run(20 * SECOND);
+        world.relays.extend([exit(20.0); 5]);
+        world.relays.iter_mut().for_each(|relay| relay.reaches_ledger = false);
+        (0..connections).for_each(|_| world.download("crowded.example", 100 * MB));
+        world.run(120 * SECOND);
+        world.exposed.len()
+    };
+    assert_eq!(exposed(300), exposed(200));
 }
