@@ -23,6 +23,7 @@ pub(crate) struct Arrivals {
     /// The streams that were cancelled last, and how much more of each may count.
     cancelled: VecDeque<(u32, u64)>,
     discarded: u64,
+    frames: u64,
 }
 
 impl Arrivals {
@@ -44,8 +45,14 @@ impl Arrivals {
                 let is_payload = kind == DATA && flags & PADDED == 0;
                 self.stream = is_payload.then_some(u32::from_be_bytes([s0, s1, s2, s3]));
                 self.header.clear();
+                self.frames += 1;
             }
         }
+    }
+
+    /// How many frames have begun, of any kind.
+    pub fn frames(&self) -> u64 {
+        self.frames
     }
 
     /// Begins to count a metered stream.

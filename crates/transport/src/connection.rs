@@ -21,6 +21,7 @@ use tollgate_session::{Denial, Liveness, Resume, Target};
 
 use crate::arrivals::Arrivals;
 use crate::error::TunnelError;
+use crate::inbox::Inboxes;
 use crate::io::Transport;
 use crate::padding::{Padding, StreamOpenings};
 use crate::punch::{Forwarder, PunchAnswer, PunchSocket};
@@ -40,6 +41,7 @@ pub struct RelayConnection {
     heard: Arc<AtomicU64>,
     pub(crate) legs: Legs,
     pub(crate) arrivals: Arc<Mutex<Arrivals>>,
+    pub(crate) inboxes: Arc<Mutex<Inboxes>>,
     task: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -282,13 +284,18 @@ impl RelayConnection {
         legs.uploads().is_forwarded = route == Route::ThroughFirstHop;
         let arrivals = Arc::<Mutex<Arrivals>>::default();
         let counter = arrivals.clone();
-        let stream =
-            InspectReader::new(stream, move |bytes: &[u8]| counter.lock().handle_bytes(bytes));
+        let inboxes = Arc::<Mutex<Inboxes>>::default();
+        let joiner = inboxes.clone();
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+            let mut counter = counter.lock();
+            counter.handle_bytes(bytes);
+            joiner.lock().handle_frames(counter.frames());
+        });
         let (requests, connection) = Self::http2().handshake(stream).await?;
         // How the connection ended is told to each of its streams.
         let task = tokio::spawn(async move { drop(connection.await) });
         let task = AbortOnDropHandle::new(task).into();
-        Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, task })
+        Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, inboxes, task })
     }
 
     fn http2() -> h2::client::Builder {
@@ -340,34 +347,5 @@ impl RelayConnection {
         let mut requests = self.requests.clone();
         poll_fn(|cx| requests.poll_ready(cx)).await?;
         Ok(requests.send_request(request, false)?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    // An open bug: journal/bug-n124-unread-downloads-in-tiny-pieces.md.
-    #[tokio::test]
-    #[should_panic(expected = "ENHANCE_YOUR_CALM")]
-    async fn an_unread_download_in_single_bytes_leaves_its_connection_open() {
-        let (near, far) = tokio::io::duplex(64 << 10);
-        tokio::spawn(async move {
-            let mut relay = h2::server::handshake(far).await.unwrap();
-            let (_request, mut respond) = relay.accept().await.unwrap().unwrap();
-            let mut download = respond.send_response(http::Response::new(()), false).unwrap();
-            for _ in 0..300_000 {
-                download.send_data(Bytes::from_static(b"x"), false).unwrap();
-            }
-            while relay.accept().await.is_some() {}
-        });
-        let (mut requests, connection) =
-            RelayConnection::http2().handshake::<_, Bytes>(near).await.unwrap();
-        let request = http::Request::get("https://relay.example/").body(()).unwrap();
-        let _unread = requests.send_request(request, true).unwrap();
-        // The clock moves only once every frame has been handled.
-        tokio::time::pause();
-        let ended = tokio::time::timeout(Duration::from_secs(1), connection).await;
-        assert!(ended.is_err(), "{ended:?}");
     }
 }

@@ -12,6 +12,7 @@
 mod arrivals;
 mod connection;
 mod error;
+mod inbox;
 mod io;
 mod mask;
 pub mod monitor;

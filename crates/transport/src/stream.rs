@@ -3,17 +3,18 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use h2::client::ResponseFuture;
-use h2::{RecvStream, SendStream};
+use h2::SendStream;
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tollgate_protocol::ByteCount;
 use tollgate_session::{ClientSession, Target};
 
-use crate::connection::RelayConnection;
 use crate::error::TunnelError;
+use crate::inbox::Inbox;
 use crate::io::poll_drained;
 use crate::tunnel::Tunnel;
 
@@ -25,17 +26,10 @@ use crate::tunnel::Tunnel;
 pub struct Stream {
     tunnel: Tunnel,
     send: SendStream<Bytes>,
-    receive: Receive,
+    inbox: Arc<Mutex<Inbox>>,
     unread: Bytes,
     taken: u64,
     shut: bool,
-}
-
-#[derive(Debug)]
-enum Receive {
-    Asked(ResponseFuture),
-    Open(RecvStream),
-    Failed(TunnelError),
 }
 
 impl Tunnel {
@@ -51,12 +45,13 @@ impl Tunnel {
         self.report(ClientSession::handle_request);
         let (answer, send) =
             self.connection().stream(target).await.map_err(|error| self.explain(error))?;
-        self.connection().arrivals.lock().open(send.stream_id().as_u32());
-        let receive = Receive::Asked(answer);
+        let id = send.stream_id().as_u32();
+        self.connection().arrivals.lock().open(id);
+        let inbox = self.connection().inboxes.lock().open(id, answer);
         Ok(Stream {
             tunnel: self.clone(),
             send,
-            receive,
+            inbox,
             unread: Bytes::new(),
             taken: 0,
             shut: false,
@@ -72,7 +67,7 @@ impl Stream {
 
     /// Waits until the relay has reached the destination.
     pub async fn connected(&mut self) -> Result<(), TunnelError> {
-        poll_fn(|cx| self.poll_open(cx).map_ok(drop)).await
+        poll_fn(|cx| self.inbox.lock().poll_open(cx)).await.map_err(|error| self.fail(error))
     }
 
     /// Makes sure that nothing unconsumed is ever paid for, as it may be when a stream is just dropped.
@@ -80,20 +75,10 @@ impl Stream {
         self.tunnel.connection().arrivals.lock().close(self.id());
     }
 
-    fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<&mut RecvStream, TunnelError>> {
-        if let Receive::Asked(answer) = &mut self.receive {
-            let answer =
-                ready!(Pin::new(answer).poll(cx)).map_err(|error| self.tunnel.explain(error));
-            self.receive = answer
-                .and_then(RelayConnection::granted)
-                .inspect_err(|_| self.refuse_rest())
-                .map_or_else(Receive::Failed, Receive::Open);
-        }
-        match &mut self.receive {
-            Receive::Asked(_) => Poll::Pending,
-            Receive::Open(body) => Poll::Ready(Ok(body)),
-            Receive::Failed(error) => Poll::Ready(Err(error.clone())),
-        }
+    /// A stream that its relay has ended was not cancelled.
+    fn fail(&self, error: TunnelError) -> TunnelError {
+        self.refuse_rest();
+        if matches!(error, TunnelError::Broken(_)) { self.tunnel.explain(error) } else { error }
     }
 }
 
@@ -101,18 +86,13 @@ impl AsyncBufRead for Stream {
     fn poll_fill_buf(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         let this = self.get_mut();
         while this.unread.is_empty() {
-            let body = ready!(this.poll_open(cx))?;
-            let Some(chunk) = ready!(body.poll_data(cx)) else {
+            let chunk = ready!(this.inbox.lock().poll_chunk(cx));
+            let Some(chunk) = chunk.map_err(|error| this.fail(error))? else {
                 this.refuse_rest();
                 this.tunnel.report(ClientSession::handle_end);
                 break;
             };
-            let released = chunk.and_then(|chunk| {
-                body.flow_control().release_capacity(chunk.len()).map(|()| chunk)
-            });
-            // A stream that its relay has ended was not cancelled.
-            let released = released.inspect_err(|_| this.refuse_rest());
-            this.unread = released.map_err(|error| this.tunnel.explain(error))?;
+            this.unread = chunk;
         }
         Poll::Ready(Ok(&this.unread))
     }
@@ -165,6 +145,7 @@ impl AsyncWrite for Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         self.tunnel.connection().legs.uploads().forget(self.id());
+        self.tunnel.connection().inboxes.lock().close(self.id());
         self.tunnel.report(|session, now| {
             let arrivals = &self.tunnel.connection().arrivals;
             if arrivals.lock().cancel(self.id(), self.taken, session.most_paid_when_cancelled()) {

@@ -1,0 +1,116 @@
+//! Keeps downloads that come in very small frames, and are not being read, from ending their session.
+//!
+//! h2 closes a connection on which about 260,000 small frames wait unread, whatever its windows allow.
+//! So long before that, the connection's reader takes every stream's frames from h2 and joins them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use h2::RecvStream;
+use h2::client::ResponseFuture;
+use parking_lot::Mutex;
+
+use crate::connection::RelayConnection;
+use crate::error::TunnelError;
+
+/// The inboxes of one connection's open streams.
+#[derive(Debug, Default)]
+pub(crate) struct Inboxes {
+    open: BTreeMap<u32, Arc<Mutex<Inbox>>>,
+    /// How many frames had come when they were last joined.
+    joined_at: u64,
+}
+
+/// What has come on one stream.
+#[derive(Debug)]
+pub(crate) struct Inbox {
+    receive: Receive,
+    /// Taken from h2, and still counted against its windows, which so bound it.
+    joined: VecDeque<Vec<u8>>,
+    /// h2 remembers only the last waker that it was polled with.
+    reader: Waker,
+}
+
+#[derive(Debug)]
+enum Receive {
+    Asked(ResponseFuture),
+    Open(RecvStream),
+    Failed(TunnelError),
+}
+
+impl Inboxes {
+    const JOIN_EVERY_FRAMES: u64 = 16 << 10;
+
+    pub fn open(&mut self, stream: u32, answer: ResponseFuture) -> Arc<Mutex<Inbox>> {
+        let inbox = Arc::new(Mutex::new(Inbox {
+            receive: Receive::Asked(answer),
+            joined: VecDeque::new(),
+            reader: Waker::noop().clone(),
+        }));
+        self.open.insert(stream, inbox.clone());
+        inbox
+    }
+
+    pub fn close(&mut self, stream: u32) {
+        self.open.remove(&stream);
+    }
+
+    /// So many frames have come on the connection in all.
+    pub fn handle_frames(&mut self, frames: u64) {
+        if frames >= self.joined_at + Self::JOIN_EVERY_FRAMES {
+            self.joined_at = frames;
+            self.open.values().for_each(|inbox| inbox.lock().join());
+        }
+    }
+}
+
+impl Inbox {
+    const PIECE_BYTES: usize = 16 << 10;
+
+    /// Waits for the relay's answer.
+    pub fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), TunnelError>> {
+        self.reader.clone_from(cx.waker());
+        self.receive.poll_open(cx).map_ok(drop)
+    }
+
+    /// The next chunk, or nothing at the end. The relay may then send as much again.
+    pub fn poll_chunk(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, TunnelError>> {
+        self.reader.clone_from(cx.waker());
+        let body = ready!(self.receive.poll_open(cx))?;
+        let chunk = match self.joined.pop_front() {
+            Some(piece) => Some(piece.into()),
+            None => ready!(body.poll_data(cx)).transpose()?,
+        };
+        body.flow_control().release_capacity(chunk.as_ref().map_or(0, Bytes::len))?;
+        Poll::Ready(Ok(chunk))
+    }
+
+    /// h2 has already woken the reader for whatever this takes, and tells it of an end or an error again.
+    fn join(&mut self) {
+        let cx = &mut Context::from_waker(&self.reader);
+        let Poll::Ready(Ok(body)) = self.receive.poll_open(cx) else { return };
+        while let Poll::Ready(Some(Ok(chunk))) = body.poll_data(cx) {
+            match self.joined.back_mut() {
+                Some(last) if last.len() < Self::PIECE_BYTES => last.extend_from_slice(&chunk),
+                _ => self.joined.push_back(chunk.to_vec()),
+            }
+        }
+    }
+}
+
+impl Receive {
+    fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<&mut RecvStream, TunnelError>> {
+        if let Self::Asked(answer) = self {
+            let answer = ready!(Pin::new(answer).poll(cx)).map_err(TunnelError::from);
+            *self = answer.and_then(RelayConnection::granted).map_or_else(Self::Failed, Self::Open);
+        }
+        match self {
+            Self::Asked(_) => Poll::Pending,
+            Self::Open(body) => Poll::Ready(Ok(body)),
+            Self::Failed(error) => Poll::Ready(Err(error.clone())),
+        }
+    }
+}
