@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_session::paths::{ConnectionEvent, Stall, Stopwatch, Transfer};
 use tollgate_transport::{Stream, Target, TunnelError};
@@ -76,6 +77,11 @@ impl Connection {
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
         self.stream.connected().await
+    }
+
+    /// See [`Stream::gone`].
+    pub(crate) fn gone(&self) -> CancellationToken {
+        self.stream.gone()
     }
 
     /// Ends the connection, and counts that against its path.

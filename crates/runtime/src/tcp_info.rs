@@ -13,6 +13,10 @@ pub struct TcpInfo {
     pub bytes_acked: u64,
     /// Bytes written and not yet sent.
     pub unsent_bytes: u32,
+    /// Bytes that have come in order, read or not. The peer's end counts as one.
+    pub bytes_received: u64,
+    /// How long ago the peer last acknowledged anything, if only a probe.
+    pub since_ack: Duration,
     /// The smoothed round-trip time.
     pub rtt: Duration,
     /// The shortest recent round-trip time.

@@ -62,6 +62,8 @@ pub enum Output {
     Attached(Result<ByteCount, Rejection>),
     /// The oldest [ping](ClientSession::ping) took this long.
     Pong(Duration),
+    /// This stream's destination has gone.
+    Gone(u32),
     /// The channels, the relay's flags or its responsiveness may have changed.
     Changed,
 }
@@ -210,6 +212,7 @@ impl ClientSession {
                 self.deliveries
                     .retain(|&id, _| self.payer.channels().any(|usage| usage.terms.id == id));
             }
+            FromRelay::Gone(stream) => self.outputs.push_back(Output::Gone(stream)),
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
                 if self.pings.pop_front() == Some(true) {

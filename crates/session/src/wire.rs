@@ -208,6 +208,8 @@ pub enum FromRelay {
     Overloaded(bool),
     /// How much it has sent, for a client that must prove that it made a probe.
     Delivered(Signed<Delivery>),
+    /// This stream's destination has gone. Its end or its reset says so only after the rest of its download.
+    Gone(u32),
 }
 
 /// Asks for a [`FromClient::Yield`].

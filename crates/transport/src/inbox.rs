@@ -12,6 +12,7 @@ use bytes::Bytes;
 use h2::RecvStream;
 use h2::client::ResponseFuture;
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::connection::RelayConnection;
 use crate::error::TunnelError;
@@ -32,6 +33,8 @@ pub(crate) struct Inbox {
     joined: VecDeque<Vec<u8>>,
     /// h2 remembers only the last waker that it was polled with.
     reader: Waker,
+    /// See [`Stream::gone`](crate::Stream::gone).
+    pub gone: CancellationToken,
 }
 
 #[derive(Debug)]
@@ -49,13 +52,26 @@ impl Inboxes {
             receive: Receive::Asked(answer),
             joined: VecDeque::new(),
             reader: Waker::noop().clone(),
+            gone: CancellationToken::new(),
         }));
         self.open.insert(stream, inbox.clone());
         inbox
     }
 
     pub fn close(&mut self, stream: u32) {
+        self.handle_gone(stream);
         self.open.remove(&stream);
+    }
+
+    pub fn handle_gone(&self, stream: u32) {
+        if let Some(inbox) = self.open.get(&stream) {
+            inbox.lock().gone.cancel();
+        }
+    }
+
+    /// The session is over.
+    pub fn handle_end(&self) {
+        self.open.keys().for_each(|&stream| self.handle_gone(stream));
     }
 
     /// So many frames have come on the connection in all.

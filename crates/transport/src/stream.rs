@@ -10,6 +10,7 @@ use bytes::{Buf, Bytes};
 use h2::SendStream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio_util::sync::CancellationToken;
 use tollgate_protocol::ByteCount;
 use tollgate_session::{ClientSession, Target};
 
@@ -68,6 +69,12 @@ impl Stream {
     /// Waits until the relay has reached the destination.
     pub async fn connected(&mut self) -> Result<(), TunnelError> {
         poll_fn(|cx| self.inbox.lock().poll_open(cx)).await.map_err(|error| self.fail(error))
+    }
+
+    /// Cancelled once the destination, the tunnel or this stream is gone. Reads would show that only after
+    /// the rest of the download.
+    pub fn gone(&self) -> CancellationToken {
+        self.inbox.lock().gone.clone()
     }
 
     /// Makes sure that nothing unconsumed is ever paid for, as it may be when a stream is just dropped.

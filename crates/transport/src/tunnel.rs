@@ -417,6 +417,7 @@ impl Driver {
                     let _ = waiter.send(round_trip);
                 }
             }
+            Output::Gone(stream) => self.connection.inboxes.lock().handle_gone(stream),
             Output::Changed => self.changes.send_replace(()),
         }
         Ok(())
@@ -475,6 +476,7 @@ impl Driver {
         state.offers.clear();
         state.pings.clear();
         self.connection.abort();
+        self.connection.inboxes.lock().handle_end();
         self.changes.send_replace(());
     }
 }

@@ -1,7 +1,10 @@
 //! Ends a connection whose two directions wait for each other.
 //!
 //! The news that a site has gone comes after the last of its answer. An application that reads nothing
-//! until its upload has been taken would never get that far.
+//! until its upload has been taken would never get that far. So the exit also says it on the control stream.
+//!
+//! While its site is there, nothing is ended: a reader that is too slow to open its TCP window looks
+//! the same as one that never reads.
 
 use std::io;
 use std::pin::Pin;
@@ -23,7 +26,7 @@ struct Wait {
 }
 
 impl DeadlockTimer {
-    /// An exit gives up on a site that has taken nothing for 75 s.
+    /// How long an application that has paused may still come for the rest of its answer.
     const TIMEOUT: Duration = Duration::from_secs(80);
     const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -31,8 +34,14 @@ impl DeadlockTimer {
         self.0 = None;
     }
 
-    /// Starts the timer if need be, and fails once it has run out. It starts again if `taken` changes.
-    pub fn run(&mut self, cx: &mut Context<'_>, taken: impl Fn() -> Option<u64>) -> io::Result<()> {
+    /// Starts the timer if need be, and fails once it has run out and the site has gone. It starts again
+    /// if `taken` changes.
+    pub fn run(
+        &mut self,
+        cx: &mut Context<'_>,
+        is_site_gone: bool,
+        taken: impl Fn() -> Option<u64>,
+    ) -> io::Result<()> {
         let wait = self.0.get_or_insert_with(|| Wait {
             next_look: Box::pin(sleep(Self::LOOK_INTERVAL)),
             taken: None,
@@ -45,7 +54,7 @@ impl DeadlockTimer {
             } else {
                 Duration::ZERO
             };
-            if wait.still >= Self::TIMEOUT {
+            if wait.still >= Self::TIMEOUT && is_site_gone {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             wait.next_look.set(sleep(Self::LOOK_INTERVAL));

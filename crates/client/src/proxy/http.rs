@@ -15,12 +15,11 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, Uri, server};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::AsyncWriteExt;
-use tokio_util::sync::CancellationToken;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::exchange::exchange;
-use super::http_socket::HttpSocket;
+use super::http_socket::{Ends, HttpSocket};
 use super::{Accepted, REQUEST_TIMEOUT};
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
@@ -31,9 +30,9 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
     // An answer to HTTP/1.0 may have no length. hyper shuts the socket down only after a whole one.
     application.reset_unless_shut_down()?;
     let application = HttpSocket::new(application);
-    let ended = application.ended.clone();
+    let ends = application.ends.clone();
     let service = service_fn(|request| {
-        let answer = answer(request, dialer.clone(), ended.clone());
+        let answer = answer(request, dialer.clone(), ends.clone());
         async move { Ok::<_, Infallible>(answer.await) }
     });
     let mut connection = server::conn::http1::Builder::new()
@@ -54,11 +53,7 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
     served.map_err(io::Error::other)
 }
 
-async fn answer(
-    request: Request<Incoming>,
-    dialer: Arc<Dialer>,
-    ended: CancellationToken,
-) -> Answer {
+async fn answer(request: Request<Incoming>, dialer: Arc<Dialer>, ends: Arc<Ends>) -> Answer {
     let uri = request.uri();
     let tunnel = request.method() == Method::CONNECT;
     // RFC 9110, 9.3.6. hyper would take the tunnel's first bytes for that content.
@@ -76,7 +71,7 @@ async fn answer(
     let answer = if tunnel {
         connect(request, target, dialer).await
     } else {
-        forward(request, target, dialer, ended).await
+        forward(request, target, dialer, &ends).await
     };
     answer.unwrap_or_else(|error| text(status_of(&error), error))
 }
@@ -113,9 +108,10 @@ async fn forward(
     mut request: Request<Incoming>,
     target: Target,
     dialer: Arc<Dialer>,
-    ended: CancellationToken,
+    ends: &Ends,
 ) -> Result<Answer, ConnectError> {
     let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
+    *ends.site.lock() = Some(connection.gone());
     let uri = std::mem::take(request.uri_mut());
     *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();
     let headers = request.headers_mut();
@@ -127,7 +123,7 @@ async fn forward(
     headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
 
     let is_chunked = request.body().size_hint().exact().is_none();
-    let response = exchange(request, connection, ended, &dialer.tasks).await;
+    let response = exchange(request, connection, ends.application.clone(), &dialer.tasks).await;
     let mut response = response.map_err(|error| TunnelError::Broken(error.to_string()))?;
     strip_hop_headers(response.headers_mut());
     // hyper would withhold trailers that follow the answer until the next request came.

@@ -3,8 +3,10 @@
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::sync::CancellationToken;
 use tollgate_runtime::net::TcpStream;
@@ -16,21 +18,24 @@ use super::deadlock::{DeadlockTimer, taken_by};
 pub(super) struct HttpSocket {
     stream: TcpStream,
     ahead: Vec<u8>,
-    /// Cancelled once the application has finished sending.
-    pub ended: CancellationToken,
+    pub ends: Arc<Ends>,
     deadlock: DeadlockTimer,
+}
+
+/// What a socket and its requests tell each other.
+#[derive(Default)]
+pub(super) struct Ends {
+    /// Cancelled once the application has finished sending.
+    pub application: CancellationToken,
+    /// Cancelled once the newest request's site has gone. There is none before the first is reached.
+    pub site: Mutex<Option<CancellationToken>>,
 }
 
 impl HttpSocket {
     const MOST_AHEAD: usize = 16 << 10;
 
     pub fn new(stream: TcpStream) -> Self {
-        Self {
-            stream,
-            ahead: Vec::new(),
-            ended: CancellationToken::new(),
-            deadlock: DeadlockTimer::default(),
-        }
+        Self { stream, ahead: Vec::new(), ends: Arc::default(), deadlock: DeadlockTimer::default() }
     }
 
     /// The socket, and what has been read ahead from it.
@@ -48,7 +53,7 @@ impl HttpSocket {
             }
             if more.filled().is_empty() {
                 if self.ahead.is_empty() {
-                    self.ended.cancel();
+                    self.ends.application.cancel();
                 }
                 return Ok(false);
             }
@@ -84,8 +89,10 @@ impl AsyncWrite for HttpSocket {
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
         if written.is_pending() && self.look_ahead(cx)? {
-            let Self { stream, deadlock, .. } = &mut *self;
-            deadlock.run(cx, || taken_by(stream))?;
+            let Self { stream, deadlock, ends, .. } = &mut *self;
+            let is_site_gone =
+                ends.site.lock().as_ref().is_none_or(CancellationToken::is_cancelled);
+            deadlock.run(cx, is_site_gone, || taken_by(stream))?;
         } else {
             self.deadlock.stop();
         }

@@ -41,6 +41,7 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
     let mut framing = Framing::default();
     framing.sent(already_sent);
     let mut deadlock = DeadlockTimer::default();
+    let gone = connection.gone();
     let carried = poll_fn(|cx| {
         let written = (upload.written, download.written);
         let (_, writer) = reader.get_mut().get_mut();
@@ -54,7 +55,8 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
             deadlock.stop();
         }
         if upload.is_held_up() && download.is_held_up() {
-            deadlock.run(cx, || taken(reader.get_ref().get_ref().1))?;
+            let is_site_gone = upload.is_refused || gone.is_cancelled();
+            deadlock.run(cx, is_site_gone, || taken(reader.get_ref().get_ref().1))?;
         }
         match sent {
             // A destination that has stopped listening may have answered in full.

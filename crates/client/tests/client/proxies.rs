@@ -417,9 +417,8 @@ async fn an_application_that_reads_slowly_is_not_taken_for_deadlocked() {
     assert_eq!(tokio::join!(lasts(tunnel.as_ref(), 2000), lasts(&plain, 25)), (true, true));
 }
 
-/// Open: journal/bug-n121-slow-reader-taken-for-deadlocked.md. It takes 85 s.
+/// It takes 5 minutes.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it was reset while it was reading")]
 async fn an_application_that_reads_too_slowly_to_open_its_window_is_not_reset() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;

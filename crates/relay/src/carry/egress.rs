@@ -16,6 +16,7 @@ use tollgate_uplink::Uplink;
 use super::datagram::UdpFlow;
 use super::own_network::AddressGuard;
 use super::resolver::Resolver;
+use super::site::SiteStream;
 use super::source_address::SourceAddresses;
 use crate::budget::Budget;
 use crate::reachability::CheckLimit;
@@ -123,7 +124,11 @@ impl Internet {
         // A site may vanish without a word, and so may a NAT's mapping.
         stream.keep_alive(tcp::GIVE_UP_AFTER / 5, tcp::GIVE_UP_AFTER);
         let source = stream.local_addr().map_err(|_| Denial::Refused)?.ip();
-        Ok(self.sources.tie(stream, source, net::has_lost_address))
+        Ok(self.sources.tie(
+            SiteStream::new(stream, tcp::GIVE_UP_AFTER),
+            source,
+            net::has_lost_address,
+        ))
     }
 
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.

@@ -20,6 +20,7 @@ mod replay;
 mod resolver;
 mod resume;
 mod server;
+mod site;
 mod small_frames;
 mod source_address;
 mod write_through;

@@ -127,6 +127,7 @@ impl Pipes {
         peer.blocked_uploads.remove(stream);
         if outcome.is_err() {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
+            pipe.report_gone();
         }
         // UDP has no handshake to fail, so a scan shows only as flows that nobody answered.
         if is_udp && !pipe.is_answered {
@@ -253,7 +254,13 @@ impl Pipe<'_> {
         if self.reading && !matches!(error.kind(), BrokenPipe | NotConnected) {
             self.failure = Some(error.kind());
         }
+        self.report_gone();
         0
+    }
+
+    /// An application that is blocked in a write reads nothing, and would not learn of it otherwise.
+    fn report_gone(&self) {
+        self.meter.with(|sessions, id| sessions.handle_gone(id, self.id));
     }
 
     /// Waits until the last byte has left, since a reset discards what is queued.
@@ -279,8 +286,12 @@ impl Pipe<'_> {
                 }
             }
         }
-        let room = ready!(self.meter.poll_room(Direction::Up, cx)).min(self.upload.len());
-        let written = onward.poll_write(cx, &self.upload[..room]);
+        let Poll::Ready(room) = self.meter.poll_room(Direction::Up, cx) else {
+            // Credit may be long in coming, and a flush watches the destination meanwhile.
+            ready!(onward.poll_flush(cx))?;
+            return Poll::Pending;
+        };
+        let written = onward.poll_write(cx, &self.upload[..room.min(self.upload.len())]);
         if written.is_pending() {
             self.is_blocked = true;
             ready!(self.blocked.poll_evicted(self.id, self.receive.flow_control(), cx));

@@ -248,6 +248,7 @@ fn from_relay(examples: &Examples) -> Vec<FromRelay> {
         FromRelay::Returned(channel, Err(Rejection::Closed)),
         FromRelay::Overloaded(false),
         FromRelay::Delivered(examples.delivery()),
+        FromRelay::Gone(5),
     ]
 }
 

@@ -1,0 +1,156 @@
+//! Keeps an exit from giving up on a site that is only waiting for its own answer to be read.
+//!
+//! Linux ends a connection whose peer's window has been shut for the user timeout, even if the peer
+//! answers every probe. But a site that answers as it reads stops reading while its answer is held up, and
+//! behind a slow application that takes minutes. So the timeout is put off while the site acknowledges
+//! probes, and its download is moving or waiting here.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+use tollgate_runtime::net::TcpStream;
+
+/// A connection to a site. It is watched for as long as it is flushed, or a write or its shutdown waits.
+pub(super) struct SiteStream {
+    stream: TcpStream,
+    give_up_after: Duration,
+    next_look: Pin<Box<Sleep>>,
+    bytes_read: u64,
+    /// What had been read at the last look.
+    read_before: u64,
+    /// When the download was last seen to move or to wait, if it has been.
+    active_at: Option<Instant>,
+    is_put_off: bool,
+}
+
+impl SiteStream {
+    const LOOKS_PER_TIMEOUT: u32 = 15;
+    /// The longest user timeout that Linux takes.
+    const NEVER: Duration = Duration::from_millis(i32::MAX as u64);
+
+    /// Takes a stream that has this timeout.
+    pub fn new(stream: TcpStream, give_up_after: Duration) -> Self {
+        Self {
+            stream,
+            give_up_after,
+            next_look: Box::pin(sleep(give_up_after / Self::LOOKS_PER_TIMEOUT)),
+            bytes_read: 0,
+            read_before: 0,
+            active_at: None,
+            is_put_off: false,
+        }
+    }
+
+    /// Fails once the connection is over, and leaves the system's reason for a read to find.
+    fn watch(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        while self.next_look.as_mut().poll(cx).is_ready() {
+            self.next_look
+                .as_mut()
+                .reset(Instant::now() + self.give_up_after / Self::LOOKS_PER_TIMEOUT);
+            self.look();
+            self.stream.peer_addr().map_err(|_| io::ErrorKind::NotConnected)?;
+        }
+        Ok(())
+    }
+
+    fn look(&mut self) {
+        let Some(info) = self.stream.info() else { return };
+        let has_moved = std::mem::replace(&mut self.read_before, self.bytes_read) < self.bytes_read;
+        // The site's end counts as a byte, and is never read.
+        if has_moved || info.bytes_received > self.bytes_read + 1 {
+            self.active_at = Some(Instant::now());
+        }
+        // Anything older will have timed out by the next look.
+        let lately = self.give_up_after - self.give_up_after / Self::LOOKS_PER_TIMEOUT;
+        let is_excused = info.unsent_bytes > 0
+            && info.since_ack < lately
+            && self.active_at.is_some_and(|at| at.elapsed() < lately);
+        if std::mem::replace(&mut self.is_put_off, is_excused) != is_excused {
+            self.stream.limit_silence(if is_excused { Self::NEVER } else { self.give_up_after });
+        }
+    }
+
+    fn restore_timeout(&mut self) {
+        if std::mem::take(&mut self.is_put_off) {
+            self.stream.limit_silence(self.give_up_after);
+        }
+    }
+}
+
+impl AsyncRead for SiteStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let filled = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.bytes_read += (buffer.filled().len() - filled) as u64;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for SiteStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.watch(cx)?;
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.watch(cx)?;
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if Pin::new(&mut self.stream).poll_shutdown(cx)?.is_pending() {
+            self.watch(cx)?;
+            return Poll::Pending;
+        }
+        // Nothing looks at it any more.
+        self.restore_timeout();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for SiteStream {
+    fn drop(&mut self) {
+        self.restore_timeout();
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+    use tollgate_transport::tcp::LONGEST_RTO;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(6);
+
+    #[tokio::test]
+    async fn a_site_that_reads_nothing_is_given_up_only_once_its_answer_has_been_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
+        stream.limit_backoff(LONGEST_RTO, TIMEOUT);
+        stream.limit_silence(TIMEOUT);
+        let mut stream = SiteStream::new(stream, TIMEOUT);
+        let (mut site, _) = listener.accept().await.unwrap();
+        site.write_all(b"answer").await.unwrap();
+        let mut zeroes = tokio::io::repeat(0);
+        let waiting = timeout(2 * TIMEOUT, tokio::io::copy(&mut zeroes, &mut stream)).await;
+        assert!(waiting.is_err(), "{waiting:?}");
+        stream.read_exact(&mut [0; 6]).await.unwrap();
+        let waiting = timeout(10 * TIMEOUT, tokio::io::copy(&mut zeroes, &mut stream)).await;
+        assert!(matches!(waiting, Ok(Err(_))), "{waiting:?}");
+    }
+}
