@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_relay::Relay;
 use tollgate_transport::{Stream, Tunnel, TunnelOptions};
 
@@ -105,8 +105,13 @@ async fn bytes_that_no_application_takes_are_acknowledged_through_a_first_hop() 
     for (_, far) in &mut paused {
         far.write_all(&[0; 4000]).await.unwrap();
     }
-    until("the downloads to go on", || (passed.load(Relaxed) > before + 350_000).then_some(()))
-        .await;
+    // A keepalive acknowledges them too, but only after 10 s or more.
+    let mut so_far = before;
+    while so_far <= before + 350_000 {
+        let more = || Some(passed.load(Relaxed)).filter(|now| *now > so_far);
+        let moved = timeout(Duration::from_secs(8), until("the downloads to go on", more)).await;
+        so_far = moved.expect("the exit waited for a keepalive");
+    }
 }
 
 #[tokio::test]
