@@ -15,6 +15,8 @@ use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionI
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
+/// An exit gives up on a site that has taken nothing for 75 s.
+const LONGEST_UPLOAD_PAUSE: Duration = Duration::from_secs(80);
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -173,6 +175,10 @@ impl Pool {
             .filter_map(|path| self.speed(path, ServiceRecord::conclusive_speed));
         if let speeds @ [_, _, ..] = &timed.collect::<Vec<_>>()[..] {
             self.modest_speed = speeds.iter().copied().fold(0.0, f64::max).min(MODEST_SPEED);
+        }
+        for session in self.sessions.values_mut() {
+            session.is_uploading = session.status.backlog.0 > 0
+                && !clock.has_reached(session.backlog_moved + LONGEST_UPLOAD_PAUSE);
         }
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             if self.sessions.contains_key(&id) {

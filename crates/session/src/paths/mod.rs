@@ -329,6 +329,9 @@ struct Session {
     stalled_since: Option<Instant>,
     /// When its backlog last changed.
     backlog_moved: Instant,
+    /// Its relay may still be passing on an upload. A connection is over once its application has
+    /// written all and read the site's end, but the relay drops what it holds when the session closes.
+    is_uploading: bool,
     last_failure: Option<(Instant, Stall)>,
 }
 
@@ -454,7 +457,7 @@ impl Pool {
             session.last_trouble = Some(now);
         }
         let has_gone_silent = !was_silent && session.is_silent();
-        if has_gone_silent && !session.connections.is_empty() {
+        if has_gone_silent && self.has_traffic(id) {
             // Relays are often blocked together, and the next connection should not find that out.
             for (&other, session) in &self.sessions {
                 if session.connected.is_some() && !session.is_silent() {
@@ -613,6 +616,7 @@ impl Pool {
             connections: BTreeMap::new(),
             stalled_since: None,
             backlog_moved: now,
+            is_uploading: false,
             last_failure: None,
         };
         self.sessions.insert(id, session);

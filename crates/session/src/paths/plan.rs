@@ -255,7 +255,7 @@ impl Pool {
             let needs_routes = self.cut_off_since.is_some() && self.ledger.last_failure().is_some();
             let is_ledger_route = self.direct_sessions().eq([id])
                 || needs_routes && self.direct_sessions().any(|direct| direct == id);
-            let is_idle = is_spent && !is_ledger_route && !self.is_uploading(id, clock);
+            let is_idle = is_spent && !is_ledger_route && !self.sessions[&id].is_uploading;
             if is_idle && self.is_overdue(id, false, clock) {
                 self.close(id, Closing::Unneeded, clock.now);
             }
@@ -658,15 +658,6 @@ impl Pool {
         self.connections_over(id).next().is_some()
     }
 
-    /// Whether its relay may still be passing on an upload. A connection is over once its application has
-    /// written all and read the site's end, but the relay drops what it holds when the session closes.
-    fn is_uploading(&self, id: SessionId, clock: &Clock) -> bool {
-        /// An exit gives up on a site that has taken nothing for 75 s.
-        const LONGEST_PAUSE: Duration = Duration::from_secs(80);
-        let session = &self.sessions[&id];
-        session.status.backlog.0 > 0 && !clock.has_reached(session.backlog_moved + LONGEST_PAUSE)
-    }
-
     /// Closes the sessions that carry nothing and that the pool would not connect now.
     fn close_surplus(&mut self, goals: &[Goal], clock: &Clock) {
         let standing = &goals[0];
@@ -677,7 +668,7 @@ impl Pool {
             if !self.is_open(id) || self.is_carrying(id) || self.leads_to_exit(id) {
                 continue;
             }
-            if self.is_uploading(id, clock) {
+            if self.sessions[&id].is_uploading {
                 continue;
             }
             let good = self.tally(standing, None, clock).good;

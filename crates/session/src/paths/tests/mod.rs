@@ -490,6 +490,36 @@ fn a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on() {
 }
 
 #[test]
+fn the_end_of_an_upload_outlives_its_first_hop() {
+    for fate in [State::Down, State::Blocked] {
+        let relays = [exit(20.0), exit(20.0), volunteer(20.0), volunteer(20.0)];
+        let mut world = busy(Hops::Two, &relays, 0);
+        world.download("video.example", 2 * MB);
+        world.run(SECOND / 2);
+        let [first, exit] = world.route()[..] else { panic!("{:?}", world.dials) };
+        world.relays[exit].backlog = MB;
+        world.finish(HOUR).unwrap();
+        world.closings.clear();
+        world.relays[first].state = fate;
+        world.run(60 * SECOND);
+        let is_closed = world.closings.iter().any(|(relay, _)| *relay == exit);
+        assert!(!is_closed && !world.failed.contains(&exit), "{fate:?}: {:?}", world.closings);
+    }
+}
+
+#[test]
+fn a_first_hop_with_a_backlog_is_not_moved_behind_another() {
+    let mut world = busy(Hops::Two, &[exit(20.0); 6], 0);
+    world.download("video.example", 100 * MB);
+    world.run(SECOND);
+    let first = world.route()[0];
+    world.relays[first].backlog = MB;
+    world.relays[first].state = State::Blocked;
+    world.run(60 * SECOND);
+    assert!(!world.dials.contains(&(first, false)), "{:?}", world.dials);
+}
+
+#[test]
 fn a_client_whose_relays_are_all_blocked_dials_sparingly() {
     for (is_waiting, most) in [(false, 130), (true, 300)] {
         let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);
