@@ -1,12 +1,13 @@
 //! Putting a new connection on a path, and on another if the first lets it down.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId, Stall};
 use tollgate_transport::{Denial, Target, TunnelError, waking_timeout};
@@ -28,6 +29,11 @@ const CONNECT_TIMEOUT: Duration = PATH_TIMEOUT.saturating_mul(2);
 /// How many of its timeouts a path gets to reach a destination, when there is another to try: one
 /// each for the relay, the name and the destination.
 const ANSWER_TIMEOUTS: u32 = 3;
+/// While every path is full, half-closed connections that have been silent for this long are reset before
+/// another path is paid for. It is Linux's `tcp_fin_timeout`.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// How long another path has to open, before one that has been silent only for as long is reset too.
+const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
 const ATTEMPTS: usize = 4;
 
 /// What an application says before the relay has answered. It is sent on at once, which saves a
@@ -208,9 +214,26 @@ impl Dialer {
                 return Err(ConnectError::NoExit);
             }
         }
-        self.wait_for(Some(to), has_path).await?;
-        self.tasks.stopping.run_until_cancelled(self.paths.defer(to)).await;
-        self.wait_for(Some(to), || self.paths.assign(to, &[])).await
+        let slot = async {
+            self.wait_for(Some(to), has_path).await?;
+            self.tasks.stopping.run_until_cancelled(self.paths.defer(to)).await;
+            self.wait_for(Some(to), || self.paths.assign(to, &[])).await
+        };
+        tokio::select! {
+            biased;
+            slot = slot => slot,
+            never = self.make_room(to) => match never {},
+        }
+    }
+
+    /// Frees streams for a connection that is waiting. An application that closes its socket looks like
+    /// one that has only finished sending, so a site that never closes would keep their streams for ever.
+    async fn make_room(&self, to: &Destination) -> Infallible {
+        self.paths.evict(to, ABANDONED_AFTER, usize::MAX);
+        loop {
+            sleep(EVICT_AFTER).await;
+            self.paths.evict(to, EVICT_AFTER, 1);
+        }
     }
 
     /// Has a path built without delay, until `find` finds one. An empty wallet is not waited for.

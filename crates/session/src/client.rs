@@ -64,6 +64,8 @@ pub enum Output {
     Pong(Duration),
     /// This stream's destination has gone.
     Gone(u32),
+    /// All of this stream's upload has been passed on.
+    UploadEnded(u32),
     /// The channels, the relay's flags or its responsiveness may have changed.
     Changed,
 }
@@ -213,6 +215,7 @@ impl ClientSession {
                     .retain(|&id, _| self.payer.channels().any(|usage| usage.terms.id == id));
             }
             FromRelay::Gone(stream) => self.outputs.push_back(Output::Gone(stream)),
+            FromRelay::UploadEnded(stream) => self.outputs.push_back(Output::UploadEnded(stream)),
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
                 if self.pings.pop_front() == Some(true) {

@@ -210,6 +210,9 @@ pub enum FromRelay {
     Delivered(Signed<Delivery>),
     /// This stream's destination has gone. Its end or its reset says so only after the rest of its download.
     Gone(u32),
+    /// All of this stream's upload has left, and its end, so a reset would cut none of it. It is said
+    /// before a pong, of streams that are still open.
+    UploadEnded(u32),
 }
 
 /// Asks for a [`FromClient::Yield`].

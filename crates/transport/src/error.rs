@@ -19,6 +19,8 @@ pub enum TunnelError {
     Broken(String),
     #[error("the tunnel was closed at this end")]
     Closed,
+    #[error("the connection was half closed and silent, and another needed its stream")]
+    Evicted,
     #[error("the relay ended the session: {0}")]
     Ended(#[from] Ending),
     #[error("the relay would not take the channel: {0}")]

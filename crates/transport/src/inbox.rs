@@ -12,6 +12,7 @@ use bytes::Bytes;
 use h2::RecvStream;
 use h2::client::ResponseFuture;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::RelayConnection;
@@ -33,6 +34,10 @@ pub(crate) struct Inbox {
     joined: VecDeque<Vec<u8>>,
     /// h2 remembers only the last waker that it was polled with.
     reader: Waker,
+    /// The relay has passed all of the upload on.
+    is_half_closed: bool,
+    /// Since when the reader has been waiting.
+    silent_since: Option<Instant>,
     /// See [`Stream::gone`](crate::Stream::gone).
     pub gone: CancellationToken,
 }
@@ -52,6 +57,8 @@ impl Inboxes {
             receive: Receive::Asked(answer),
             joined: VecDeque::new(),
             reader: Waker::noop().clone(),
+            is_half_closed: false,
+            silent_since: None,
             gone: CancellationToken::new(),
         }));
         self.open.insert(stream, inbox.clone());
@@ -66,6 +73,30 @@ impl Inboxes {
     pub fn handle_gone(&self, stream: u32) {
         if let Some(inbox) = self.open.get(&stream) {
             inbox.lock().gone.cancel();
+        }
+    }
+
+    pub fn handle_upload_end(&self, stream: u32) {
+        if let Some(inbox) = self.open.get(&stream) {
+            inbox.lock().is_half_closed = true;
+        }
+    }
+
+    /// See [`Tunnel::half_closed`](crate::Tunnel::half_closed).
+    pub fn half_closed(&self) -> Vec<(Instant, u32)> {
+        let silence = |(&stream, inbox): (&u32, &Arc<Mutex<Inbox>>)| {
+            let inbox = inbox.lock();
+            Some((inbox.silent_since.filter(|_| inbox.is_half_closed)?, stream))
+        };
+        self.open.iter().filter_map(silence).collect()
+    }
+
+    pub fn evict(&self, stream: u32) {
+        if let Some(inbox) = self.open.get(&stream) {
+            let mut inbox = inbox.lock();
+            inbox.receive = Receive::Failed(TunnelError::Evicted);
+            inbox.silent_since = None;
+            inbox.reader.wake_by_ref();
         }
     }
 
@@ -98,8 +129,15 @@ impl Inbox {
         let body = ready!(self.receive.poll_open(cx))?;
         let chunk = match self.joined.pop_front() {
             Some(piece) => Some(piece.into()),
-            None => ready!(body.poll_data(cx)).transpose()?,
+            None => {
+                let Poll::Ready(chunk) = body.poll_data(cx) else {
+                    self.silent_since.get_or_insert_with(Instant::now);
+                    return Poll::Pending;
+                };
+                chunk.transpose()?
+            }
         };
+        self.silent_since = None;
         body.flow_control().release_capacity(chunk.as_ref().map_or(0, Bytes::len))?;
         Poll::Ready(Ok(chunk))
     }

@@ -217,6 +217,18 @@ impl Tunnel {
         self.report(|session, now| session.handle_leg_change(false, now, connection.heard()));
     }
 
+    /// The streams whose uploads have all been passed on and whose readers are waiting, and since when.
+    /// It brings a ping, so that the next answer is up to date.
+    pub fn half_closed(&self) -> Vec<(Instant, u32)> {
+        self.report(ClientSession::handle_request);
+        self.driver.connection.inboxes.lock().half_closed()
+    }
+
+    /// Has a stream's reader fail, so that its owner gives it up.
+    pub fn evict(&self, stream: u32) {
+        self.driver.connection.inboxes.lock().evict(stream);
+    }
+
     /// Hangs up at once, and signs nothing more.
     pub fn abort(&self) {
         self.driver.end(TunnelError::Closed);
@@ -418,6 +430,9 @@ impl Driver {
                 }
             }
             Output::Gone(stream) => self.connection.inboxes.lock().handle_gone(stream),
+            Output::UploadEnded(stream) => {
+                self.connection.inboxes.lock().handle_upload_end(stream);
+            }
             Output::Changed => self.changes.send_replace(()),
         }
         Ok(())

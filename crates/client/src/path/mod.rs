@@ -173,6 +173,21 @@ impl Paths {
         })
     }
 
+    /// Resets up to `most` connections on full paths whose uploads are over, and that have been silent
+    /// for this long. The longest silent go first.
+    pub fn evict(&self, to: &Destination, silence: Duration, most: usize) {
+        let state = self.state.lock();
+        let sessions =
+            state.pool.full_paths(to).filter_map(|id| state.hops.get(&id)?.session.as_ref());
+        let mut streams = Vec::new();
+        for tunnel in sessions.map(Session::tunnel) {
+            let silent = tunnel.half_closed().into_iter().filter(|(at, _)| at.elapsed() >= silence);
+            streams.extend(silent.map(|(since, stream)| (since, stream, tunnel)));
+        }
+        streams.sort_by_key(|&(since, ..)| since);
+        streams.into_iter().take(most).for_each(|(_, stream, tunnel)| tunnel.evict(stream));
+    }
+
     /// Waits if the pool would rather put a connection on a path that is about to open.
     pub async fn defer(&self, to: &Destination) {
         if self.state.lock().pool.defer(to, Instant::now()) {

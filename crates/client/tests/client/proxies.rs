@@ -324,6 +324,32 @@ async fn connections_to_one_site_beyond_a_sessions_streams_take_another_path() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn connections_that_only_their_sites_keep_open_give_way_and_no_others_do() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let listener = listen().await;
+    let port = listener.local_addr().unwrap().port();
+    let (_, mut idle) = socks(&client, port, b"").await;
+    let mut idle_site = listener.accept().await.unwrap().0;
+    // Its application has gone too, but the exit has yet to pass the end of its upload on.
+    *world.relays[0].conduct.act.lock() = Act::Ponder(Duration::from_secs(600));
+    let mut upload = client.connect("localhost", 80).await.unwrap();
+    *world.relays[0].conduct.act.lock() = Act::Honest;
+    upload.write_all(&vec![0; 100_000]).await.unwrap();
+    upload.shutdown().await.unwrap();
+    let upload = tokio::spawn(async move { upload.read_u8().await });
+    let mut sites = Vec::new();
+    while client.status().paths[0].streams < 240 {
+        let _closed = socks(&client, port, b"request").await;
+        sites.push(listener.accept().await.unwrap().0);
+    }
+    world.fetch(&client, 1000).await.unwrap();
+    assert!(!upload.is_finished());
+    idle_site.write_u8(1).await.unwrap();
+    idle.read_u8().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn many_small_writes_wait_for_a_site_that_is_not_reading() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;

@@ -282,7 +282,9 @@ impl Pipe<'_> {
                 None => {
                     let shut = onward.poll_shutdown(cx);
                     self.is_shutting_down = shut.is_pending();
-                    return shut.map_ok(|()| 0);
+                    ready!(shut)?;
+                    self.meter.with(|sessions, id| sessions.handle_upload_end(id, self.id));
+                    return Poll::Ready(Ok(0));
                 }
             }
         }

@@ -118,6 +118,13 @@ impl Pool {
         self.eligible(to, besides).next().is_some()
     }
 
+    /// The paths that could take a connection to this destination if they had a stream left.
+    pub fn full_paths(&self, to: &Destination) -> impl Iterator<Item = SessionId> {
+        self.paths().filter(move |&path| {
+            self.is_open(path) && self.serves(path, to) && !self.has_free_streams(path)
+        })
+    }
+
     /// Whether a path's exit serves a destination.
     pub fn serves(&self, path: SessionId, to: &Destination) -> bool {
         self.sessions.contains_key(&path) && to.is_served_by(self.relay_of(path))

@@ -249,6 +249,7 @@ fn from_relay(examples: &Examples) -> Vec<FromRelay> {
         FromRelay::Overloaded(false),
         FromRelay::Delivered(examples.delivery()),
         FromRelay::Gone(5),
+        FromRelay::UploadEnded(5),
     ]
 }
 
