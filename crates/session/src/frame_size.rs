@@ -3,6 +3,9 @@
 //! Either end can use only whole TLS records and HTTP/2 frames. Through a first hop that passes
 //! 2 kB/s, a full one would be seconds of silence, and each resumption would begin its record again.
 //! So a frame holds about 1/8 s of what the relay has lately passed on (dynamic record sizing).
+//!
+//! A frame that has been written cannot be made smaller, and a link may fall to a hundredth meanwhile.
+//! What is left of it is shared, so on a crowded link a frame holds as little as 1/64 s.
 
 use tollgate_protocol::ByteCount;
 use tollgate_runtime::Instant;
@@ -20,6 +23,8 @@ impl FrameSize {
     const SMALLEST: u64 = 2 << 10;
     const LARGEST: u64 = 64 << 10;
     const FRAMES_A_SECOND: f64 = 8.0;
+    /// Each frame is a system call, so a fast sender keeps its large frames in any crowd.
+    const LARGEST_CROWD: f64 = 8.0;
 
     /// It starts at the smallest size.
     pub fn new(now: Instant) -> Self {
@@ -34,7 +39,13 @@ impl FrameSize {
 
     /// The most that a frame should hold.
     pub fn get(&self, now: Instant) -> ByteCount {
-        let bytes = (self.rate(now) / Self::FRAMES_A_SECOND) as u64;
+        self.among(1.0, now)
+    }
+
+    /// The same, on a link that has this many busy senders.
+    pub fn among(&self, senders: f64, now: Instant) -> ByteCount {
+        let frames = Self::FRAMES_A_SECOND * senders.clamp(1.0, Self::LARGEST_CROWD);
+        let bytes = (self.rate(now) / frames) as u64;
         ByteCount(bytes.clamp(Self::SMALLEST, Self::LARGEST))
     }
 

@@ -161,7 +161,9 @@ impl Meter {
             scheduled.quantum = self.overhead.trim(quantum);
         }
         let most = match direction {
-            Direction::Down(_) => credit.min(scheduled.frame_size.get(Instant::now())),
+            Direction::Down(_) => {
+                credit.min(scheduled.frame_size.among(scheduled.flow.senders, Instant::now()))
+            }
             Direction::Up => credit,
         };
         Poll::Ready(scheduled.quantum.min(usize::try_from(most.0).unwrap_or(usize::MAX)))
