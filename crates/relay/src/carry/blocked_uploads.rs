@@ -1,68 +1,47 @@
-//! Keeps uploads that their destinations are not reading from taking a connection's whole window.
+//! Keeps uploads that their destinations are slow to read from taking a connection's whole window.
 //!
 //! What waits for such a destination counts against HTTP/2's connection window. So the window grows
-//! by that much, up to twice its size. When even that is nearly used up, the upload that has been
-//! blocked longest is reset, since otherwise no stream could send a byte.
+//! by that much, up to twice its size. When even that is nearly used up, every stream's window is cut, so
+//! that those which are full take no more, and the connection's grows by enough for all the others.
+//!
+//! None is reset: for many seconds, a destination that reads slowly looks like one that has stopped.
 
 use std::collections::BTreeMap;
-use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use h2::FlowControl;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tollgate_transport::wire;
 
-/// One connection's streams whose destinations take no more, by stream number.
+/// One connection's streams whose destinations are behind, by stream number.
 #[derive(Default)]
-pub(super) struct BlockedUploads(Mutex<BTreeMap<u32, Blocked>>);
-
-struct Blocked {
-    since: Instant,
-    flow: FlowControl,
-    waker: Waker,
-    is_evicted: bool,
-}
+pub(super) struct BlockedUploads(Mutex<BTreeMap<u32, FlowControl>>);
 
 impl BlockedUploads {
-    /// A destination that reads at all takes something within this time.
-    const MIN_BLOCKED: Duration = Duration::from_secs(5);
+    /// A stream's window while those hold too much: one frame.
+    pub const CUT_WINDOW: u32 = 16 << 10;
 
-    /// Notes that a stream is blocked, until it is [removed](Self::remove). It is ready once the
-    /// stream has to be reset.
-    pub fn poll_evicted(&self, stream: u32, flow: &FlowControl, cx: &Context<'_>) -> Poll<()> {
-        let mut streams = self.0.lock();
-        let blocked = streams.entry(stream).or_insert_with(|| Blocked {
-            since: Instant::now(),
-            flow: flow.clone(),
-            waker: cx.waker().clone(),
-            is_evicted: false,
-        });
-        if blocked.is_evicted { Poll::Ready(()) } else { Poll::Pending }
+    pub fn insert(&self, stream: u32, flow: FlowControl) {
+        self.0.lock().insert(stream, flow);
     }
 
     pub fn remove(&self, stream: u32) {
         self.0.lock().remove(&stream);
     }
 
-    /// The connection window that leaves the other streams `wanted`, or at least half of that.
-    pub fn make_room(&self, wanted: u32) -> u32 {
-        let mut streams = self.0.lock();
-        let held_by = |blocked: &Blocked| blocked.flow.used_capacity() as u32;
-        let held: u32 = streams.values().map(held_by).sum();
-        let mut excess = held.saturating_sub(wanted + wanted / 2);
-        if excess > 0 {
-            let mut oldest_first: Vec<_> = streams.values_mut().collect();
-            oldest_first.sort_by_key(|blocked| blocked.since);
-            for blocked in oldest_first {
-                if excess == 0 || blocked.since.elapsed() < Self::MIN_BLOCKED {
-                    break;
-                }
-                excess = excess.saturating_sub(held_by(blocked));
-                if !std::mem::replace(&mut blocked.is_evicted, true) {
-                    blocked.waker.wake_by_ref();
-                }
-            }
-        }
-        wanted + held.min(wanted)
+    /// How much they hold.
+    pub fn held(&self) -> u32 {
+        self.0.lock().values().map(|flow| flow.used_capacity() as u32).sum()
+    }
+
+    /// Whether streams' windows have to be cut, on a connection whose other streams should have `wanted`.
+    pub fn is_too_much(held: u32, wanted: u32) -> bool {
+        held > wanted + wanted / 2
+    }
+
+    /// The connection window that leaves the other streams `wanted`, or half of that once `is_cut`.
+    pub fn connection_window(held: u32, wanted: u32, is_cut: bool) -> u32 {
+        let usual = wanted + held.min(wanted);
+        let reserve = if is_cut { wire::MAX_STREAMS * Self::CUT_WINDOW } else { 0 };
+        (held + wanted / 2).clamp(usual, usual + reserve)
     }
 }

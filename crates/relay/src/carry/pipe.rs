@@ -181,7 +181,7 @@ struct Pipe<'a> {
     queue: UploadQueue,
     reading: bool,
     writing: bool,
-    /// The destination has taken none of the last write.
+    /// The destination has refused a write, and has not caught up since.
     is_blocked: bool,
     /// The destination has sent something.
     is_answered: bool,
@@ -294,23 +294,20 @@ impl Pipe<'_> {
             return Poll::Pending;
         };
         let written = onward.poll_write(cx, &self.upload[..room.min(self.upload.len())]);
-        if written.is_pending() {
-            self.is_blocked = true;
-            ready!(self.blocked.poll_evicted(self.id, self.receive.flow_control(), cx));
-            self.failure = Some(io::ErrorKind::TimedOut);
-            self.reading = false;
-            return Poll::Ready(Ok(0));
+        if written.is_pending() && !std::mem::replace(&mut self.is_blocked, true) {
+            self.blocked.insert(self.id, self.receive.flow_control().clone());
         }
         let bytes = ready!(written)?;
-        if std::mem::take(&mut self.is_blocked) {
-            self.blocked.remove(self.id);
-        }
         if bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }
         self.upload.advance(bytes);
         // It fails only for a stream that has been reset, and the bytes have been carried anyway.
         let _ = self.receive.flow_control().release_capacity(bytes);
+        if self.is_blocked && self.receive.flow_control().used_capacity() == 0 {
+            self.is_blocked = false;
+            self.blocked.remove(self.id);
+        }
         Poll::Ready(Ok(bytes))
     }
 

@@ -143,13 +143,20 @@ impl Peer {
         if allowed > 0 && allowed / 2 >= windows.widest_stream {
             windows.widest_stream = allowed;
         }
-        let whole = self.blocked_uploads.make_room(2 * windows.widest_stream);
-        if std::mem::replace(&mut windows.whole, whole) != whole {
-            connection.set_target_window_size(whole);
+        let wanted = 2 * windows.widest_stream;
+        let held = self.blocked_uploads.held();
+        let mut stream = windows.widest_stream.min(tuned.0 as u32);
+        if BlockedUploads::is_too_much(held, wanted) {
+            stream = stream.min(BlockedUploads::CUT_WINDOW);
         }
-        let stream = windows.widest_stream.min(tuned.0 as u32);
         if stream != windows.stream && connection.set_initial_window_size(stream).is_ok() {
             windows.stream = stream;
+        }
+        // The client learns of a cut before it learns of the room that goes with it.
+        let is_cut = windows.stream <= BlockedUploads::CUT_WINDOW;
+        let whole = BlockedUploads::connection_window(held, wanted, is_cut);
+        if std::mem::replace(&mut windows.whole, whole) != whole {
+            connection.set_target_window_size(whole);
         }
     }
 }

@@ -287,3 +287,34 @@ async fn a_relay_with_no_quota_left_takes_nobody() {
     let refusal = world.attach(&relay, &funding).await.unwrap_err();
     assert!(matches!(refusal, TunnelError::Rejected(Rejection::Resting)), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_to_sites_that_are_behind_hold_up_no_other_and_are_not_cut() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let listener = tokio::net::TcpSocket::new_v4().unwrap();
+    listener.set_recv_buffer_size(16 << 10).unwrap();
+    listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = listener.listen(1).unwrap();
+    let mut sites = Vec::new();
+    for _ in 0..30 {
+        let mut upload = tunnel.open(&listener.local_addr().unwrap().into()).await.unwrap();
+        sites.push(listener.accept().await.unwrap().0);
+        tokio::spawn(async move {
+            upload.write_all(&pattern(3 * MB / 2)).await?;
+            upload.shutdown().await?;
+            upload.read_u8().await
+        });
+    }
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    let mut other = tunnel.open(&world.target()).await.unwrap();
+    other.write_u64(1).await.unwrap();
+    other.read_u8().await.unwrap();
+    let read = |mut site: tokio::net::TcpStream| async move {
+        let mut arrived = Vec::new();
+        let end = site.read_to_end(&mut arrived).await;
+        assert!(end.is_ok() && arrived == pattern(3 * MB / 2), "{} bytes, {end:?}", arrived.len());
+    };
+    futures::future::join_all(sites.into_iter().map(read)).await;
+}
