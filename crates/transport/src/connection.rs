@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -291,9 +292,14 @@ impl RelayConnection {
             counter.handle_bytes(bytes);
             joiner.lock().handle_frames(counter.frames());
         });
-        let (requests, connection) = Self::http2().handshake(stream).await?;
+        let (requests, mut connection) = Self::http2().handshake(stream).await?;
         // How the connection ended is told to each of its streams.
-        let task = tokio::spawn(async move { drop(connection.await) });
+        let turns = legs.clone();
+        let task = tokio::spawn(poll_fn(move |cx| {
+            let ended = Pin::new(&mut connection).poll(cx).map(drop);
+            turns.uploads().handle_written();
+            ended
+        }));
         let task = AbortOnDropHandle::new(task).into();
         Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, inboxes, task })
     }

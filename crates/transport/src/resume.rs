@@ -204,6 +204,15 @@ impl Resumable {
         polled
     }
 
+    /// The same for a write or a flush, of which uploads learn whether it has to wait.
+    fn note_fullness(&mut self, polled: Poll<io::Result<()>>) -> Poll<io::Result<()>> {
+        let polled = self.wait_out_failure(polled);
+        if let Role::Client { .. } = self.role {
+            self.signals.uploads.lock().is_leg_full = polled.is_pending();
+        }
+        polled
+    }
+
     /// Hands the leg all that it has not taken yet.
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Some(leg) = &mut self.leg else { return Poll::Pending };
@@ -341,7 +350,7 @@ impl AsyncWrite for Resumable {
     ) -> Poll<io::Result<usize>> {
         self.take_offers(cx);
         let sent = self.poll_send(cx);
-        ready!(self.wait_out_failure(sent))?;
+        ready!(self.note_fullness(sent))?;
         let capacity = self.signals.capacity.load(Relaxed);
         self.sequence.set_capacity(capacity);
         if self.signals.is_final.load(Relaxed) {
@@ -354,7 +363,7 @@ impl AsyncWrite for Resumable {
         self.take_offers(cx);
         self.poll_acknowledgement(cx);
         let flushed = self.poll_send_and_flush(cx);
-        self.wait_out_failure(flushed)
+        self.note_fullness(flushed)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

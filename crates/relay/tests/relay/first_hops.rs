@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use tollgate_protocol::Contact;
 use tollgate_relay::Relay;
 use tollgate_transport::{Stream, Tunnel, TunnelOptions};
 
@@ -146,4 +147,53 @@ async fn a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads() {
     }
     until("the uploads to begin", || (passed.load(Relaxed) > before + 70_000).then_some(())).await;
     assert_answered_soon(&world, &tunnel, &passed).await;
+}
+
+/// There is no first hop here: the client's own uplink slows, and its socket fills.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
+    const FAST_BYTES: u64 = 4 * MB;
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let uplink = TcpSocket::new_v4().unwrap();
+    uplink.set_recv_buffer_size(32 << 10).unwrap();
+    uplink.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let uplink = uplink.listen(1).unwrap();
+    let contact = Contact { address: uplink.local_addr().unwrap(), ..exit.contact() };
+    let onward = TcpStream::connect(exit.contact().address).await.unwrap();
+    let passed = Arc::<AtomicU64>::default();
+    let count = passed.clone();
+    tokio::spawn(async move {
+        let (mut from_client, mut to_client) = uplink.accept().await?.0.into_split();
+        let (mut from_exit, mut to_exit) = onward.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_exit, &mut to_client).await });
+        let mut piece = [0; 8000];
+        while let length @ 1.. = from_client.read(&mut piece).await? {
+            to_exit.write_all(&piece[..length]).await?;
+            if count.fetch_add(length as u64, Relaxed) > FAST_BYTES {
+                sleep(Duration::from_micros(5 * length as u64)).await;
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    let tunnel = Tunnel::connect(&contact, &TunnelOptions::default()).await.unwrap();
+    tunnel.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
+    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut uploads = Vec::new();
+    for _ in 0..100 {
+        let upload = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
+        uploads.push((upload, site.accept().await.unwrap().0));
+    }
+    for (mut upload, mut far) in uploads {
+        tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(7), &mut upload).await });
+        tokio::spawn(async move { tokio::io::copy(&mut far, &mut tokio::io::sink()).await });
+    }
+    until("the uplink to fall", || (passed.load(Relaxed) > FAST_BYTES + MB / 4).then_some(()))
+        .await;
+    let before = passed.load(Relaxed);
+    let mut stream = tunnel.open_early(&world.target()).await.unwrap();
+    stream.write_u64(1).await.unwrap();
+    stream.read_u8().await.unwrap();
+    let ahead = passed.load(Relaxed) - before;
+    assert!(ahead < MB, "the answer waited behind {ahead} bytes");
 }
