@@ -323,12 +323,12 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N113](bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
 | [N114](bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
 | [N117](bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
-| [N120](bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Open** |
-| [N121](bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | **Partly fixed** |
+| [N120](bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Partly fixed** |
+| [N121](bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | Fixed |
 | [N122](bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
 | [N123](bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
-| [N124](bug-n124-unread-downloads-in-tiny-pieces.md) | Unread downloads in very small pieces end their whole session | **Open** |
-| [N125](bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | **Open** |
+| [N124](bug-n124-unread-downloads-in-tiny-pieces.md) | Unread downloads in very small pieces end their whole session | Fixed |
+| [N125](bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | Fixed |
 | [N126](bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
 | [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
 | [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
@@ -349,6 +349,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N161](bug-n161-list-after-the-clock-is-set.md) | `send-list` pays again after the machine's clock is set | Fixed |
 | [N162](bug-n162-two-exits-refuse-for-three.md) | A site is unreachable if two exits of three refuse it | Fixed |
 | [N163](bug-n163-lock-left-by-root.md) | A wallet command that is run as root stops a service's page from giving credit | Fixed |
+| [N133](bug-n133-end-of-an-upload-dies-with-its-first-hop.md) | The end of an upload is cut when its first hop dies | Fixed |
+| [N134](bug-n134-streams-that-only-sites-keep-open.md) | Sites that never close use up a client's streams for good | Fixed |
+| [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | Fixed |
+| [N149](bug-n149-slow-sites-taken-for-deaf.md) | An exit resets uploads to a site that reads slowly but never stops | Fixed |
 
 ## Old words
 
