@@ -8,13 +8,14 @@
 - **Fix.** A validator does not vote below a height that the log is known to have reached.
   - That is block 1, unless it has the note that `found` leaves beside its key. The note is written once a live ceremony has an outcome, names it, and is deleted at the first block.
   - The certified list of validators has a height, and the one beside the network file counts. Members keep a list on disk, and show it on the public port of any member that is silent or behind, which then lets the list's members in.
-- **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`, those of `past_quorum.rs`, `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`, `a_note_begins_only_the_log_of_its_own_ceremony`, `a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder`.
+  - So does the height of a certified snapshot that any peer offers. A peer that only says that it is ahead holds the vote back for 10 s. Without that limit, one liar could stop the log for good after a power cut.
+- **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`, those of `past_quorum.rs` and `old_disks.rs`, `one_validator_that_claims_a_long_pruned_log_only_delays_the_rest_after_a_power_cut`, `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`, `a_note_begins_only_the_log_of_its_own_ceremony`, `a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder`.
   Expected to fail: `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it`.
-- **Cost.** After all validators restart at once, the log waits 3 s. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
+- **Cost.** After all validators restart at once, the log waits 3 s, and up to 10 s more for each liar. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
   A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays; that has no test.
-  Two leads of that tester are untried. A validator that knows it needs a snapshot can still be cleared to vote on its old state, and a fork's list could put a height in honest members' files that the real log has not reached.
+  That tester also saw a validator cleared to vote on its old state while it fetched a snapshot. The simulation showed three of four doing so, when the one member that was ahead held none of their later votes. That is dealt with above.
 
 ## Why the rest cannot be closed
 

@@ -127,6 +127,12 @@ impl Engine {
             })
     }
 
+    /// Says that a quorum has certified a snapshot at this height. However long that takes to fetch, this
+    /// validator does not begin to vote until it has got there.
+    pub fn see_snapshot(&self, height: u64) {
+        self.0.snapshot_seen.update(|seen| *seen = height.max(*seen));
+    }
+
     /// Says that the application will never resume from below this height, so that older blocks
     /// can go. Name the snapshot before the newest, which peers may still be fetching.
     pub fn prune(&self, height: u64) {

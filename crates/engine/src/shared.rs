@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub position: Watch<EngineState>,
     /// As in [`Config`]. A newer list of validators raises it.
     pub reached: Watch<u64>,
+    /// The height of the newest certified snapshot that a peer has offered.
+    pub snapshot_seen: Watch<u64>,
     /// The next block for the application, and the position after it.
     pub offer: Watch<Option<(Block, EngineState)>>,
     pub progress: Watch<Progress>,
@@ -86,6 +88,7 @@ impl Shared {
             network,
             timing,
             reached: Watch::new(config.reached),
+            snapshot_seen: Watch::default(),
             host,
             application,
             mux,

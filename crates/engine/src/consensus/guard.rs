@@ -16,11 +16,13 @@
 //!
 //! Old disks all agree with each other, and their committee may be a small part of the sitting one. So a validator
 //! does not vote below a height that the log is known to have reached: that of the newest certified list of
-//! validators that it has been shown, or else 1, except at a founder's first start.
+//! validators or snapshot that it has been shown, or else 1, except at a founder's first start. A peer that only
+//! says that it is further on may be lying, so it gets a limited time in which to prove that.
 //!
 //! In the last two, a lost vote may have reached only validators who are away. The disk then looks
 //! exactly like a good one, so the validator votes within [`VotingLimits`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +31,7 @@ use commonware_consensus::Roundable;
 use commonware_cryptography::blake3::Digest;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
+use tollgate_protocol::ValidatorId;
 
 use super::gossip::PeerStatus;
 use super::limits::VotingLimits;
@@ -41,6 +44,8 @@ use crate::{Committee, EngineState};
 /// committee to show its list.
 const CONFIRM_AFTER: Duration = Duration::from_secs(3);
 const RESTORE_AFTER: Duration = Duration::from_secs(10);
+/// One peer's word for a pruned log is followed up after 3 s, and a question to a silent peer may take 5 s more.
+const PROVE_WITHIN: Duration = Duration::from_secs(10);
 /// A liar could show every vote that a wiped validator ever cast. Only the last ones matter.
 const MAX_FORGOTTEN: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -63,7 +68,7 @@ pub(super) async fn clear<E: Runtime>(
     let shared = &run.shared;
     let mut forgotten = Vec::new();
     learn(run, &past, &mut forgotten, &memory.forgotten().await);
-    let mut still = Stall { height: 0, since: shared.host.uptime() };
+    let mut still = Stall { height: 0, since: shared.host.uptime(), claims: BTreeMap::new() };
     loop {
         let at = shared.position.get();
         if shared.progress.read(|now| now.recovered.is_some_and(|height| height <= at.height())) {
@@ -132,6 +137,8 @@ impl VotingPermit {
 struct Stall {
     height: u64,
     since: Duration,
+    /// When each peer first said that it has a final block above that height.
+    claims: BTreeMap<ValidatorId, Duration>,
 }
 
 impl Stall {
@@ -145,13 +152,22 @@ impl Stall {
     ) -> Option<Duration> {
         let progress = run.shared.progress.get();
         let now = run.shared.host.uptime();
-        let reached = run.shared.reached.get().max(progress.finalized).max(progress.heard);
+        let certified = run.shared.reached.get().max(run.shared.snapshot_seen.get());
+        let reached = certified.max(progress.finalized).max(progress.heard);
         let behind = at.height() < reached || at.term() < last_term;
         let heard = !behind && answers + 1 >= at.committee().quorum();
-        if !heard || at.height() != self.height {
-            *self = Self { height: at.height(), since: now };
+        if at.height() != self.height {
+            *self = Self { height: at.height(), since: now, claims: BTreeMap::new() };
+        } else if !heard {
+            self.since = now;
         }
-        heard.then(|| now - self.since)
+        for (peer, report) in run.reports() {
+            if report.finalized > at.height() {
+                self.claims.entry(peer).or_insert(now);
+            }
+        }
+        let awaits_proof = self.claims.values().any(|&claimed| now < claimed + PROVE_WITHIN);
+        (heard && !awaits_proof).then(|| now - self.since)
     }
 }
 

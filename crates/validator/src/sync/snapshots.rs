@@ -169,6 +169,7 @@ impl Snapshots {
         let ask = async |peer| {
             let offer = self.peers.ask(peer, Fetch::Manifest).await?;
             let manifest = Manifest::check(&context.network, &offer)?;
+            context.engine.see_snapshot(manifest.height());
             (manifest.height() > above).then_some((peer, manifest))
         };
         let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();

@@ -1,0 +1,77 @@
+//! A quorum comes back with old disks, beside one member whose disk is current. See
+//! journal/bug-n81-founders-begin-a-second-log.md.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tollgate_engine::simulation::Simulation;
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_protocol::ValidatorId;
+use tollgate_validator::wire::{Fetch, PeerMessage};
+
+use crate::IN_CALM;
+use crate::cluster::Cluster;
+
+/// While it is set, no snapshot's content is sent, as if that were very large.
+#[derive(Default)]
+struct SlowSnapshots(AtomicBool);
+
+impl Interceptor for SlowSnapshots {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let is_for_content = topic == Topic::Application
+            && matches!(
+                PeerMessage::decode(&body),
+                Ok(PeerMessage::Ask(_, Fetch::Snapshot { .. }))
+            );
+        if !(is_for_content && self.0.load(Relaxed)) {
+            wire.send(topic, to, body);
+        }
+    }
+}
+
+/// A member that has the others' votes would show them that they are old. One that joined after they left has none.
+struct NoWitness;
+
+impl Interceptor for NoWitness {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        wire.send(topic, to, body);
+    }
+
+    fn incoming(&self, topic: Topic, _: ValidatorId, _: &Bytes) -> bool {
+        topic != Topic::Votes
+    }
+}
+
+#[test]
+fn old_disks_do_not_vote_while_they_fetch_the_snapshot_of_the_one_member_that_is_ahead() {
+    Simulation::run(0, async |simulation| {
+        let slow = Arc::new(SlowSnapshots::default());
+        let mut cluster = Cluster::new(&simulation, 4);
+        cluster.interceptor = Some(slow.clone());
+        (0..3).for_each(|number| cluster.add(number, false));
+        cluster.interceptor = Some(Arc::new(NoWitness));
+        cluster.add(3, false);
+        let (restored, [current]) = cluster.hosts.split_at(3) else { unreachable!() };
+        simulation.wait(Duration::from_secs(10)).await;
+        let images = Vec::from_iter(restored.iter().map(|site| site.machine.image()));
+        // There is a snapshot every 10 s, and the log is pruned behind the older of two.
+        simulation.wait(Duration::from_secs(60)).await;
+        let height = current.status().height;
+
+        slow.0.store(true, Relaxed);
+        current.machine.kill();
+        for (site, image) in restored.iter().zip(images) {
+            site.machine.restore(image);
+        }
+        cluster.hosts.iter().for_each(|site| site.machine.boot());
+        for _ in 0..600 {
+            simulation.wait(Duration::from_millis(100)).await;
+            assert!(restored.iter().all(|site| !site.status().voting), "old disks are voting");
+        }
+        slow.0.store(false, Relaxed);
+        let is_on = || cluster.hosts.iter().all(|site| site.status().height > height + 10);
+        simulation.expect("the log to go on", IN_CALM, is_on).await;
+    });
+}
