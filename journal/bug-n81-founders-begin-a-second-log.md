@@ -16,6 +16,8 @@
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
   A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays; that has no test.
   That tester also saw a validator cleared to vote on its old state while it fetched a snapshot. The simulation showed three of four doing so, when the one member that was ahead held none of their later votes. That is dealt with above.
+  The same tester's last lead held too: a member saved a fork's list, and after a restart would wait for a height that the real log could not reach without it. A member that votes now passes over any list from beyond its own ledger.
+  One that is not voting must still save it, since it cannot tell a fork from a disk of its own that is old.
 
 ## Why the rest cannot be closed
 
@@ -23,4 +25,4 @@ Take two histories. In one, the power fails just after the copies are made, and 
 The restored quorum has the same files and gets the same messages in both, and a clock cannot tell a long outage from either. It must go on in the first, since losing `f` members may halt nothing. So it goes on in the second.
 Waiting for every old member would give that promise up, and still fail when all of them are restored. Only state that no copy rolls back, such as a hardware counter, tells the two apart.
 
-The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, and empty their `data`. Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
+The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.

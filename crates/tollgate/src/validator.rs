@@ -11,7 +11,7 @@ use tollgate_app::output::Output;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
-use tollgate_uplink::{Uplink, find_validators};
+use tollgate_uplink::find_validators;
 use tollgate_validator::{Config, Hooks, Validator};
 
 /// Long enough to have fetched a small snapshot.
@@ -103,7 +103,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     // that has lost its data finds its peers.
     find_validators(&config.network, None).await?;
     let handle = tollgate_validator::start(&config, Hooks::default())?;
-    let _following = Uplink::following(&config.network, None, &config.data)?;
+    let _following = handle.follow_committee(&config)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tokio::select! {
         why = handle.stopped() => return Err(why.into()),

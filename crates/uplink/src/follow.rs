@@ -29,10 +29,14 @@ const POLLS_PER_LIST: u32 = 3;
 /// Makes a route that only the endpoint's validator can answer.
 type Dial = Box<dyn Fn(&Endpoint) -> Arc<dyn Route> + Send + Sync>;
 
+/// The height above which a list cannot be of the log that this node keeps, if it knows one.
+type Ceiling = Box<dyn Fn() -> Option<u64> + Send + Sync>;
+
 /// The validators that a node knows.
 struct Follower {
     network: Network,
     dial: Dial,
+    ceiling: Ceiling,
     /// Of the list that they came from.
     epoch: Epoch,
     height: u64,
@@ -74,8 +78,18 @@ impl Uplink {
         source: Option<IpAddr>,
         data: &Path,
     ) -> Result<Self, FileError> {
+        Self::following_up_to(network_file, source, data, || None)
+    }
+
+    /// The same for a validator, which passes over any list above the height that `ceiling` gives.
+    pub fn following_up_to(
+        network_file: &Path,
+        source: Option<IpAddr>,
+        data: &Path,
+        ceiling: impl Fn() -> Option<u64> + Send + Sync + 'static,
+    ) -> Result<Self, FileError> {
         let file = LocalNetwork::load(network_file, Some(data))?;
-        let mut follower = Follower::of(&file, source);
+        let mut follower = Follower { ceiling: Box::new(ceiling), ..Follower::of(&file, source) };
         let epoch = Duration::from_millis(file.network.params().epoch_ms);
         let uplink = Self::new(file.network.clone(), Vec::new());
         follower.steer(&uplink);
@@ -95,7 +109,8 @@ impl Uplink {
 impl Follower {
     fn new(network: Network, epoch: Epoch, endpoints: &[Endpoint], dial: Dial) -> Self {
         let known = endpoints.iter().map(|endpoint| (endpoint.clone(), dial(endpoint))).collect();
-        Self { network, dial, epoch, height: 0, known, polls_without_news: 0 }
+        let ceiling = Box::new(|| None);
+        Self { network, dial, ceiling, epoch, height: 0, known, polls_without_news: 0 }
     }
 
     fn of(file: &LocalNetwork, source: Option<IpAddr>) -> Self {
@@ -211,7 +226,9 @@ impl Follower {
             let Ok(Ok(Response::Validators(list, hints))) = timeout(TIMEOUT, reply).await else {
                 return None;
             };
-            Some(Answer { from, list: list.verify(&self.network).ok()?.clone(), hints })
+            let list = list.verify(&self.network).ok()?.clone();
+            let is_within = (self.ceiling)().is_none_or(|ceiling| list.height <= ceiling);
+            is_within.then_some(Answer { from, list, hints })
         };
         let distinct: BTreeSet<_> = endpoints.into_iter().collect();
         join_all(distinct.into_iter().map(ask)).await.into_iter().flatten().collect()

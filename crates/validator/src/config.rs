@@ -15,6 +15,7 @@ use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, 
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_protocol::{Network, UnknownVersion, Version};
+use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
 use crate::admission::rate_limits::RateLimits;
@@ -273,6 +274,19 @@ impl Handle {
     /// Where it listens for everyone but validators.
     pub fn api(&self) -> SocketAddr {
         self.api
+    }
+
+    /// Keeps the list of validators beside the network file current, for as long as the uplink is held.
+    ///
+    /// After a start, the validator waits for that list's height. A fork's list is certified too, and the real log
+    /// may never get to its height without this validator. So while it votes, it saves none beyond its own ledger.
+    pub fn follow_committee(&self, config: &Config) -> Result<Uplink, FileError> {
+        let validator = Arc::downgrade(&self.validator);
+        let ceiling = move || {
+            let status = validator.upgrade()?.engine().status();
+            status.voting.then_some(status.acknowledged)
+        };
+        Uplink::following_up_to(&config.network, None, &config.data, ceiling)
     }
 
     /// Waits until it has stopped, which it does by itself only on a failure, or if it is out of date.

@@ -3,12 +3,17 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::Router;
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tollgate_config::network_file::LocalNetwork;
-use tollgate_protocol::{Action, Role, SecretKey};
+use tollgate_protocol::rpc::{self, Reply, Response};
+use tollgate_protocol::{Action, Epoch, Role, SecretKey, ValidatorList};
 use tollgate_uplink::Uplink;
+use tollgate_validator::Hooks;
 
 use crate::rig::{Rig, eventually};
 
@@ -106,6 +111,42 @@ async fn founders_with_old_disks_and_a_newer_list_wait_for_its_members() {
     assert!((0..3).all(|founder| !rig.validator(founder).status().voting), "old disks are voting");
     rig.start(NEWCOMER);
     assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_have_heard_a_longer_forks_list_go_on_after_they_restart() {
+    let mut rig = Rig::new(2_000, 0);
+    let forks_reply = Arc::new(OnceLock::<Vec<u8>>::new());
+    let reply = forks_reply.clone();
+    let answer = async move || reply.get().cloned().unwrap_or_default();
+    let api = Box::new(|_| Router::new().fallback(answer));
+    rig.start_with(3, Hooks { api: Some(api), ..Hooks::default() });
+    (0..3).for_each(|member| rig.start(member));
+    rig.bond_relay().await;
+    let channel = rig.open_channel().await;
+    let all_vote =
+        async || (0..3).all(|member| rig.validator(member).status().voting).then_some(());
+    eventually("every member to vote", all_vote).await;
+
+    // A fork has the same keys, so its list is as well certified as any.
+    let members = rig.network.genesis().validators.clone();
+    let list = ValidatorList { epoch: Epoch(1 << 20), height: 1 << 30, members, endpoints: vec![] };
+    let sign = |member| rig.validator(member).engine().sign(list.clone());
+    let list = join_all((0..3).map(sign)).await.remove(0);
+    forks_reply.set(rpc::encode(&Reply::Ok(Response::Validators(list.into(), vec![])))).unwrap();
+    for member in 0..3 {
+        let _following = rig.follow_committee(member);
+        let saved = async || LocalNetwork::load(&rig.config(member).network, None).unwrap().height;
+        let height =
+            eventually("a height", async || Some(saved().await).filter(|&it| it > 0)).await;
+        assert!(height < 1 << 30, "it saved the fork's height");
+    }
+    for member in 0..4 {
+        rig.stop(member).await;
+    }
+    (0..4).for_each(|member| rig.start(member));
+    rig.save(&channel, 100).await;
+    rig.finish().await;
 }
 
 /// Open: journal/bug-n81-founders-begin-a-second-log.md says why no rule tells this from a power cut.

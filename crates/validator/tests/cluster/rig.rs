@@ -136,6 +136,12 @@ impl Rig {
         self.running[validator] = Some(handle);
     }
 
+    /// Keeps the list beside a running validator's network file current, as the program does.
+    pub fn follow_committee(&self, validator: usize) -> Uplink {
+        let handle = self.running[validator].as_ref().unwrap();
+        handle.follow_committee(&self.configs[validator]).unwrap()
+    }
+
     pub fn config(&self, validator: usize) -> Config {
         self.configs[validator].clone()
     }
