@@ -14,7 +14,7 @@
 - **Cost.** After all validators restart at once, the log waits 3 s, and up to 10 s more for each liar. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
-  A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays; that has no test.
+  A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays: `a_start_on_the_old_network_keeps_the_note_that_lets_its_successor_begin`.
   That tester also saw a validator cleared to vote on its old state while it fetched a snapshot. The simulation showed three of four doing so, when the one member that was ahead held none of their later votes. That is dealt with above.
   The same tester's last lead held too: a member saved a fork's list, and after a restart would wait for a height that the real log could not reach without it. A member that votes now passes over any list from beyond its own ledger.
   One that is not voting must still save it, since it cannot tell a fork from a disk of its own that is old.

@@ -161,14 +161,20 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     output.show(&Founded { network, network_file, founding_file }, text)
 }
 
-/// Notes beside a validator's key that it is about to export. Until it has, it takes no handover at all.
+/// Notes beside a validator's key that it has yet to export. Until it has, it takes no handover at all.
 pub fn note_survivor(key: &Path) -> Result<(), FileError> {
-    files::save(&export_note(key), EXPORT_FORMAT, &Digest::ZERO)
+    note_export(key, Digest::ZERO)
 }
 
-/// Notes beside a validator's key which state it has exported.
-pub fn note_export(key: &Path, handover: &Handover) -> Result<(), FileError> {
-    files::save(&export_note(key), EXPORT_FORMAT, &handover.digest())
+/// Notes beside a validator's key which handover it has exported.
+pub fn note_export(key: &Path, handover: Digest) -> Result<(), FileError> {
+    files::save(&export_note(key), EXPORT_FORMAT, &handover)
+}
+
+/// The handover that this validator will found a network on, if it has exported one.
+pub fn last_export(key: &Path) -> Option<Digest> {
+    let noted = files::load(&export_note(key), EXPORT_FORMAT).ok().flatten();
+    noted.filter(|&handover| handover != Digest::ZERO)
 }
 
 /// Nobody can check another's handover, so a survivor founds only on the state that its own disk gave. A

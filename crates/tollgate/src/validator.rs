@@ -12,7 +12,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::find_validators;
-use tollgate_validator::{Config, Hooks, Validator};
+use tollgate_validator::{Config, Handover, Hooks, Validator};
 
 /// Long enough to have fetched a small snapshot.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(15);
@@ -72,6 +72,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
     let key = config.key.clone();
+    let earlier = crate::found::last_export(&key);
     crate::found::note_survivor(&key)?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
@@ -80,8 +81,12 @@ async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<
     // The engine's storage brings its own runtime, which cannot start inside this one.
     let (sender, exported) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
-    let handover = exported.await??;
-    crate::found::note_export(&key, &handover)?;
+    let exported = exported.await?;
+    // A refusal leaves the earlier export in force.
+    if let Some(noted) = exported.as_ref().ok().map(Handover::digest).or(earlier) {
+        crate::found::note_export(&key, noted)?;
+    }
+    let handover = exported?;
     fs::rename(&draft, &out).map_err(FileError::at(&out))?;
     let Checkpoint { height, settled, .. } = handover.checkpoint();
     let digest = handover.digest();
@@ -103,6 +108,12 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     // that has lost its data finds its peers.
     find_validators(&config.network, None).await?;
     let handle = tollgate_validator::start(&config, Hooks::default())?;
+    // It may now get blocks that its last export lacks.
+    if crate::found::last_export(&config.key).is_some()
+        && let Err(error) = crate::found::note_survivor(&config.key)
+    {
+        tracing::warn!(%error, "export again before you restart the network");
+    }
     let _following = handle.follow_committee(&config)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tokio::select! {

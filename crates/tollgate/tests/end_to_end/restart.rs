@@ -6,6 +6,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tollgate_platform::files::FolderLock;
 use tollgate_platform::testing::spare_address;
 use tollgate_validator::Config;
 
@@ -276,6 +277,47 @@ fn a_survivor_whose_export_is_cut_off_takes_no_other_handover_and_can_export_aga
     succeed(&export);
     let error = found_alone(&net, &survivor, out.as_ref());
     assert!(error.contains("gave up waiting"), "{error}");
+}
+
+#[test]
+fn a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since() {
+    let (mut net, _, handover) = halted();
+    let survivor = net.all("validator")[1].clone();
+    let [settings, out] = ["validator.toml", "second.bin"].map(|name| file(&survivor, name));
+    let export_in_vain = || {
+        let export = ["validator", "export", "--config", &settings, "--out", &out];
+        assert!(!tollgate(&export).status.success());
+    };
+    let lock = FolderLock::take(&survivor.data).unwrap();
+    export_in_vain();
+    drop(lock);
+    let error = found_alone(&net, &survivor, &handover);
+    assert!(error.contains("gave up waiting"), "{error}");
+
+    net.restart(&survivor);
+    let note = PathBuf::from(file(&survivor, "validator.key.exported"));
+    wait("it to run", || net.all("validator")[1].get("/v1/status"));
+    net.stop(&net.all("validator")[1], Signal::TERM);
+    let _lock = FolderLock::take(&survivor.data).unwrap();
+    export_in_vain();
+    let error = found_alone(&net, &survivor, &handover);
+    assert!(error.contains(note.to_str().unwrap()), "{error}");
+}
+
+#[test]
+fn a_start_on_the_old_network_keeps_the_note_that_lets_its_successor_begin() {
+    let (mut net, ..) = halted();
+    let validators = net.all("validator");
+    let note = file(&validators[0], "validator.key.first-start");
+    let of_a_later_ceremony = [7; 32];
+    fs::write(&note, of_a_later_ceremony).unwrap();
+    validators.iter().for_each(|validator| net.restart(validator));
+    let founder = &net.all("validator")[0];
+    let height = || founder.get("/v1/status").and_then(|status| status["height"].as_u64());
+    // A first start's note is deleted within a block or two of the first.
+    let first = wait("a block", || height().filter(|&height| height > 0));
+    wait("20 more", || height().filter(|&height| height > first + 20));
+    assert_eq!(fs::read(&note).unwrap(), of_a_later_ceremony);
 }
 
 #[test]
