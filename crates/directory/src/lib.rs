@@ -142,20 +142,24 @@ impl Directory {
         if !is_bonded(descriptor.signer()) {
             return Err(RpcError::Forbidden);
         }
-        if let Some(news) = self.news(descriptor) {
+        if let Some(news) = self.news(descriptor)? {
             self.accept(news.verify(&self.network)?, now);
         }
         Ok(())
     }
 
     /// The first step of [`Self::announce`], for a caller that verifies without holding the directory.
-    /// Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
-    pub fn news(&self, descriptor: Signed<Descriptor>) -> Option<News> {
+    /// Anyone who was given a descriptor can repeat it, so only a new one is a sign of life. For the same
+    /// reason, the one that outranks it is not shown here: its relay can [locate](Self::locate) itself.
+    pub fn news(&self, descriptor: Signed<Descriptor>) -> Result<Option<News>, RpcError> {
+        if self.newest(descriptor.signer()) == Some(&descriptor) {
+            return Ok(None);
+        }
         if self.is_outranked(&descriptor) {
-            return None;
+            return Err(RpcError::Outranked);
         }
         let known = self.entries.get(&descriptor.signer());
-        Some(News { descriptor, genuine: known.map(|known| known.prefix.clone()) })
+        Ok(Some(News { descriptor, genuine: known.map(|known| known.prefix.clone()) }))
     }
 
     /// The last step. A newer descriptor may have come meanwhile, and then stays. A relay that is not
@@ -182,9 +186,7 @@ impl Directory {
         let kept_ms = Self::KEPT_EPOCHS * self.network.params().epoch_ms;
         let is_quiet = |entry: &Announcement| now.ms_since(entry.heard) >= kept_ms;
         let quiet = self.entries.iter().filter(|(_, entry)| is_quiet(entry));
-        let last_words: Vec<_> =
-            quiet.filter_map(|(&relay, _)| Some((relay, self.newest(relay)?))).collect();
-        self.lapsed.extend(last_words);
+        self.lapsed.extend(quiet.map(|(&relay, entry)| (relay, entry.descriptor.clone())));
         self.lapsed.retain(|&relay, _| is_bonded(relay));
         self.entries.retain(|&relay, entry| is_bonded(relay) && !is_quiet(entry));
         let listed = roster.into_iter().flat_map(|roster| &roster.relays);
@@ -260,7 +262,7 @@ impl Directory {
         let prober = request.signer();
         let itself = request.signer();
         if *relays == [itself] {
-            return Ok(self.newest(itself).into_iter().collect());
+            return Ok(self.newest(itself).into_iter().cloned().collect());
         }
         Ok(self
             .descriptors(relays.iter().copied().filter(|&relay| is_drawn(prober, *epoch, relay))))
@@ -276,18 +278,14 @@ impl Directory {
         self.entries.len()
     }
 
-    /// Anyone can announce an old descriptor again once its relay has lapsed, so the listed one may be older.
-    fn newest(&self, relay: RelayId) -> Option<Signed<Descriptor>> {
+    fn newest(&self, relay: RelayId) -> Option<&Signed<Descriptor>> {
         let listed = self.entries.get(&relay).map(|entry| &entry.descriptor);
-        let known = self.lapsed.get(&relay).into_iter().chain(listed);
-        known.max_by_key(|descriptor| descriptor.unverified().serial).cloned()
+        listed.or_else(|| self.lapsed.get(&relay))
     }
 
     fn is_outranked(&self, descriptor: &Signed<Descriptor>) -> bool {
-        let known = self.entries.get(&descriptor.signer());
-        known.is_some_and(|known| {
-            known.descriptor.unverified().serial >= descriptor.unverified().serial
-        })
+        let known = self.newest(descriptor.signer());
+        known.is_some_and(|known| known.unverified().serial >= descriptor.unverified().serial)
     }
 
     fn dealer(&self) -> Result<&Dealer, RpcError> {

@@ -126,6 +126,8 @@ message! {
         StaleKey,
         #[error("this validator has kept only the summary of that epoch; ask one that keeps more")]
         Pruned,
+        #[error("the relay has announced another descriptor, whose serial is as high")]
+        Outranked,
     }
 }
 

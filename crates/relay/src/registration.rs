@@ -12,10 +12,10 @@ use tokio::time::sleep;
 use tollgate_platform::{clock, files};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, IpPrefix, Rate, Role,
-    RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
+    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
+    Locate, Rate, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
 };
-use tollgate_uplink::{Backoff, CallError};
+use tollgate_uplink::{Announced, Backoff, CallError};
 
 use crate::Reachability;
 use crate::identity::Proofs;
@@ -110,7 +110,8 @@ struct Listing {
 /// The serial of the last descriptor, which the next must exceed or be ignored.
 ///
 /// It is the time by the ledger or by the validators' clocks, which run on through a halt. The last
-/// serial is kept on disk too, in case those clocks are set back.
+/// serial is kept on disk too, in case those clocks are set back. If the disk is lost as well, the
+/// validators show the descriptor that outranks the relay's, and it goes on from there.
 struct Serial {
     path: PathBuf,
     last: u64,
@@ -223,7 +224,18 @@ impl Listing {
         let exit = config.exit.published();
         let serial = self.serial.next(ledger_time(uplink).now).await;
         let descriptor = Descriptor { contact, exit, prefix, serial };
-        uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
+        let announce =
+            |descriptor| uplink.announce(Signed::new(uplink.network().id(), key, descriptor));
+        // Only the relay's own signature moves the serial, so no liar can use it up.
+        if announce(descriptor.clone()).await? == Announced::Outranked
+            && let Some(last) = last_descriptor(host).await?
+            && last.serial >= serial
+            && last != descriptor
+        {
+            self.serial.last = last.serial;
+            let serial = self.serial.next(ledger_time(uplink).now).await;
+            announce(Descriptor { serial, ..descriptor }).await?;
+        }
         Ok(())
     }
 }
@@ -256,6 +268,14 @@ impl Serial {
         }
         serial
     }
+}
+
+/// This relay's descriptor with the highest serial, of those that validators have.
+async fn last_descriptor(host: &Host) -> Result<Option<Descriptor>, CallError> {
+    let Host { uplink, key, .. } = host;
+    let locate = Locate { epoch: Epoch(0), relays: vec![key.id()] };
+    let found = uplink.locate(Signed::new(uplink.network().id(), key, locate)).await?;
+    Ok(found.into_iter().find(|descriptor| descriptor.contact.relay == key.id()))
 }
 
 /// Keeps each validator's sighting at this address, including those of validators that are silent now.

@@ -48,6 +48,15 @@ pub struct Answer {
     pub proof: Proof,
 }
 
+/// What the validators that answered made of a descriptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Announced {
+    /// At least one took note of it.
+    Taken,
+    /// At least one says that it has another with as high a serial, which [`Uplink::locate`] would show.
+    Outranked,
+}
+
 impl Uplink {
     /// A recent checkpoint. A liar can serve an old one, so this returns the newest ever seen.
     pub async fn tip(&self) -> Result<Checkpoint, CallError> {
@@ -296,9 +305,17 @@ impl Uplink {
         Ok(sightings)
     }
 
-    /// Tells every validator where a relay is, and returns how many said that they took note.
-    pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<usize, CallError> {
-        Ok(self.ask_all(&Request::Announce(descriptor)).await?.len())
+    /// Tells every validator where a relay is.
+    pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<Announced, CallError> {
+        let is_outranked = AtomicBool::new(false);
+        let on_error = |error: &CallError| {
+            is_outranked.fetch_or(*error == RpcError::Outranked.into(), Relaxed);
+        };
+        let responses = self.ask_all_for(1, &Request::Announce(descriptor), on_error).await;
+        if is_outranked.load(Relaxed) {
+            return Ok(Announced::Outranked);
+        }
+        responses.map(|_| Announced::Taken)
     }
 
     /// The relays that a pass reveals, each checked. `Request::Discover` names the pass. This is one

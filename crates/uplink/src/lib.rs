@@ -22,7 +22,7 @@ mod uplink;
 mod work;
 
 pub use backoff::Backoff;
-pub use calls::{Answer, CallError};
+pub use calls::{Announced, Answer, CallError};
 pub use direct::Direct;
 pub use follow::find_validators;
 pub use oblivious::{GatewayKeys, Oblivious};

@@ -303,24 +303,31 @@ impl Uplink {
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
     /// Once one has responded, the others get twice the hedge delay.
     pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {
-        self.ask_all_for(1, request).await
+        self.ask_all_for(1, request, |_| {}).await
     }
 
     /// The same, but it waits for all routes except as many as may lie, and fails with fewer.
     pub(crate) async fn ask_quorum(&self, request: &Request) -> Result<Vec<Response>, CallError> {
         let quorum = self.routes().len().saturating_sub(self.max_liars());
-        self.ask_all_for(quorum.max(1), request).await
+        self.ask_all_for(quorum.max(1), request, |_| {}).await
     }
 
-    async fn ask_all_for(
+    /// Waits for at least so many responses. `on_error` is shown every error that comes meanwhile.
+    pub(crate) async fn ask_all_for(
         &self,
         least: usize,
         request: &Request,
+        on_error: impl Fn(&CallError),
     ) -> Result<Vec<Response>, CallError> {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
-        let mut asked: FuturesUnordered<_> =
+        let asked: FuturesUnordered<_> =
             routes.iter().map(|route| exchange(&**route, request.clone())).collect();
+        let mut asked = asked.inspect(|reply| {
+            if let Err(error) = reply {
+                on_error(error);
+            }
+        });
         let mut failure = CallError::Unanswered(RpcError::Unreachable);
         let mut responses = Vec::new();
         while responses.len() < least {

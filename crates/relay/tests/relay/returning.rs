@@ -10,9 +10,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    ByteCount, Claims, Descriptor, Epoch, Params, Query, Receipt, Signed, Timestamp, Transaction,
+    ByteCount, Claims, Descriptor, Epoch, Listing, Params, Query, Receipt, Signed, Timestamp,
+    Transaction,
 };
 use tollgate_relay::{Config, Relay, RelayHooks};
 use tollgate_transport::Funding;
@@ -91,6 +92,68 @@ impl Route for Halting {
         }
         self.chain.exchange(request).await
     }
+}
+
+/// A validator that has a descriptor from the relay's lost disk, or only says so.
+struct Remembering {
+    chain: Arc<Chain>,
+    last: Mutex<Signed<Descriptor>>,
+    is_up: AtomicBool,
+    lies: bool,
+}
+
+#[async_trait]
+impl Route for Remembering {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let last = self.last.lock().clone();
+        let reply = match rpc::decode_request(&request).unwrap() {
+            _ if !self.is_up.load(Relaxed) => return Err(RpcError::Unreachable),
+            Request::Announce(new)
+                if !self.lies && new.unverified().serial > last.unverified().serial =>
+            {
+                *self.last.lock() = new;
+                Ok(Response::Announced)
+            }
+            Request::Announce(_) => Err(RpcError::Outranked),
+            Request::Locate(_) => {
+                Ok(Response::Listings(vec![Listing { descriptor: last, payout: None }]))
+            }
+            _ => return self.chain.exchange(request).await,
+        };
+        Ok(rpc::encode::<Reply>(&reply).into())
+    }
+}
+
+#[tokio::test]
+async fn a_relay_with_an_empty_disk_goes_on_from_its_own_serial_however_far_ahead_and_no_liars() {
+    const AHEAD: u64 = 1 << 60;
+    // A relay announces itself four times an epoch.
+    let world = World::with(Params::for_epoch_ms(10_000)).await;
+    let config = world.config(0);
+    let old = world.relay().await;
+    let contact = old.listed().await;
+    old.stop().await.unwrap();
+    std::fs::remove_file(config.data.join("serial")).unwrap();
+    let remembering = |signer, serial, lies: bool| {
+        let prefix = None;
+        let descriptor = Descriptor { contact: contact.clone(), exit: None, prefix, serial };
+        let last = Signed::new(world.network().id(), &key(signer), descriptor).into();
+        Arc::new(Remembering { chain: world.chain.clone(), last, is_up: lies.into(), lies })
+    };
+    let honest = remembering(0, AHEAD, false);
+    let liar = remembering(1, u64::MAX, true);
+    let routes: Vec<Arc<dyn Route>> = vec![world.chain.clone(), honest.clone(), liar];
+    let uplink = Uplink::new(world.network().clone(), routes);
+    let start = || {
+        tollgate_relay::start_with(config.clone(), key(0), uplink.clone(), RelayHooks::default())
+    };
+    let relay = until("the relay to start", || start().ok()).await;
+    relay.listed().await;
+
+    // The one validator that knows better was away at the relay's start.
+    honest.is_up.store(true, Relaxed);
+    let serial = || Some(honest.last.lock().unverified().serial).filter(|&serial| serial != AHEAD);
+    assert_eq!(until("a higher serial", serial).await, AHEAD + 1);
 }
 
 /// A directory drops a descriptor unless its serial is the highest yet.

@@ -114,7 +114,7 @@ impl DirectoryService {
             return Err(RpcError::Forbidden);
         }
         let prefix = descriptor.unverified().prefix.clone();
-        let Some(news) = self.directory.read().await.news(descriptor) else { return Ok(()) };
+        let Some(news) = self.directory.read().await.news(descriptor)? else { return Ok(()) };
         let known = |prefix: &Certified<_>| self.prefixes.lock().get(prefix.unverified()).cloned();
         let news = news.given(prefix.as_ref().and_then(known));
         // At a launch hundreds come each second, and their pairings would fill the lock's one core.
