@@ -130,6 +130,12 @@ impl<Relay: Route> Oblivious<Relay> {
         }
     }
 
+    async fn fetch_tip(&self) -> Reply {
+        let tip = self.ask_relay(&Request::Tip).await?;
+        let is_genuine = matches!(tip, Response::Tip(_)) && self.keys.check(&tip, None);
+        is_genuine.then_some(tip).ok_or(RpcError::Unreachable)
+    }
+
     async fn fetch_key(&self) -> Result<GatewayKey, RpcError> {
         if let Response::GatewayKey(key) = self.ask_relay(&Request::GatewayKey).await? {
             self.keys.learn(&key);
@@ -164,14 +170,12 @@ impl<Relay: Route> Oblivious<Relay> {
             Err(error) => return Err(RpcError::Malformed(error.to_string())),
         };
         if !self.keys.is_up_to_date() {
-            let tip = self.ask_relay(&Request::Tip).await?;
-            if !matches!(tip, Response::Tip(_)) || !self.keys.check(&tip, None) {
-                return Err(RpcError::Unreachable);
-            }
-            match request {
-                Request::Tip => return Ok(rpc::encode(&Reply::Ok(tip)).into()),
-                // A halted ledger has no recent checkpoint, and a relay that has moved must still be found.
-                Request::Discover(_) => {}
+            match (&request, self.fetch_tip().await) {
+                // A halted ledger has no recent checkpoint, and none at all once its validators have restarted.
+                // A relay that has moved must still be found.
+                (Request::Discover(_), Ok(_) | Err(RpcError::CatchingUp)) => {}
+                (_, Err(error)) => return Err(error),
+                (Request::Tip, tip) => return Ok(rpc::encode(&tip).into()),
                 _ if self.keys.is_up_to_date() => {}
                 _ => self.challenge(first).await?,
             }

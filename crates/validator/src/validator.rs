@@ -118,6 +118,13 @@ impl Validator {
         self.context.outdated.get()
     }
 
+    /// Whether it has executed every block that it knows of, and no more are coming.
+    pub(crate) fn is_halted(&self) -> bool {
+        let engine = self.context.engine.status();
+        let executed_at = self.context.progress.read(|progress| progress.executed_at);
+        engine.finalized == engine.acknowledged && self.context.now() > executed_at + STALLED_AFTER
+    }
+
     /// Whether all of the network's history is on its disk.
     pub(crate) fn is_whole(&self) -> bool {
         self.archive.is_whole() && self.nullifiers.is_whole()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     BlindedMessage, DrawProof, Endpoint, Epoch, Generation, IpPrefix, Measurement, NetworkFile,
-    Note, Sealed, Transaction,
+    Note, RelayId, Sealed, Transaction,
 };
 
 use crate::admission::charges::{Category, Requester};
@@ -24,9 +24,9 @@ impl Validator {
     pub(crate) async fn answer_from(&self, request: Request, from: Requester) -> Reply {
         let context = &self.context;
         let limit = Duration::from_millis(rpc::WAIT_MS);
-        // A sighting needs no state, and one that restarts in a halt cannot catch up until that ends.
-        let is_fit = context.engine.status().caught_up || matches!(request, Request::Sighting(_));
-        let can_serve = is_fit && context.is_admitted(context.me) && !context.stop.is_cancelled();
+        let can_serve = self.is_fit_for(&request)
+            && context.is_admitted(context.me)
+            && !context.stop.is_cancelled();
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
@@ -41,6 +41,29 @@ impl Validator {
         let reply = reply.unwrap_or(Err(RpcError::NotYet));
         context.metrics.answered(&reply);
         reply
+    }
+
+    /// A validator that restarts in a halt cannot catch up until that ends. Meanwhile it serves the directory,
+    /// which is not on the log, so that a relay that moves can be found.
+    fn is_fit_for(&self, request: &Request) -> bool {
+        match request {
+            _ if self.context.engine.status().caught_up => true,
+            Request::Sighting(_) => true,
+            Request::Announce(_)
+            | Request::Discover(_)
+            | Request::FindRendezvous(_)
+            | Request::GatewayKey
+            | Request::Sealed(_) => self.is_halted(),
+            Request::Locate(own) => own.unverified().relays == [own.signer()] && self.is_halted(),
+            _ => false,
+        }
+    }
+
+    /// Whether a relay is bonded. A ledger that may be old cannot say that it is not.
+    async fn check_bond(&self, relay: RelayId) -> Result<bool, RpcError> {
+        let is_bonded = self.directory.is_bonded(relay).await;
+        let is_sure = is_bonded || self.context.engine.status().caught_up;
+        is_sure.then_some(is_bonded).ok_or(RpcError::CatchingUp)
     }
 
     /// Charges an IP prefix for so many rows of a table.
@@ -60,7 +83,12 @@ impl Validator {
 
     async fn open(&self, sealed: Sealed, from: Requester) -> Reply {
         let gateway = self.gateway.get(self.near(sealed.key)?).await?;
-        let dispatch = |request, proof| self.dispatch(request, Requester { proof, ..from });
+        let dispatch = async |request, proof| {
+            if !self.is_fit_for(&request) {
+                return Err(RpcError::CatchingUp);
+            }
+            self.dispatch(request, Requester { proof, ..from }).await
+        };
         gateway.answer(&sealed, dispatch).await
     }
 
@@ -117,7 +145,7 @@ impl Validator {
             Request::Announce(descriptor) => {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.
-                if !self.directory.is_bonded(descriptor.signer()).await {
+                if !self.check_bond(descriptor.signer()).await? {
                     self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
                 }
                 Box::pin(self.directory.announce(descriptor, from)).await?;
@@ -129,6 +157,7 @@ impl Validator {
             }
             Request::FindRendezvous(request) => {
                 self.charge_lookup(from)?;
+                self.check_bond(request.signer()).await?;
                 Response::Listings(Box::pin(self.directory.meet(request)).await?)
             }
             Request::Locate(request) => {

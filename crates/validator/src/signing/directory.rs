@@ -4,7 +4,7 @@
 //! word. So a relay asks all of them, and no liar can have other people's IP prefixes signed in order to
 //! learn whose tag is whose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use tollgate_protocol::{
 
 use crate::context::Context;
 use crate::storage::epoch::Settled;
+use crate::storage::secrets;
 use crate::sync::epochs::Archive;
 
 const FILE: &str = "directory/heard";
@@ -31,6 +32,9 @@ pub struct DirectoryService {
     context: Arc<Context>,
     directory: Arc<RwLock<Directory>>,
     unsaved: Notify,
+    /// The relays that have announced since the start, while this validator was not caught up. Its disk may be
+    /// an old one, so until it is, it lists no others.
+    heard_anew: Mutex<BTreeSet<RelayId>>,
     /// The newest settled epoch, from which listings take their scores.
     standings: Mutex<Option<Arc<Settled>>>,
     /// Genuine certificates: those that were made here, and those that relays have announced.
@@ -42,12 +46,15 @@ pub struct DirectoryService {
 
 impl DirectoryService {
     pub fn start(context: Arc<Context>, archive: Arc<Archive>, workers: usize) -> Arc<Self> {
-        let directory = recall(&context);
+        let mut directory = recall(&context);
+        let saved_secret = secrets::load(&context, secrets::DIRECTORY);
+        saved_secret.inspect(|secret| directory.unlock(secret));
         let prefixes = directory.prefixes().map(|known| (*known.unverified(), known.clone()));
         let this = Arc::new(Self {
             prefixes: Mutex::new(prefixes.collect()),
             directory: Arc::new(RwLock::new(directory)),
             unsaved: Notify::new(),
+            heard_anew: Mutex::default(),
             standings: Mutex::default(),
             signings: Limit::new(10, 500),
             listers: Semaphore::new(workers.div_ceil(2)),
@@ -57,6 +64,7 @@ impl DirectoryService {
         this.context.spawn(async move {
             let secret = unlocked.context.engine.sign(DirectorySecret).await;
             unlocked.directory.write().await.unlock(&secret);
+            secrets::save(&unlocked.context, secrets::DIRECTORY, &secret).await;
         });
         this.context.spawn(this.clone().follow(archive));
         this.context.spawn(this.clone().save());
@@ -113,6 +121,7 @@ impl DirectoryService {
         {
             return Err(RpcError::Forbidden);
         }
+        let relay = descriptor.signer();
         let prefix = descriptor.unverified().prefix.clone();
         let Some(news) = self.directory.read().await.news(descriptor)? else { return Ok(()) };
         let known = |prefix: &Certified<_>| self.prefixes.lock().get(prefix.unverified()).cloned();
@@ -127,6 +136,9 @@ impl DirectoryService {
             self.remember(prefix);
         }
         self.directory.write().await.accept(verified, self.context.tip().time);
+        if !self.context.engine.status().caught_up {
+            self.heard_anew.lock().insert(relay);
+        }
         self.unsaved.notify_one();
         Ok(())
     }
@@ -168,7 +180,11 @@ impl DirectoryService {
         &self,
         pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
     ) -> Result<Vec<Listing>, RpcError> {
-        let picked = self.pick(pick).await?;
+        let mut picked = self.pick(pick).await?;
+        if !self.context.engine.status().caught_up {
+            let heard_anew = self.heard_anew.lock();
+            picked.retain(|descriptor| heard_anew.contains(&descriptor.signer()));
+        }
         let settled = self.standings.lock().clone();
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();

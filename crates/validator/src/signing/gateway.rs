@@ -1,6 +1,6 @@
 //! This validator's copy of the keys that open requests forwarded by relays.
 //!
-//! Nothing is stored: after a restart the current key is derived again, with a quorum's help.
+//! Deriving one takes a quorum, so they are saved, for a restart during a halt.
 
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Certified, Epoch, Gateway, GatewayKey, GatewaySecret};
 
 use crate::context::Context;
+use crate::storage::secrets;
 
 pub struct GatewayKeys {
     context: Arc<Context>,
@@ -17,15 +18,28 @@ pub struct GatewayKeys {
 }
 
 struct KeyPair {
+    secret: Certified<GatewaySecret>,
     gateway: Arc<Gateway>,
     /// Absent until a quorum has signed it.
     certificate: Option<Certified<GatewayKey>>,
     public: GatewayKey,
 }
 
+type SavedKeys = [Option<(Certified<GatewaySecret>, Option<Certified<GatewayKey>>)>; 2];
+
+impl KeyPair {
+    fn new(secret: Certified<GatewaySecret>, certificate: Option<Certified<GatewayKey>>) -> Self {
+        let gateway = Arc::new(Gateway::new(&secret));
+        Self { secret, public: gateway.key(), gateway, certificate }
+    }
+}
+
 impl GatewayKeys {
     pub fn start(context: Arc<Context>) -> Arc<Self> {
-        let this = Arc::new(Self { context, keys: Watch::default() });
+        let saved: SavedKeys = secrets::load(&context, secrets::GATEWAY).unwrap_or_default();
+        let keys =
+            saved.map(|pair| pair.map(|(secret, certificate)| KeyPair::new(secret, certificate)));
+        let this = Arc::new(Self { context, keys: Watch::new(keys) });
         this.context.spawn(this.clone().rotate());
         this
     }
@@ -82,15 +96,23 @@ impl GatewayKeys {
 
     async fn derive(&self, from: Epoch) {
         let engine = &self.context.engine;
-        let gateway = Arc::new(Gateway::new(&engine.sign(GatewaySecret { from }).await));
-        let public = gateway.key();
-        let pair = KeyPair { gateway, certificate: None, public: public.clone() };
-        self.keys.update(|keys| *keys = [Some(pair), keys[0].take()]);
+        let pair = KeyPair::new(engine.sign(GatewaySecret { from }).await, None);
+        let public = pair.public.clone();
+        self.keys.update(|keys| {
+            if keys[0].as_ref().is_none_or(|saved| saved.public != public) {
+                let is_last = |old: &KeyPair| old.public.from.plus(GatewayKey::EPOCHS) == from;
+                *keys = [Some(pair), keys[0].take().filter(is_last)];
+            }
+        });
         let certificate = engine.sign(public).await;
         self.keys.update(|[newest, _]| {
             if let Some(pair) = newest {
                 pair.certificate = Some(certificate);
             }
         });
+        let to_save = |pair: &KeyPair| (pair.secret.clone(), pair.certificate.clone());
+        let saved: SavedKeys =
+            self.keys.read(|keys| keys.each_ref().map(|pair| pair.as_ref().map(to_save)));
+        secrets::save(&self.context, secrets::GATEWAY, &saved).await;
     }
 }

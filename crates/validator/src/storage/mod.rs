@@ -5,5 +5,6 @@ pub mod catalogue;
 pub mod disk;
 pub mod epoch;
 pub mod page;
+pub mod secrets;
 pub mod segment;
 pub mod snapshot;
