@@ -5,7 +5,7 @@
 - **Found by** a tester of the fix for [N62](bug-n62-export-cut-off.md).
 - **How it showed.** After a good export, a second was refused, since the data folder was in use or of another format. `found` then called the first handover false.
 - **Cause.** An export voids the note beside the key before it opens anything, so that a kill cannot leave an older export in force. A refusal left it void too.
-- **Fix.** A refusal puts the earlier note back. That is right only if the validator has had no block since, so a start now voids the note.
+- **Fix.** A refusal puts the earlier note back. That is right only if the validator has had no block since, so a start now voids the note: see [N135](bug-n135-export-overtaken.md).
 - **Tests.** `a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since`.
 - **Cost.** A survivor that is started after its export must export again, even if it got no block.
 - **Tries at breaking it.** None yet.

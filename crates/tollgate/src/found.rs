@@ -181,16 +181,20 @@ pub fn last_export(key: &Path) -> Option<Digest> {
 /// ceremony takes every founder, so one honest survivor is enough to keep a false state out. The handover's own word for
 /// which network it is of counts for nothing, since a made-up genesis can name the real one as its predecessor.
 fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
-    let note = export_note(key);
-    let exported: Option<Digest> = files::load(&note, EXPORT_FORMAT)?;
     ensure!(
-        exported.is_none_or(|own| own == stopped.handover),
-        "the plan's handover is not the one that this validator exported, and may be false; run the \
+        may_take(key, stopped)?,
+        "the plan's handover is not the one that this validator exported since it last ran, and may be false; run the \
          survivors together until their heights are equal, and export again. Only if that export was for \
          an earlier restart, and this validator has no data folder to export now, delete {}",
-        note.display()
+        export_note(key).display()
     );
     Ok(())
+}
+
+/// Whether this validator has exported just that handover since it last ran, or is no survivor.
+pub fn may_take(key: &Path, stopped: &Predecessor) -> Result<bool, FileError> {
+    let exported: Option<Digest> = files::load(&export_note(key), EXPORT_FORMAT)?;
+    Ok(exported.is_none_or(|own| own == stopped.handover))
 }
 
 /// What a first start's note holds, for a founding file of these bytes.

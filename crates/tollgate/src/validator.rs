@@ -12,7 +12,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::find_validators;
-use tollgate_validator::{Config, Handover, Hooks, Validator};
+use tollgate_validator::{Config, Handle, Handover, Hooks, Validator};
 
 /// Long enough to have fetched a small snapshot.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(15);
@@ -107,22 +107,33 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
     find_validators(&config.network, None).await?;
-    let handle = tollgate_validator::start(&config, Hooks::default())?;
-    // It may now get blocks that its last export lacks.
-    if crate::found::last_export(&config.key).is_some()
-        && let Err(error) = crate::found::note_survivor(&config.key)
-    {
-        tracing::warn!(%error, "export again before you restart the network");
-    }
+    let handle = start(&config, is_first_start)?;
     let _following = handle.follow_committee(&config)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tokio::select! {
         why = handle.stopped() => return Err(why.into()),
-        Err(error) = await_first_block(handle.validator(), &note, is_first_start) => return Err(error.into()),
+        Err(error) = await_first_block(handle.validator(), &config.key, &note, is_first_start) => return Err(error.into()),
         () = signal => {}
     }
     handle.stop().await;
     Ok(())
+}
+
+/// Starts the validator, which ends its last export: it may now get blocks that the export lacks.
+fn start(config: &Config, is_first_start: bool) -> anyhow::Result<Handle> {
+    let start = || Ok(tollgate_validator::start(config, Hooks::default())?);
+    let (network, _) = tollgate_config::load_network(&config.network)?;
+    if is_first_start && let Some(stopped) = network.genesis().predecessors.last() {
+        ensure!(
+            crate::found::may_take(&config.key, stopped)?,
+            "this validator has run on the old network since its export, so the new one may lack confirmed payments; export again with the old configuration, and if the digest is not {}, hold a new ceremony",
+            stopped.handover
+        );
+        return start();
+    }
+    let Some(earlier) = crate::found::last_export(&config.key) else { return start() };
+    crate::found::note_survivor(&config.key)?;
+    start().inspect_err(|_| _ = crate::found::note_export(&config.key, earlier))
 }
 
 /// Where a founder's note is, and whether it lets this log begin. An empty one is its operator's word for that.
@@ -152,6 +163,7 @@ fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
 /// Deletes a founder's note once the log has begun. A validator that has neither says what it waits for.
 async fn await_first_block(
     validator: &Validator,
+    key: &Path,
     note: &Path,
     is_first_start: bool,
 ) -> Result<(), FileError> {
@@ -169,10 +181,13 @@ async fn await_first_block(
     }
     // One of another ceremony is for a restart that has yet to run.
     if is_first_start && note.exists() {
-        fs::remove_file(note).map_err(FileError::at(note))
-    } else {
-        Ok(())
+        fs::remove_file(note).map_err(FileError::at(note))?;
     }
+    // A restarted network has now gone beyond the export that it began from.
+    if crate::found::last_export(key).is_some() {
+        crate::found::note_survivor(key)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

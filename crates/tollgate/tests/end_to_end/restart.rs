@@ -305,6 +305,35 @@ fn a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since(
 }
 
 #[test]
+fn a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_new_one() {
+    let (mut net, _, handover) = halted();
+    let validators = net.all("validator");
+    let old_settings =
+        Vec::from_iter(validators.iter().map(|it| fs::read(config_file(it)).unwrap()));
+    refound(&validators, handover.to_str().unwrap());
+    let new_settings = file(&validators[1], "restarted.toml");
+    fs::copy(config_file(&validators[1]), &new_settings).unwrap();
+    for (validator, settings) in validators.iter().zip(old_settings) {
+        fs::write(config_file(validator), settings).unwrap();
+        net.restart(validator);
+    }
+    net.settle(1);
+    let survivor = &net.all("validator")[1];
+    net.stop(survivor, Signal::KILL);
+
+    let is_refused = || {
+        let mut run = Command::new("timeout");
+        run.args(["60", &survivor.command[0], "validator", "run", "--config", &new_settings]);
+        let error = String::from_utf8(run.output().unwrap().stderr).unwrap();
+        assert!(error.contains("may lack confirmed payments"), "{error}");
+    };
+    is_refused();
+    let [settings, out] = ["validator.toml", "second.bin"].map(|name| file(survivor, name));
+    succeed(&["validator", "export", "--config", &settings, "--out", &out]);
+    is_refused();
+}
+
+#[test]
 fn a_start_on_the_old_network_keeps_the_note_that_lets_its_successor_begin() {
     let (mut net, ..) = halted();
     let validators = net.all("validator");
