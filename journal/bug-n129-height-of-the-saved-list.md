@@ -8,4 +8,4 @@
 - **Fix.** It is saved whenever its height rises. It names its genesis, and the height holds under that genesis whatever the addresses are.
 - **Tests.** `the_saved_height_follows_the_log_though_the_members_stay_the_same`, and two more assertions in `a_newer_list_replaces_the_files_until_the_operator_edits_the_file`. The tester's first case now gives the right balance; the second was not run again.
 - **Cost.** Every node writes that small file up to twice an epoch. The height can be a term and an epoch behind the log, so a copy of `data` that is newer than that is not caught.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester put the network file in a read-only folder, and found [N136](bug-n136-list-in-the-data-folder.md).

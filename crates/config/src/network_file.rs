@@ -61,14 +61,14 @@ struct Update {
 impl LocalNetwork {
     /// Reads a network file. A list beside it that cannot be read is ignored.
     ///
-    /// `fallback` is a folder of the node's own, for when it may not write beside the file.
+    /// `fallback` is a file of the node's own, for when it may not write beside the network file.
     pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
         let Contents { seeds, genesis, endpoints } = crate::load(path)?;
         let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
         let network = Network::new(genesis)
             .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
         let update_path = path.with_extension("validators.toml");
-        let fallback_path = fallback.map(|folder| folder.join("validators.toml"));
+        let fallback_path = fallback.map(Path::to_owned);
         let paths = fallback_path.iter().chain([&update_path]);
         let updates = Vec::from_iter(paths.filter_map(|path| crate::load::<Update>(path).ok()));
         let is_current = |update: &Update| update.replaces == digest;

@@ -78,17 +78,16 @@ impl Uplink {
         source: Option<IpAddr>,
         data: &Path,
     ) -> Result<Self, FileError> {
-        Self::following_up_to(network_file, source, data, || None)
+        let file = LocalNetwork::load(network_file, Some(&data.join("validators.toml")))?;
+        Ok(Self::following_up_to(file, source, || None))
     }
 
     /// The same for a validator, which passes over any list above the height that `ceiling` gives.
     pub fn following_up_to(
-        network_file: &Path,
+        file: LocalNetwork,
         source: Option<IpAddr>,
-        data: &Path,
         ceiling: impl Fn() -> Option<u64> + Send + Sync + 'static,
-    ) -> Result<Self, FileError> {
-        let file = LocalNetwork::load(network_file, Some(data))?;
+    ) -> Self {
         let mut follower = Follower { ceiling: Box::new(ceiling), ..Follower::of(&file, source) };
         let epoch = Duration::from_millis(file.network.params().epoch_ms);
         let uplink = Self::new(file.network.clone(), Vec::new());
@@ -102,7 +101,7 @@ impl Uplink {
                 tokio::time::sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
             }
         });
-        Ok(uplink)
+        uplink
     }
 }
 

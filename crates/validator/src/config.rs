@@ -113,6 +113,11 @@ pub enum StartError {
     OtherRelease(#[from] OtherRelease),
     #[error("this network's genesis names a snapshot: set genesis_snapshot to a copy of it")]
     NoSnapshot,
+    #[error(
+        "a validator notes how far the log has come outside its data folder, so let it write in the folder of \
+         its network file or of its key: {0}"
+    )]
+    NoList(FileError),
 }
 
 /// Why a validator stopped.
@@ -151,6 +156,11 @@ impl Config {
         let Self { network, founding, key, data, genesis_snapshot, .. } = &mut config;
         anchor(path, [network, founding, key, data].into_iter().chain(genesis_snapshot));
         Ok(config)
+    }
+
+    /// The list of validators guards against an old copy of `data`, so it is never kept there.
+    fn local_network(&self) -> Result<LocalNetwork, FileError> {
+        LocalNetwork::load(&self.network, Some(&self.key.with_added_extension("validators.toml")))
     }
 
     fn genesis(&self, network: &Network) -> Result<InitialState, StartError> {
@@ -202,8 +212,7 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
-    let LocalNetwork { network, endpoints, height, .. } =
-        LocalNetwork::load(&config.network, Some(&config.data))?;
+    let LocalNetwork { network, endpoints, height, .. } = config.local_network()?;
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
     let folder = FolderLock::take(&config.data)?;
@@ -276,17 +285,20 @@ impl Handle {
         self.api
     }
 
-    /// Keeps the list of validators beside the network file current, for as long as the uplink is held.
+    /// Keeps the list of validators beside the network file, or else beside the key, current for as long as the uplink is held.
     ///
     /// After a start, the validator waits for that list's height. A fork's list is certified too, and the real log
     /// may never get to its height without this validator. So while it votes, it saves none beyond its own ledger.
-    pub fn follow_committee(&self, config: &Config) -> Result<Uplink, FileError> {
+    pub fn follow_committee(&self, config: &Config) -> Result<Uplink, StartError> {
+        let file = config.local_network()?;
+        file.save_endpoints(file.epoch, file.height, &file.endpoints)
+            .map_err(StartError::NoList)?;
         let validator = Arc::downgrade(&self.validator);
         let ceiling = move || {
             let status = validator.upgrade()?.engine().status();
             status.voting.then_some(status.acknowledged)
         };
-        Uplink::following_up_to(&config.network, None, &config.data, ceiling)
+        Ok(Uplink::following_up_to(file, None, ceiling))
     }
 
     /// Waits until it has stopped, which it does by itself only on a failure, or if it is out of date.

@@ -2,6 +2,7 @@
 //! journal/bug-n81-founders-begin-a-second-log.md.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tollgate_config::network_file::LocalNetwork;
 use tollgate_protocol::rpc::{self, Reply, Response};
 use tollgate_protocol::{Action, Epoch, Role, SecretKey, ValidatorList};
 use tollgate_uplink::Uplink;
-use tollgate_validator::Hooks;
+use tollgate_validator::{Config, Hooks, StartError};
 
 use crate::rig::{Rig, eventually};
 
@@ -135,7 +136,7 @@ async fn members_that_have_heard_a_longer_forks_list_go_on_after_they_restart() 
     let list = join_all((0..3).map(sign)).await.remove(0);
     forks_reply.set(rpc::encode(&Reply::Ok(Response::Validators(list.into(), vec![])))).unwrap();
     for member in 0..3 {
-        let _following = rig.follow_committee(member);
+        let _following = rig.follow_committee(member).unwrap();
         let saved = async || LocalNetwork::load(&rig.config(member).network, None).unwrap().height;
         let height =
             eventually("a height", async || Some(saved().await).filter(|&it| it > 0)).await;
@@ -146,6 +147,35 @@ async fn members_that_have_heard_a_longer_forks_list_go_on_after_they_restart() 
     }
     (0..4).for_each(|member| rig.start(member));
     rig.save(&channel, 100).await;
+    rig.finish().await;
+}
+
+/// See journal/bug-n136-list-in-the-data-folder.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_cannot_write_beside_their_network_file_still_wait_after_losing_their_data() {
+    let mut rig = Rig::started(2_000).await;
+    // Not even root can write a file in the place of a folder.
+    let block = |file: &Path| fs::create_dir(file.with_extension("validators.toml")).unwrap();
+    (0..4).for_each(|member| block(&rig.config(member).network));
+    block(&rig.config(3).key.with_added_extension("list"));
+    assert!(matches!(rig.follow_committee(3), Err(StartError::NoList(_))));
+    for member in 0..3 {
+        let _following = rig.follow_committee(member).unwrap();
+        let Config { network, key, .. } = rig.config(member);
+        let list = key.with_added_extension("validators.toml");
+        let height = || LocalNetwork::load(&network, Some(&list)).unwrap().height;
+        eventually("a height", async || (height() > 0).then_some(())).await;
+    }
+    for member in 0..4 {
+        rig.stop(member).await;
+    }
+    for member in 0..3 {
+        fs::remove_dir_all(rig.data(member)).unwrap();
+        rig.start(member);
+    }
+    // They would confirm each other after 3 s.
+    sleep(Duration::from_secs(10)).await;
+    assert!((0..3).all(|member| !rig.validator(member).status().voting), "empty disks are voting");
     rig.finish().await;
 }
 

@@ -16,7 +16,7 @@ use tollgate_protocol::{
     SecretKey, Signed, Spend, Transaction,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
-use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, Validator};
+use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, StartError, Validator};
 
 /// Far longer than anything takes, even on a loaded machine.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -137,9 +137,8 @@ impl Rig {
     }
 
     /// Keeps the list beside a running validator's network file current, as the program does.
-    pub fn follow_committee(&self, validator: usize) -> Uplink {
-        let handle = self.running[validator].as_ref().unwrap();
-        handle.follow_committee(&self.configs[validator]).unwrap()
+    pub fn follow_committee(&self, validator: usize) -> Result<Uplink, StartError> {
+        self.running[validator].as_ref().unwrap().follow_committee(&self.configs[validator])
     }
 
     pub fn config(&self, validator: usize) -> Config {
