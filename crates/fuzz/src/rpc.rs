@@ -75,6 +75,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         )]),
         Request::Payout(epoch, relay),
         Request::Sighting(relay),
+        Request::Inquire(Box::new(Inquiry { nonce: 1, pass: None })),
         Request::ShowValidators(AUTHORITY.certify(Default::default())),
         Request::Announce(descriptor()),
         Request::Announce(signed(

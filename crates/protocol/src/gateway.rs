@@ -156,6 +156,7 @@ fn may_be_forwarded(request: &Request) -> bool {
                 | Request::Payout(..)
                 | Request::Measurement(..)
                 | Request::Discover(_)
+                | Request::Inquire(_)
         ),
     }
 }

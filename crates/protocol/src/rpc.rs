@@ -8,10 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
-    BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Discover,
-    DrawProof, Endpoint, Epoch, EpochSummary, FindRendezvous, GatewayKey, Generation, IpPrefix,
-    Listing, Locate, Measurement, NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId,
-    RoutedPrefix, RowProof, Sealed, Sighting, Signed, Timestamp, Transaction, ValidatorList,
+    Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
+    Discover, DrawProof, Endpoint, Epoch, EpochSummary, FindRendezvous, GatewayKey, Generation,
+    Inquiry, IpPrefix, Listing, Locate, Measurement, NetworkFile, Payout, Proof, ProofOfWork,
+    Refusal, RelayId, RoutedPrefix, RowProof, Sealed, Sighting, Signed, Timestamp, Transaction,
+    ValidatorList,
 };
 
 /// Where requests are posted.
@@ -72,6 +73,8 @@ message! {
         Sighting(RelayId),
         /// Shows a validator a list that may be newer than its disk.
         ShowValidators(Certified<ValidatorList>),
+        /// Like `Discover`, for a user who must count the validators behind a relay.
+        Inquire(Box<Inquiry>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -98,6 +101,7 @@ message! {
         Validators(Box<Certified<ValidatorList>>, Vec<Endpoint>),
         Sighting(Signed<Sighting>, Timestamp),
         Shown,
+        Attested(Box<Attested>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.

@@ -13,8 +13,8 @@ use crate::rpc::{Reply, Request, Response};
 use crate::{
     Allocation, Amount, BlindSignature, BlindedMessage, BlindedNote, ByteCount, Certified,
     Checkpoint, Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis,
-    IpPrefix, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey,
-    Sighting, Signed, Statement, Timestamp, ValidatorId,
+    Inquiry, IpPrefix, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId,
+    SecretKey, Sighting, Signed, Statement, Timestamp, ValidatorId, ValidatorList,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -98,10 +98,36 @@ impl Authority {
                 Ok(Response::GatewayKey(self.certify(gateway(GatewayKey::period(epoch)).key())))
             }
             Request::Sealed(sealed) => {
-                gateway(sealed.key).answer(&sealed, |request, _| answer(request)).await
+                let answer = async |request, _| match request {
+                    Request::Inquire(inquiry) => self.attest(epoch, *inquiry, answer).await,
+                    request => answer(request).await,
+                };
+                gateway(sealed.key).answer(&sealed, answer).await
             }
             request => answer(request).await,
         }
+    }
+
+    /// Answers as the test's one validator, and has `answer` list the relays.
+    async fn attest<Answer: Future<Output = Reply>>(
+        &self,
+        epoch: Epoch,
+        inquiry: Inquiry,
+        answer: impl FnOnce(Request) -> Answer,
+    ) -> Reply {
+        let listings = match inquiry.pass.clone() {
+            Some(pass) => match answer(Request::Discover(pass)).await? {
+                Response::Listings(listings) => listings,
+                other => return Ok(other),
+            },
+            None => Vec::new(),
+        };
+        let key = Self::validator_key();
+        let list =
+            self.certify(ValidatorList { epoch, members: vec![key.id()], ..Default::default() });
+        Ok(Response::Attested(
+            inquiry.answer(self.network.id(), &key, epoch, listings, list).into(),
+        ))
     }
 
     /// A note that nobody paid for.

@@ -96,7 +96,7 @@ impl Request {
     pub fn cost_us(&self) -> u64 {
         match self {
             Self::Submit(transaction) => transaction.cost_us(),
-            Self::Discover(_) => PAIRING as u64,
+            Self::Discover(_) | Self::Inquire(_) => PAIRING as u64,
             Self::Mint(notes) => Note::LOOKUP_US * notes.len() as u64,
             _ => 0,
         }

@@ -10,9 +10,10 @@ use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, BlindSignature, BlindedNote, Certified, Challenge, Checkpoint, Denomination,
-    Digest, Discover, Endpoint, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest,
-    Outcome, Params, Query, Refusal, SecretKey, Signed, Timestamp, Transaction, TxResult, Version,
+    Allocation, BlindSignature, BlindedNote, BridgeSecret, Certified, Challenge, Checkpoint,
+    Contact, Denomination, Descriptor, Digest, Discover, Endpoint, Epoch, Gateway, GatewayKey,
+    GatewaySecret, Generation, Inquiry, Listing, NoteRequest, Outcome, Params, Query, Refusal,
+    SecretKey, Signed, Timestamp, Transaction, TxResult, ValidatorList, Version,
 };
 
 use crate::{CallError, Direct, GatewayKeys, Route, Uplink};
@@ -119,8 +120,7 @@ impl Route for Relay {
 }
 
 fn gateway_key(from: u64) -> Certified<GatewayKey> {
-    let authority = Authority::default();
-    authority.certify(Gateway::new(&authority.certify(GatewaySecret { from: Epoch(from) })).key())
+    Authority::default().certify(gateway(from).key())
 }
 
 fn behind(relay: Relay, keys: &GatewayKeys) -> Uplink {
@@ -165,30 +165,78 @@ async fn nothing_is_sealed_to_a_key_that_is_not_certified_or_is_known_to_be_old(
     assert_eq!(reply, Err(RpcError::StaleKey));
 }
 
-/// A relay run by a validator of epoch 0, which has that epoch's key and replays its last checkpoint.
-struct FormerValidator(Arc<parking_lot::Mutex<Vec<Request>>>);
+/// A relay run by so many of the four validators of epoch 0, which has that epoch's key and replays its last
+/// checkpoint. When their own signatures run out, they put an inquiry to the other two, who sit in epoch 99.
+struct FormerValidators(u8, Arc<parking_lot::Mutex<Vec<Request>>>);
 
 #[async_trait]
-impl Route for FormerValidator {
+impl Route for FormerValidators {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let authority = Authority::default();
-        let read = |request| {
-            self.0.lock().push(request);
-            std::future::ready(Err(RpcError::Busy))
-        };
         let reply = match rpc::decode_request(&request).unwrap() {
             Request::Tip => Ok(Response::Tip(authority.certify(checkpoint(1, 5_000)))),
-            request => authority.gateway(Epoch(0), request, read).await,
+            Request::Sealed(sealed) => {
+                let member = sealed.skip % 4;
+                let epoch = if member < self.0 { 0 } else { 99 };
+                let read = |request: Request, _| {
+                    self.1.lock().push(request.clone());
+                    std::future::ready(match request {
+                        Request::Inquire(inquiry) => Ok(attest(&inquiry, member, epoch, &[])),
+                        _ => Err(RpcError::Busy),
+                    })
+                };
+                gateway(0).answer(&sealed, read).await
+            }
+            _ => Ok(Response::GatewayKey(gateway_key(0))),
         };
         Ok(rpc::encode(&reply).into())
     }
 }
 
-async fn read_by_a_former_validator(request: &Request) -> Vec<Request> {
+fn gateway(from: u64) -> Gateway {
+    Gateway::new(&Authority::default().certify(GatewaySecret { from: Epoch(from) }))
+}
+
+fn numbered_key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+/// The answer of one of four members, with the relays of these numbers and the list of its epoch.
+fn attest(inquiry: &Inquiry, member: u8, epoch: u64, relays: &[u8]) -> Response {
+    let authority = Authority::default();
+    let id = authority.network().id();
+    let listing = |&number: &u8| {
+        let key = numbered_key(number);
+        let contact = Contact {
+            relay: key.id(),
+            address: ([192, 0, 2, number], 443).into(),
+            pin: Digest::ZERO,
+            bridge_secret: BridgeSecret([0; 16]),
+            disguise: Default::default(),
+            via: None,
+        };
+        let descriptor = Descriptor { contact, exit: None, prefix: None, serial: 1 };
+        Listing { descriptor: Signed::new(id, &key, descriptor), payout: None }
+    };
+    let epoch = Epoch(epoch);
+    let members = (0..4).map(|member| numbered_key(member).id()).collect();
+    let list = authority.certify(ValidatorList { epoch, members, ..Default::default() });
+    let listings = relays.iter().map(listing).collect();
+    Response::Attested(inquiry.answer(id, &numbered_key(member), epoch, listings, list).into())
+}
+
+fn pass() -> Signed<Discover> {
+    let authority = Authority::default();
+    let outcome = Outcome { transaction: Digest::ZERO, result: TxResult::Notes(Vec::new()) };
+    let pass = authority.prove(outcome, checkpoint(1, 5_000));
+    Signed::new(authority.network().id(), &SecretKey::generate(), Discover { pass })
+}
+
+async fn read_by_former_validators(count: u8, request: &Request) -> Vec<Request> {
     let read = Arc::default();
     let keys = GatewayKeys::new(Authority::default().network().clone());
-    let route = keys.through(FormerValidator(Arc::clone(&read)));
-    route.exchange(rpc::encode(request).into()).await.unwrap_err();
+    let route = keys.through(FormerValidators(count, Arc::clone(&read)));
+    route.exchange(rpc::encode(request).into()).await.ok();
     read.lock().clone()
 }
 
@@ -196,21 +244,79 @@ async fn read_by_a_former_validator(request: &Request) -> Vec<Request> {
 async fn a_former_validator_that_replays_an_old_checkpoint_reads_only_an_empty_query() {
     let account = SecretKey::generate().id();
     let request = Request::Submit(Transaction::query(Query::Accounts(vec![account])));
-    let read = read_by_a_former_validator(&request).await;
+    let read = read_by_former_validators(1, &request).await;
     let [Request::Submit(Transaction::Query { query, .. })] = &read[..] else { panic!("{read:?}") };
     assert_eq!(*query, Query::Notes(Vec::new()));
+}
+
+async fn assert_no_pass_is_read(former_validators: u8) {
+    let read = read_by_former_validators(former_validators, &Request::Discover(pass())).await;
+    let is_empty = |request: &Request| matches!(request, Request::Inquire(it) if it.pass.is_none());
+    assert!(read.iter().all(is_empty), "it read the pass");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_validator_that_replays_an_old_checkpoint_reads_no_pass() {
+    assert_no_pass_is_read(1).await;
 }
 
 /// Open: journal/bug-k16-old-keys-and-lists.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it read the pass")]
-async fn a_former_validator_that_replays_an_old_checkpoint_reads_no_pass() {
-    let authority = Authority::default();
-    let outcome = Outcome { transaction: Digest::ZERO, result: TxResult::Notes(Vec::new()) };
-    let pass = authority.prove(outcome, checkpoint(1, 5_000));
-    let shown = Signed::new(authority.network().id(), &SecretKey::generate(), Discover { pass });
-    let request = Request::Discover(shown);
-    assert!(!read_by_a_former_validator(&request).await.contains(&request), "it read the pass");
+async fn half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass() {
+    assert_no_pass_is_read(2).await;
+}
+
+/// A relay in epoch 60, behind which an inquiry gets this answer at each `skip`.
+struct Choosing(Vec<fn(&Inquiry) -> Response>);
+
+#[async_trait]
+impl Route for Choosing {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let Ok(Request::Sealed(sealed)) = rpc::decode_request(&request) else { unreachable!() };
+        let answer = self.0.get(usize::from(sealed.skip)).ok_or(RpcError::Unreachable)?;
+        let open = |request, _| {
+            let Request::Inquire(inquiry) = request else { panic!("{request:?}") };
+            std::future::ready(Ok(answer(&inquiry)))
+        };
+        Ok(rpc::encode(&gateway(60).answer(&sealed, open).await).into())
+    }
+}
+
+/// The first 8 relays that a user is shown who knows only relay 10, which is as many as a client takes.
+async fn relays_shown(answers: &[fn(&Inquiry) -> Response]) -> Vec<u8> {
+    let keys = GatewayKeys::new(Authority::default().network().clone());
+    let keys = keys.knowing(|relay| relay == numbered_key(10).id());
+    keys.learn(&gateway_key(60));
+    keys.observe_checkpoint(&checkpoint(1, tollgate_platform::clock::now().0));
+    let route = Arc::new(keys.through(Choosing(answers.to_vec())));
+    let uplink = Uplink::new(Authority::default().network().clone(), vec![route]);
+    let listings = uplink.listings(&Request::Discover(pass())).await.unwrap_or_default();
+    let number = |listing: &Listing| match listing.descriptor.unverified().contact.address {
+        std::net::SocketAddr::V4(address) => address.ip().octets()[3],
+        other => panic!("{other}"),
+    };
+    listings.iter().take(8).map(number).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_forwards_to_a_liar_cannot_choose_its_users_other_relays() {
+    let liar = |inquiry: &_| attest(inquiry, 0, 60, &[10, 11, 12, 13, 14, 15, 16, 17]);
+    let false_witnesses: [fn(&Inquiry) -> Response; 4] = [
+        liar,
+        |inquiry| attest(inquiry, 7, 60, &[11]),
+        |inquiry| attest(&Inquiry { nonce: 0, ..inquiry.clone() }, 1, 60, &[11]),
+        |inquiry| attest(&Inquiry { pass: None, ..inquiry.clone() }, 1, 60, &[]),
+    ];
+    for false_witness in false_witnesses {
+        assert_eq!(relays_shown(&[liar, false_witness]).await, [10]);
+    }
+    let of_an_old_list: [fn(&Inquiry) -> Response; 2] =
+        [|inquiry| attest(inquiry, 0, 0, &[10, 11]), |inquiry| attest(inquiry, 1, 0, &[11])];
+    assert_eq!(relays_shown(&of_an_old_list).await, [10]);
+
+    let honest = |inquiry: &_| attest(inquiry, 1, 60, &[20, 21, 22, 23]);
+    assert_eq!(relays_shown(&[liar, liar, honest]).await, [10, 20, 11, 21, 12, 22, 13, 23]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -181,6 +181,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Validators,
         Request::Sighting(relay),
         Request::ShowValidators(validator_list(examples)),
+        Request::Inquire(Box::new(Inquiry { nonce: 15, pass: None })),
     ]
 }
 
@@ -198,6 +199,13 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Gateway::new(&authority.certify(GatewaySecret { from: GatewayKey::period(EPOCH) }));
     let payout = examples.row_proof(examples.payout());
     let listing = Listing { descriptor: examples.descriptor(), payout: Some(payout.clone()) };
+    let attested = Inquiry { nonce: 15, pass: None }.answer(
+        authority.network().id(),
+        &testing::Authority::validator_key(),
+        EPOCH,
+        Vec::new(),
+        validator_list(examples),
+    );
     vec![
         Response::Network(Box::new(NetworkFile { genesis, endpoints })),
         Response::Tip(examples.channel_proof().checkpoint().clone()),
@@ -217,6 +225,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::Validators(Box::new(validator_list(examples)), Vec::new()),
         Response::Sighting(examples.sighting(), Timestamp(14)),
         Response::Shown,
+        Response::Attested(Box::new(attested)),
     ]
 }
 

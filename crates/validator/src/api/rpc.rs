@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    BlindedMessage, DrawProof, Endpoint, Epoch, Generation, IpPrefix, Measurement, NetworkFile,
-    Note, RelayId, Sealed, Transaction,
+    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, Generation, Inquiry, IpPrefix,
+    Measurement, NetworkFile, Note, RelayId, Sealed, Transaction,
 };
 
 use crate::admission::charges::{Category, Requester};
@@ -24,9 +24,21 @@ impl Validator {
     pub(crate) async fn answer_from(&self, request: Request, from: Requester) -> Reply {
         let context = &self.context;
         let limit = Duration::from_millis(rpc::WAIT_MS);
-        let can_serve = self.is_fit_for(&request)
-            && context.is_admitted(context.me)
-            && !context.stop.is_cancelled();
+        // A validator that restarts in a halt cannot catch up until that ends. Meanwhile it serves the directory,
+        // which is not on the log, so that a relay that moves can be found.
+        let is_fit = match request {
+            _ if context.engine.status().caught_up => true,
+            Request::Sighting(_) => true,
+            Request::Announce(_)
+            | Request::Discover(_)
+            | Request::FindRendezvous(_)
+            | Request::GatewayKey
+            | Request::Inquire(_)
+            | Request::Locate(_)
+            | Request::Sealed(_) => self.is_halted(),
+            _ => false,
+        };
+        let can_serve = is_fit && context.is_admitted(context.me) && !context.stop.is_cancelled();
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
@@ -41,22 +53,6 @@ impl Validator {
         let reply = reply.unwrap_or(Err(RpcError::NotYet));
         context.metrics.answered(&reply);
         reply
-    }
-
-    /// A validator that restarts in a halt cannot catch up until that ends. Meanwhile it serves the directory,
-    /// which is not on the log, so that a relay that moves can be found.
-    fn is_fit_for(&self, request: &Request) -> bool {
-        match request {
-            _ if self.context.engine.status().caught_up => true,
-            Request::Sighting(_) => true,
-            Request::Announce(_)
-            | Request::Discover(_)
-            | Request::FindRendezvous(_)
-            | Request::GatewayKey
-            | Request::Sealed(_) => self.is_halted(),
-            Request::Locate(own) => own.unverified().relays == [own.signer()] && self.is_halted(),
-            _ => false,
-        }
     }
 
     /// Whether a relay is bonded. A ledger that may be old cannot say that it is not.
@@ -84,7 +80,8 @@ impl Validator {
     async fn open(&self, sealed: Sealed, from: Requester) -> Reply {
         let gateway = self.gateway.get(self.near(sealed.key)?).await?;
         let dispatch = async |request, proof| {
-            if !self.is_fit_for(&request) {
+            let is_for_directory = matches!(request, Request::Discover(_) | Request::Inquire(_));
+            if !is_for_directory && !self.context.engine.status().caught_up {
                 return Err(RpcError::CatchingUp);
             }
             self.dispatch(request, Requester { proof, ..from }).await
@@ -94,7 +91,7 @@ impl Validator {
 
     async fn dispatch(&self, request: Request, origin: Requester) -> Reply {
         let from = origin.address;
-        if let Request::Discover(_) = request {
+        if let Request::Discover(_) | Request::Inquire(_) = request {
             self.admission.charge(Category::Directory, origin, request.cost_us())?;
         }
         Ok(match request {
@@ -155,6 +152,10 @@ impl Validator {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.directory.discover(request)).await?)
             }
+            Request::Inquire(inquiry) => {
+                self.charge_lookup(from)?;
+                Response::Attested(Box::pin(self.attest(*inquiry)).await?.into())
+            }
             Request::FindRendezvous(request) => {
                 self.charge_lookup(from)?;
                 self.check_bond(request.signer()).await?;
@@ -163,11 +164,24 @@ impl Validator {
             Request::Locate(request) => {
                 self.charge_lookup(from)?;
                 if request.unverified().relays != [request.signer()] {
+                    if !self.context.engine.status().caught_up {
+                        return Err(RpcError::CatchingUp);
+                    }
                     self.draws.get(self.near(request.unverified().epoch)?).await;
                 }
                 Response::Listings(Box::pin(self.directory.locate(request)).await?)
             }
         })
+    }
+
+    async fn attest(&self, inquiry: Inquiry) -> Result<Attested, RpcError> {
+        let context = &self.context;
+        let list = self.list_signer.best().ok_or(RpcError::NotYet)?;
+        let listings = match inquiry.pass.clone() {
+            Some(pass) => self.directory.discover(pass).await?,
+            None => Vec::new(),
+        };
+        Ok(inquiry.answer(context.network.id(), &context.key, context.tip().epoch, listings, list))
     }
 
     fn network_file(&self, from: IpPrefix) -> Result<NetworkFile, RpcError> {

@@ -349,7 +349,7 @@ async fn exchange(
 /// [charged](crate::admission::charges) for that by itself.
 fn work_elsewhere(request: &Request) -> Duration {
     match request {
-        Request::Discover(_) => Duration::from_micros(request.cost_us()),
+        Request::Discover(_) | Request::Inquire(_) => Duration::from_micros(request.cost_us()),
         Request::Announce(_) | Request::Locate(_) | Request::FindRendezvous(_) => SIGNATURE,
         _ => Duration::ZERO,
     }

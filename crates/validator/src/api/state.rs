@@ -11,7 +11,7 @@ use crate::api::history::RecentTotals;
 use crate::validator::Validator;
 
 /// What a request or its answer costs while it waits, besides its body.
-pub const REQUEST_BYTES: usize = 4224;
+pub const REQUEST_BYTES: usize = 4352;
 
 /// What every handler has.
 #[derive(Clone)]

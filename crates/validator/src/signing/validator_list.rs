@@ -73,7 +73,8 @@ impl ListSigner {
         }
     }
 
-    fn best(&self) -> Option<Certified<ValidatorList>> {
+    /// The last list that was certified, even if that was before the start.
+    pub fn best(&self) -> Option<Certified<ValidatorList>> {
         self.newest.get().or_else(|| self.saved.get())
     }
 
