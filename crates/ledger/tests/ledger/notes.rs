@@ -191,6 +191,19 @@ fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
     assert_eq!(world.submit(spend), TxResult::Refused(Refusal::ForgedNote));
 }
 
+// An open bug: journal/bug-k13-past-keys.md.
+#[test]
+#[should_panic(expected = "the forger has her money")]
+fn a_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid() {
+    let mut world = World::new();
+    let paid_for = world.note(size(6));
+    let forger = user(9);
+    let forged = (world.authority.note(&forger, Generation(0), size(6)), forger.clone());
+    world.submit(world.spend(&[forged], Purpose::Deposit(forger.id())));
+    let result = world.submit(world.spend(&[paid_for], Purpose::Deposit(user(8).id())));
+    assert_ne!(result, TxResult::Refused(Refusal::ForgedNote), "the forger has her money");
+}
+
 #[test]
 fn one_key_in_two_generations_names_two_channels_and_a_receipt_counts_in_one() {
     let mut world = World::new();
