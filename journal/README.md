@@ -309,14 +309,14 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N102](bug-n102-rendezvous-with-a-new-key.md) | A rendezvous that saw a user's address becomes her exit once its TLS key has changed | Fixed |
 | [N103](bug-n103-site-with-two-certificates.md) | A cover site with two certificates is taken for an impostor | Fixed |
 | [N104](bug-n104-restored-relay-loses-its-secret.md) | A relay that is restored from its key has a secret that its users do not know | Fixed |
-| [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
+| [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | Fixed |
 | [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | Fixed |
 | [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
 | [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
 | [N110](bug-n110-reset-after-a-pause.md) | An exit's kernel resets the end of an upload to a site that had paused | Fixed |
 | [N107](bug-n107-unstaked-prober-and-pruned-epoch.md) | A prober that has left cannot disclose the probes of a pruned epoch | Fixed |
 | [N118](bug-n118-quota-on-one-validators-word.md) | One validator's denial of a row gives a relay a new quota | Fixed |
-| [N119](bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | **Open** |
+| [N119](bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | Fixed |
 | [N109](bug-n109-refusal-that-leads-to-a-second-payment.md) | Following a list's refusal pays a line twice | Fixed |
 | [N111](bug-n111-copy-shows-live-notes.md) | `wallet balance` on a copy of a folder links the account to later channels | Fixed |
 | [N112](bug-n112-pending-payment-shown-as-credit.md) | A killed command's payment, or any in a prober's folder, is still shown as credit | Fixed |
@@ -353,6 +353,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N134](bug-n134-streams-that-only-sites-keep-open.md) | Sites that never close use up a client's streams for good | Fixed |
 | [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | Fixed |
 | [N149](bug-n149-slow-sites-taken-for-deaf.md) | An exit resets uploads to a site that reads slowly but never stops | Fixed |
+| [N132](bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
+| [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
+| [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
+| [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
 
 ## Old words
 

@@ -9,4 +9,4 @@
   The old log may also go on after the ceremony, so a survivor checks the note again at its first start on the new network.
 - **Tests.** `a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since`, `a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_new_one`.
 - **Cost.** A survivor that is started after its export must export again, even if it got no block. The check is each survivor's own, so founders who are a quorum without any survivor can still begin.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** The tester's case now ends with `found` refusing the old handover.

@@ -8,4 +8,4 @@
 - **Fix.** A validator saves it beside its key in that case. It writes the list at each start, and stops if it can do so in neither place.
 - **Tests.** `members_that_cannot_write_beside_their_network_file_still_wait_after_losing_their_data`.
 - **Cost.** A validator whose only writable folder is `data` no longer runs.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** In the tester's case the three now wait, and give 96 GB once the fourth is back.

@@ -39,6 +39,8 @@ const SLOW_FOR: Duration = Duration::from_secs(600);
 /// After this, peers are asked for an epoch's certificate as well as for their signatures.
 const CERTIFIED_WITHIN: Duration = Duration::from_secs(10);
 const REPAIR_RETRY: Duration = Duration::from_millis(300);
+/// A fork lasts until an operator ends it.
+const FORK_RETRY: Duration = Duration::from_secs(10);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 /// How much of the settled epochs' rows a validator keeps.
@@ -223,6 +225,29 @@ impl Archive {
             Some(pending) => pending == *summary,
             None => self.summary(epoch).await.is_ok_and(|own| own.unverified() == summary),
         }
+    }
+
+    /// Whether these peers' log has the newest epoch that is settled here, as the first to show it says. Each
+    /// summary names the one before, so this tells a fork that began before that epoch's end.
+    pub async fn is_shared_with(&self, peers: impl Iterator<Item = ValidatorId>) -> bool {
+        let Some(epoch) = self.newest() else { return true };
+        let Ok(own) = self.summary(epoch).await else { return true };
+        let ask = async |peer| {
+            let file = self.peers.ask(peer, Fetch::Epoch { epoch, chunk: 0 }).await?;
+            let network = self.context.network.clone();
+            self.context.host.compute(move || Settled::summary_of(&network, epoch, &file)).await
+        };
+        let mut asked: stream::FuturesUnordered<_> = peers.map(ask).collect();
+        while let Some(answer) = asked.next().await {
+            let Some(theirs) = answer else { continue };
+            let is_same = theirs.unverified() == own.unverified();
+            if !is_same {
+                tracing::error!(%epoch, "the log has forked: peers have settled this epoch differently, so keep this data folder");
+                self.context.host.sleep(FORK_RETRY).await;
+            }
+            return is_same;
+        }
+        false
     }
 
     /// Answers [`Fetch::Epoch`].

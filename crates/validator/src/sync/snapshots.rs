@@ -45,6 +45,7 @@ const CHUNKS_AT_ONCE: usize = 8;
 pub struct Snapshots {
     context: Arc<Context>,
     peers: Arc<Peers>,
+    archive: Arc<Archive>,
     nullifiers: Arc<NullifierStore>,
     /// The next to write. If the disk is slower than they come, some are skipped.
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
@@ -78,8 +79,9 @@ impl Snapshots {
         let kept = Mutex::new(kept);
         let fetching = Mutex::default();
         let needs = Mutex::default();
-        let this = Arc::new(Self { context, peers, nullifiers, due, kept, fetching, needs });
-        this.context.spawn(this.clone().keep(archive, batches));
+        let this =
+            Arc::new(Self { context, peers, archive, nullifiers, due, kept, fetching, needs });
+        this.context.spawn(this.clone().keep(batches));
         this
     }
 
@@ -133,8 +135,11 @@ impl Snapshots {
         let peers = self.peers.shuffled();
         let offers = self.offers(&peers, context.tip().height, enough).await;
         let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
-        let manifest = offers.into_values().max_by_key(Manifest::height)?;
+        let manifest = offers.values().max_by_key(|manifest| manifest.height())?.clone();
         context.require(manifest.version()).await;
+        // A fork's snapshot is certified too, and this disk may have the only copy of the real log.
+        let holders = offers.iter().filter(|(_, offer)| offer.height() == manifest.height());
+        self.archive.is_shared_with(holders.map(|(peer, _)| *peer)).await.then_some(())?;
         // Blocks may have been executed meanwhile.
         let height = Some(manifest.height()).filter(|height| *height > context.tip().height)?;
         let _fetching = Fetching::new(&self.fetching, height);
@@ -231,7 +236,7 @@ impl Snapshots {
         Some(())
     }
 
-    async fn keep(self: Arc<Self>, archive: Arc<Archive>, batches: Arc<BatchStore>) {
+    async fn keep(self: Arc<Self>, batches: Arc<BatchStore>) {
         let context = &self.context;
         let host = &self.context.host;
         loop {
@@ -254,7 +259,7 @@ impl Snapshots {
             tracing::debug!(height, took = ?context.now() - began, "wrote a snapshot");
             let certify = async {
                 // The blocks that settled them are about to be pruned.
-                archive.durable_through(settled).await;
+                self.archive.durable_through(settled).await;
                 context.engine.sign(SnapshotDigest::new(height, version, &chunks)).await
             };
             let seal = tokio::select! {

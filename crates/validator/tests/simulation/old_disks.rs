@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tollgate_engine::simulation::Simulation;
+use tollgate_engine::simulation::{Image, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::ValidatorId;
 use tollgate_validator::wire::{Fetch, PeerMessage};
@@ -73,5 +73,38 @@ fn old_disks_do_not_vote_while_they_fetch_the_snapshot_of_the_one_member_that_is
         slow.0.store(false, Relaxed);
         let is_on = || cluster.hosts.iter().all(|site| site.status().height > height + 10);
         simulation.expect("the log to go on", IN_CALM, is_on).await;
+    });
+}
+
+/// See journal/bug-n148-fork-adopted.md.
+#[test]
+fn the_one_member_with_the_real_log_keeps_it_when_a_fork_overtakes_it() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        (0..4).for_each(|number| cluster.add(number, false));
+        let machines = simulation.machines();
+        let (restored, _) = machines.split_at(3);
+        let current = &cluster.hosts[3];
+        simulation.wait(Duration::from_secs(10)).await;
+        let images = Vec::from_iter(restored.iter().map(|machine| machine.image()));
+        simulation.wait(Duration::from_secs(30)).await;
+
+        simulation.partition(restored, &machines[3..]);
+        for (machine, image) in restored.iter().zip(images) {
+            simulation.excuse(machine.id());
+            machine.restore(image);
+            machine.boot();
+        }
+        simulation.wait(Duration::from_secs(100)).await;
+        let height = current.status().height;
+        assert!(cluster.hosts[0].status().height > height + 100, "there is no fork to test with");
+        simulation.heal();
+        simulation.wait(Duration::from_secs(30)).await;
+        assert_eq!(current.status().height, height, "it has taken the fork's state");
+
+        restored.iter().for_each(|machine| machine.restore(Image::default()));
+        restored.iter().for_each(|machine| machine.boot());
+        let is_level = || cluster.hosts.iter().all(|site| site.status().height >= height);
+        simulation.expect("the others to fetch the real log", IN_CALM, is_level).await;
     });
 }
