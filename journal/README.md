@@ -357,6 +357,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
 | [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
 | [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
+| [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
 
 ## Old words
 

@@ -211,7 +211,7 @@ pub(crate) async fn fund(
 }
 
 fn gifts_file(key_file: &Path) -> PathBuf {
-    files::beside(key_file, "gifts")
+    key_file.with_extension("gifts")
 }
 
 /// Writes a key file, unless it would replace another key.

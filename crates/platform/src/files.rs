@@ -156,10 +156,15 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     Ok(SecretKey::from_seed(seed))
 }
 
-/// The file with this extension that goes with a key, by whichever symbolic link the key is named.
-pub fn beside(key_file: &Path, extension: &str) -> PathBuf {
+/// The files with this extension that go with a key: one beside it and, if it is a symbolic link, one beside its
+/// target. Others may name the key by that target, but its folder may be read-only, or new at each boot.
+pub fn beside(key_file: &Path, extension: &str) -> Vec<PathBuf> {
+    let own = key_file.with_extension(extension);
+    let resolved = || Some(parent(&own).canonicalize().ok()?.join(own.file_name()?));
     let target = key_file.is_symlink().then(|| key_file.canonicalize().ok()).flatten();
-    target.as_deref().unwrap_or(key_file).with_extension(extension)
+    let other = target.map(|target| target.with_extension(extension));
+    let other = other.filter(|other| Some(other) != resolved().as_ref());
+    std::iter::once(own).chain(other).collect()
 }
 
 /// Writes a key file.

@@ -10,14 +10,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
-use tollgate_platform::files;
+use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{AccountTx, Epoch, NetworkId, Signed, codec};
 
 use crate::Wallet;
 
 /// Watches the history of a key's commands.
 pub struct CommandWatch {
-    file: PathBuf,
+    files: Vec<PathBuf>,
     seen: Mutex<Seen>,
 }
 
@@ -37,13 +37,25 @@ struct Line {
 impl CommandWatch {
     /// Call it before the wallet first reads its account.
     pub fn new(key_file: &Path) -> Self {
-        let file = Self::file_of(key_file);
-        Self { seen: Seen::read(&file).into(), file }
+        let files = Self::files_of(key_file);
+        Self { seen: Seen::read(&files).into(), files }
     }
 
-    /// Where a key's history is.
-    pub fn file_of(key_file: &Path) -> PathBuf {
+    /// Where a key's history is. Of two files, the second has the later word on a transaction.
+    pub fn files_of(key_file: &Path) -> Vec<PathBuf> {
         files::beside(key_file, "history")
+    }
+
+    /// The lines of those files. Each begins with its line break.
+    pub fn read(files: &[PathBuf]) -> Result<Vec<u8>, FileError> {
+        let mut lines = Vec::new();
+        for path in files {
+            match std::fs::read(path).map_err(FileError::at(path)) {
+                Err(error) if error.is_missing() => {}
+                bytes => lines.extend(bytes?),
+            }
+        }
+        Ok(lines)
     }
 
     /// If a command may have used the account, has it read again, and waits a moment for the new balance.
@@ -51,9 +63,10 @@ impl CommandWatch {
         const TIMEOUT: Duration = Duration::from_secs(3);
         {
             let mut seen = self.seen.lock();
-            let length = std::fs::metadata(&self.file).map_or(0, |file| file.len());
+            let length: u64 =
+                self.files.iter().flat_map(std::fs::metadata).map(|file| file.len()).sum();
             if length != seen.length {
-                *seen = Seen::read(&self.file);
+                *seen = Seen::read(&self.files);
             } else if seen.pending.is_empty() {
                 return;
             }
@@ -71,8 +84,8 @@ impl CommandWatch {
 }
 
 impl Seen {
-    fn read(file: &Path) -> Self {
-        let bytes = std::fs::read(file).unwrap_or_default();
+    fn read(files: &[PathBuf]) -> Self {
+        let bytes = CommandWatch::read(files).unwrap_or_default();
         let lines = bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Line>);
         // A later line about a transaction replaces an earlier one.
         let mut outcomes = BTreeMap::new();

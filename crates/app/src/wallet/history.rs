@@ -93,7 +93,13 @@ fn owner(key_file: &Path) -> Option<AccountId> {
 pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
     let line = serde_json::json!(Line { owner: owner(key_file), entry: entry.clone() });
     // The line break comes first, so that a line which a crash cut short spoils no other.
-    files::append(&CommandWatch::file_of(key_file), format!("\n{line}").as_bytes())
+    let line = format!("\n{line}");
+    let mut outcomes = Vec::new();
+    for path in CommandWatch::files_of(key_file) {
+        outcomes.push(files::append(&path, line.as_bytes()));
+    }
+    // A link's target may be where nothing can be written.
+    outcomes.swap_remove(0)
 }
 
 /// What this machine has done with the key in the last 24 hours.
@@ -182,11 +188,7 @@ impl Entry {
 
 /// The last line about each of this key's transactions on one network.
 pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
-    let path = CommandWatch::file_of(key_file);
-    let bytes = match std::fs::read(&path).map_err(FileError::at(&path)) {
-        Err(error) if error.is_missing() => Vec::new(),
-        bytes => bytes?,
-    };
+    let bytes = CommandWatch::read(&CommandWatch::files_of(key_file))?;
     let mut entries = Vec::new();
     let mut places = BTreeMap::new();
     let owner = owner(key_file);
@@ -242,6 +244,23 @@ mod tests {
         std::os::unix::fs::symlink(&key_file, &link).unwrap();
         record(&key_file, network, Event::Gave { amount: Amount(6) });
         assert_eq!(last_day(&link, network, clock::now()).unwrap().len(), 1);
+        record(&link, network, Event::Gave { amount: Amount(7) });
+        assert_eq!(last_day(&key_file, network, clock::now()).unwrap().len(), 2);
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_key_that_is_moved_and_leaves_a_link_keeps_its_history() {
+        for new_name in ["safe.key", "wallet.real"] {
+            let folder = tempfile::tempdir().unwrap();
+            let network = NetworkId([1; 32]);
+            let [key_file, moved] = ["wallet.key", new_name].map(|name| folder.path().join(name));
+            files::write_key(&key_file, &SecretKey::generate()).unwrap();
+            record(&key_file, network, Event::Gave { amount: Amount(6) });
+            std::fs::rename(&key_file, &moved).unwrap();
+            std::os::unix::fs::symlink(&moved, &key_file).unwrap();
+            assert_eq!(read(&key_file, network).unwrap().len(), 1, "{new_name}");
+        }
     }
 
     #[test]
@@ -252,7 +271,7 @@ mod tests {
         assert!(read(&key_file, network).unwrap().is_empty());
         let sent = || Event::Sent { amount: Amount(5), to: AccountId([7; 32]) };
         record(&key_file, network, sent());
-        files::append(&CommandWatch::file_of(&key_file), b"\n{\"time_ms\":1,\"ev\xff").unwrap();
+        files::append(&CommandWatch::files_of(&key_file)[0], b"\n{\"time_ms\":1,\"ev\xff").unwrap();
         record(&key_file, network, Event::Gave { amount: Amount(6) });
         let events: Vec<_> =
             read(&key_file, network).unwrap().into_iter().map(|entry| entry.event).collect();

@@ -26,15 +26,15 @@ pub(crate) struct DialLog {
     current: Arc<Mutex<Contents>>,
     copies: Arc<tokio::sync::Mutex<Copies>>,
     /// Those in the folder, and those beside the key.
-    exits: Arc<[ExitFlags; 2]>,
+    exits: Arc<[ExitFlags]>,
 }
 
 struct Copies {
     folder: PathBuf,
     key: PathBuf,
     in_folder: LogFile,
-    /// It is written only while the key is a file.
-    beside_key: LogFile,
+    /// They are written only while the key is a file. A key that is a link has two.
+    beside_key: Vec<LogFile>,
 }
 
 struct LogFile {
@@ -63,11 +63,16 @@ impl DialLog {
 
     pub fn load(folder: &Path, key: &Path) -> Result<Self, FileError> {
         let in_folder = LogFile::load(folder.join(Self::FILE))?;
-        let beside_key = LogFile::load(key.with_extension(Self::FILE))?;
+        let beside_key = files::beside(key, Self::FILE).into_iter().map(LogFile::load);
+        let beside_key: Vec<_> = beside_key.collect::<Result<_, _>>()?;
         let mut current = in_folder.saved.clone();
-        current.apply(&in_folder.saved, &beside_key.saved);
-        current.spares_exits |= in_folder.saved.spares_exits;
-        let exits = Arc::new([&in_folder, &beside_key].map(|copy| ExitFlags::beside(&copy.path)));
+        for copy in &beside_key {
+            let spares_exits = current.spares_exits || copy.saved.spares_exits;
+            current.apply(&in_folder.saved, &copy.saved);
+            current.spares_exits = spares_exits;
+        }
+        let all = std::iter::once(&in_folder).chain(&beside_key);
+        let exits = all.map(|copy| ExitFlags::beside(&copy.path)).collect();
         let copies = Copies { folder: folder.into(), key: key.into(), in_folder, beside_key };
         Ok(Self { current: Arc::new(Mutex::new(current)), copies: Arc::new(copies.into()), exits })
     }
@@ -130,7 +135,7 @@ impl DialLog {
         let copies = self.copies.clone().lock_owned().await;
         let Self { current, exits, .. } = self.clone();
         let reserve = tollgate_runtime::spawn_blocking(move || {
-            let places = exits.iter().take(if copies.key.exists() { 2 } else { 1 });
+            let places = exits.iter().take(if copies.key.exists() { exits.len() } else { 1 });
             let flags = places.filter_map(|flags| flags.raise(exit).ok()).collect();
             copies.take_up_dials(&current).map(|_| flags)
         });
@@ -153,18 +158,19 @@ impl DialLog {
         // A join that fails leaves no folder behind, unless an exit depends on it.
         let is_folder_due =
             own != copies.in_folder.saved && (own.spares_exits || copies.folder.exists());
-        let is_key_due = own != copies.beside_key.saved && copies.key.exists();
+        let is_key_due =
+            copies.beside_key.iter().any(|copy| own != copy.saved) && copies.key.exists();
         if !is_folder_due && !is_key_due {
             return Ok(());
         }
         let current = self.current.clone();
         let write = tollgate_runtime::spawn_blocking(move || {
             // A key may be kept where nothing can be written, and the folder's copy is then the only one.
-            if is_key_due && let Err(error) = copies.beside_key.write(&current) {
-                tracing::warn!(
-                    "{error}, so only the data folder records who has seen this address"
-                );
-                copies.beside_key.saved = own;
+            for copy in copies.beside_key.iter_mut().filter(|_| is_key_due) {
+                if let Err(error) = copy.write(&current) {
+                    tracing::warn!("{error}, so it does not record who has seen this address");
+                    copy.saved = own.clone();
+                }
             }
             if is_folder_due {
                 files::create_folder(&copies.folder)?;
@@ -179,7 +185,7 @@ impl DialLog {
 impl Copies {
     fn take_up_dials(&self, current: &Mutex<Contents>) -> Result<bool, FileError> {
         let mut is_news = false;
-        for copy in [&self.in_folder, &self.beside_key] {
+        for copy in std::iter::once(&self.in_folder).chain(&self.beside_key) {
             let found = LogFile::read(&copy.path)?.unwrap_or_default();
             for relay in added(&copy.saved.dialled, &found.dialled) {
                 is_news |= push_new(&mut current.lock().dialled, relay, DialLog::MAX_DIALLED);
@@ -318,6 +324,21 @@ mod tests {
         assert!(!client.contains(&exit));
         drop(slow_disk);
         record.await.unwrap_err();
+    }
+
+    #[cfg(unix)]
+    #[tokio::test]
+    async fn a_folder_whose_key_is_a_link_shares_the_dials_and_exits_of_its_target() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        files::write(&path("wallet.key"), b"").unwrap();
+        std::os::unix::fs::symlink(path("wallet.key"), path("link.key")).unwrap();
+        let client = DialLog::load(&path("data"), &path("wallet.key")).unwrap();
+        let command = DialLog::load(&path("other"), &path("link.key")).unwrap();
+        let _flags = client.reserve_exit(contact(1).relay).await.unwrap();
+        command.record(&contact(1)).await.unwrap_err();
+        command.record(&contact(2)).await.unwrap();
+        assert!(client.glance() && client.contains(&contact(2)));
     }
 
     #[tokio::test]
