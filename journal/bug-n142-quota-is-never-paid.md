@@ -1,6 +1,6 @@
 # N142: A monthly quota is carried and not paid, or slows users for nothing
 
-**Partly fixed.** A relay whose users take its monthly quota much faster than its lowered claim is paid slows them to 1/8 of its score for up to the last quarter of that quota, so that all of it is paid.
+**Partly fixed.** A relay whose users take its monthly quota much faster than its lowered claim is paid slows them to 1/8 of its score for up to the last quarter of that quota, so that all of it is paid; with a score under about 30 kbps, much still stays held.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** At 400 Mbps a quota of 2 GB was carried in 40 s. 44 kB was paid, and the rest stayed held. At 8 Mbps with 500 GB, users fell to 0.85 Mbps after 3 epochs, with no notice.
@@ -11,3 +11,5 @@
   Expected to fail: `users_get_the_full_speed_for_all_of_a_quota_that_probes_leave`.
 - **Cost.** The slow part: 1.9 Mbps with 500 GB, and a crawl with a few GB. Users never get under 5 kbps, so a score under about 30 kbps is not paid off in full.
 - **Tries at breaking it.** The model found that the quota's last second could still pass at full speed.
+  The tester's cases were run again. With 500 GB, users kept 7.96 Mbps for 6 epochs. With 2 GB the relay slowed at 1.53 GB, kept its score, and was paid in every epoch.
+  But epochs of 30 s make that score 3.9 kbps. It was paid 15 kB in an epoch and used 55 kB, so the rest of that quota would pay off under a tenth.

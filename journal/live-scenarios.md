@@ -14,7 +14,9 @@ Probing, the scheduler and the choice of paths had all changed since most of the
 | `cheaters` | `cheater_score_ratio` | **3.06** | at most 1.25 | [3.2](sustained-scores.md) |
 
 - **Pay in `stampede`.** With under 100 relays the first percentile is the worst relay. That one joined in the last two epochs, delivered 25.3 MB, and had receipts saved for 23.9 MB, all of which were paid.
-  The next worst had 0.978. We did not find out why the other 1.4 MB had no receipt.
+  The next worst had 0.978. The other 1.4 MB was most likely owed by users who vanished, as 4 in 5 do here: each leaves what it had not yet signed for, up to a credit window.
+  Two later runs at 0.14 of the size and 6 epochs, both void on a busy machine, differed only in that. With it, 7 of 8 relays lacked receipts for 0.2 to 1.4 MB, and 0.6% in all. Without it, 0.2% more was signed than delivered.
+  One relay then still lacked 2.7 MB while 6 others had too much. The lab credits an upload to the first hop that it began on, which would explain that; we did not confirm it.
 - **The score in `cheaters`** is that of `favor_probes`, which [no probe can bound](../docs/threat-model.md#probes-can-be-recognised). `drop_and_pad` had 1.15, and the other kinds at most 0.98.
 
 Two figures have no target in their scenario, and are bad:
