@@ -5,7 +5,7 @@
 - **Found by** a tester of the fix for [L1](bug-l1-committee-places.md).
 - **How it showed.** A short outage of three small probers made a prefix contested. A prober with 4 of the 9 places then went down, and the score was withheld for 144 epochs, though the other 5 places would have given one. No score was wrong, and pay was only held.
 - **Cause.** Narrowing left 8 places, of which that prober had half, and nothing but time ended it.
-- **Fix.** An epoch in which most places are silent ends the narrowing. A ring cannot bring that about, since narrowing never leaves it half of the places.
-- **Tests.** `a_prober_with_a_minority_of_the_stake_that_is_down_stops_a_contested_score_for_one_epoch_only`.
-- **Cost.** Such an outage still withholds one score. After it, and after any epoch without reports, a ring can hold one more score down before the prefix is contested again.
-- **Tries at breaking it.** L1's rings were run again, and pass.
+- **Fix.** An epoch in which most places are silent, or find under half of what most probers do, ends the narrowing. A ring cannot bring that about, since narrowing never leaves it half of the places.
+- **Tests.** `a_prober_with_a_minority_of_the_stake_that_is_down_stops_a_contested_score_for_one_epoch_only`, `a_prober_that_cannot_reach_a_contested_relay_stops_its_score_for_one_epoch_only`.
+- **Cost.** Such an outage still withholds one score. After it, and after any epoch without reports, a ring can hold one more score down before the prefix is contested again. As under L1, a prober with half of the narrowed places can still lower a score by up to half.
+- **Tries at breaking it.** L1's rings were run again, and pass. A tester broke the first fix with a prober that was up and could not reach the relay, so that it reported 0. That is the second test.

@@ -77,8 +77,8 @@ impl RelayRecord {
         let pulled_in = was_pulled.then_some(tag).or(before.and_then(|record| record.pulled_in));
         let contested = if score::is_held_down_by_number(row) {
             CONTESTED_EPOCHS
-        } else if row.reason == Reason::NoQuorum {
-            // Most places were silent. A narrowed committee can depend on one prober, which may be down.
+        } else if row.reason == Reason::NoQuorum || score::is_held_down_by_places(row) {
+            // A narrowed committee can depend on one prober, which may be down or unable to reach the relay.
             0
         } else {
             before.map_or(0, |record| record.contested).saturating_sub(1)

@@ -263,6 +263,12 @@ pub(super) fn is_held_down_by_number(row: &Measurement) -> bool {
     majority_by_number(row).0 < figure.0 - figure.0 / 20
 }
 
+/// Whether most places found under half of what most probers did. Less than that may be noise.
+pub(super) fn is_held_down_by_places(row: &Measurement) -> bool {
+    let of_places = majority(row.reports_by_place().map(|report| report.bps), row.committee.len());
+    of_places.0 < majority_by_number(row).0 / 2
+}
+
 fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
     if row.reports_by_place().count() <= row.committee.len() / 2 {
         Reason::NoQuorum
