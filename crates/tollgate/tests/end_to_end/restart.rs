@@ -361,3 +361,43 @@ fn no_ceremony_is_held_for_a_handover_with_a_true_head_and_a_false_or_short_ledg
         assert!(error.contains("is damaged or false"), "{error}");
     }
 }
+
+#[test]
+fn newcomers_to_a_restart_get_the_epochs_that_the_only_survivor_has_pruned() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    let validators = net.all("validator");
+    let survivor = validators[0].clone();
+    net.settle(4);
+    let first = survivor.read("/v1/epochs/0");
+    let size = || Some(fs::metadata(survivor.data.join("epochs/0")).ok()?.len());
+    let whole = wait("the first epoch's file", size);
+    // Rows are pruned at each start.
+    net.stop(&survivor, Signal::TERM);
+    let mut settings = Config::load(config_file(&survivor)).unwrap();
+    settings.history = toml::from_str("recent_epochs = 2\nmax_bytes = 1").unwrap();
+    tollgate_config::save(config_file(&survivor), &settings).unwrap();
+    net.restart(&survivor);
+    wait("the rows to be pruned", || size().filter(|size| *size < whole));
+    survivor.read("/v1/supply");
+    for validator in &validators {
+        net.stop(validator, Signal::TERM);
+    }
+    validators[1..].iter().for_each(|lost| net.forget(lost));
+
+    let [settings, handover] = ["validator.toml", "handover.bin"].map(|name| file(&survivor, name));
+    succeed(&["validator", "export", "--config", &settings, "--out", &handover]);
+    let recruits =
+        ["validator-5", "validator-6", "validator-7"].map(|name| recruit(&net, name, &survivor));
+    refound(&[&validators[..1], &recruits].concat(), &handover);
+    net.restart(&survivor);
+    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    for recruit in &recruits {
+        let is_whole =
+            |status: Value| status["caught_up"] == true && status["backfilling"] == false;
+        wait("the backfill", || is_whole(recruit.read("/v1/status")).then_some(()));
+        assert_eq!(recruit.read("/v1/epochs/0")["root"], first["root"]);
+    }
+    let verdict = succeed(&["verify", "--network", &file(&survivor, "restart/network.toml")]);
+    assert!(verdict["pruned_epochs"].as_u64() > Some(0), "{verdict}");
+    assert!(verdict["pruned_epochs"].as_u64() < verdict["epochs"].as_u64(), "{verdict}");
+}

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tollgate_engine::Watch;
+use tollgate_engine::{Committee, Watch};
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, Network, ValidatorId};
@@ -84,6 +84,37 @@ struct State {
     recent: BTreeMap<Epoch, Arc<Settled>>,
     /// Since nothing was last missing.
     fetched_bytes: u64,
+}
+
+enum Fetched {
+    /// Checked: with all of its rows, or pruned.
+    File(Vec<u8>),
+    /// The peer is looking for it too.
+    Missing,
+}
+
+/// The peers that say that they have no rows of an epoch.
+#[derive(Default)]
+struct Rowless {
+    pruned: BTreeSet<ValidatorId>,
+    /// Only for an epoch from before a restart of the network, which the newcomers never had.
+    missing: BTreeSet<ValidatorId>,
+}
+
+impl Rowless {
+    /// Whether an honest member has pruned it. But a restart may have `f` survivors or fewer, so it is
+    /// also enough that somebody has, and that all but `f` members are without the rows.
+    fn are_enough(&self, committee: &Committee, me: ValidatorId) -> bool {
+        let pruned = self.pruned.iter().filter(|peer| committee.contains(**peer)).count();
+        pruned > committee.max_faults()
+            || (pruned > 0 && self.unheard(committee, me) <= committee.max_faults())
+    }
+
+    /// How many members may still have the rows.
+    fn unheard(&self, committee: &Committee, me: ValidatorId) -> usize {
+        let is_heard = |id: &ValidatorId| self.pruned.contains(id) || self.missing.contains(id);
+        committee.members().iter().filter(|id| **id != me && !is_heard(id)).count()
+    }
 }
 
 impl Archive {
@@ -254,7 +285,9 @@ impl Archive {
     pub async fn serve(&self, epoch: Epoch, chunk: u32) -> Option<Vec<u8>> {
         let disk = self.context.disk.clone();
         let offset = u64::from(chunk) * CHUNK_BYTES as u64;
-        self.context.host.compute(move || disk.read(&name(epoch), offset, CHUNK_BYTES)).await
+        let read = move || disk.read(&name(epoch), offset, CHUNK_BYTES);
+        let piece = self.context.host.compute(read).await;
+        piece.or_else(|| self.state.read(|state| state.missing.contains(&epoch)).then(Vec::new))
     }
 
     /// Waits until the epoch is certified. `None` then means that it has to be read from disk.
@@ -297,13 +330,9 @@ impl Archive {
             self.state.until(|state| !state.missing.is_empty()).await;
             let began = self.context.now();
             while !self.is_whole() {
-                let committee = self.context.committee();
-                let enough_pruned = match self.context.now() < began + AWAIT_ALL_PEERS {
-                    true => committee.members().iter().filter(|id| **id != self.context.me).count(),
-                    false => committee.max_faults() + 1,
-                };
+                let awaits_all = self.context.now() < began + AWAIT_ALL_PEERS;
                 stream::iter(self.state.read(newest))
-                    .for_each_concurrent(REPAIRS_AT_ONCE, |epoch| self.repair(epoch, enough_pruned))
+                    .for_each_concurrent(REPAIRS_AT_ONCE, |epoch| self.repair(epoch, awaits_all))
                     .await;
                 self.context.host.sleep(REPAIR_RETRY).await;
             }
@@ -311,17 +340,21 @@ impl Archive {
     }
 
     /// Makes one try at each peer. An epoch that there is room for is taken without its rows only if no
-    /// peer sends them, and so many have pruned it. That is always more than may lie.
-    async fn repair(&self, epoch: Epoch, enough_pruned: usize) {
+    /// peer sends them, and all the other members say that they have none. Unless it `awaits_all`,
+    /// [enough](Rowless::are_enough) of them will do.
+    async fn repair(&self, epoch: Epoch, awaits_all: bool) {
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
-        let mut pruned_by = BTreeSet::new();
+        let predecessor = self.context.network.genesis().predecessors.last();
+        let is_inherited = predecessor.is_some_and(|earlier| epoch < earlier.unsettled);
+        let committee = self.context.committee();
+        let mut rowless = Rowless::default();
+        let mut pruned_file = None;
         let mut file = None;
-        let max_liars = self.context.committee().max_faults();
         let mut tried = BTreeSet::new();
         let mut retried = BTreeSet::new();
         for mut attempt in self.peers.attempts(FETCH_WITHIN) {
             let peer = attempt.peer;
-            if !tried.insert(peer) && pruned_by.len() > max_liars {
+            if !tried.insert(peer) && rowless.are_enough(&committee, self.context.me) {
                 let now = self.context.now();
                 let is_slow = self.slow.lock().get(&peer).is_some_and(|until| now < *until);
                 if is_slow || !retried.insert(peer) {
@@ -329,20 +362,27 @@ impl Archive {
                 }
                 attempt.ends = now + RARE_ROWS_WITHIN;
             }
-            let Some(fetched) = self.fetch(attempt, epoch, wants_rows).await else { continue };
-            if !wants_rows || !Settled::is_pruned(&fetched) {
-                retried.remove(&peer);
-                file = Some(fetched);
-                break;
-            }
-            pruned_by.insert(peer);
-            if pruned_by.len() >= enough_pruned {
-                file = Some(fetched);
+            match self.fetch(attempt, epoch, wants_rows).await {
+                Some(Fetched::File(fetched)) if wants_rows && Settled::is_pruned(&fetched) => {
+                    rowless.pruned.insert(peer);
+                    pruned_file = Some(fetched);
+                }
+                Some(Fetched::File(fetched)) => {
+                    retried.remove(&peer);
+                    file = Some(fetched);
+                    break;
+                }
+                Some(Fetched::Missing) if is_inherited => {
+                    rowless.missing.insert(peer);
+                }
+                Some(Fetched::Missing) | None => {}
             }
         }
         let until = self.context.now() + SLOW_FOR;
         self.slow.lock().extend(retried.into_iter().map(|peer| (peer, until)));
-        let Some(file) = file else { return };
+        let are_rows_gone = rowless.are_enough(&committee, self.context.me)
+            && (!awaits_all || rowless.unheard(&committee, self.context.me) == 0);
+        let Some(file) = file.or(pruned_file.filter(|_| are_rows_gone)) else { return };
         let bytes = file.len() as u64;
         let disk = self.context.disk.clone();
         self.context.host.compute(move || disk.write(&name(epoch), &file)).await;
@@ -360,7 +400,9 @@ impl Archive {
         loop {
             self.context.host.sleep(CERTIFIED_WITHIN).await;
             for attempt in self.peers.attempts(FETCH_WITHIN) {
-                let Some(file) = self.fetch(attempt, epoch, false).await else { continue };
+                let Some(Fetched::File(file)) = self.fetch(attempt, epoch, false).await else {
+                    continue;
+                };
                 let network = self.context.network.clone();
                 let read = move || Settled::summary_of(&network, epoch, &file);
                 if let Some(fetched) = self.context.host.compute(read).await
@@ -372,8 +414,8 @@ impl Archive {
         }
     }
 
-    /// An epoch's file, checked: with all of its rows, or pruned.
-    async fn fetch(&self, attempt: Attempt, epoch: Epoch, wants_rows: bool) -> Option<Vec<u8>> {
+    /// What a peer has of an epoch, unless it is too slow or its file fails the check.
+    async fn fetch(&self, attempt: Attempt, epoch: Epoch, wants_rows: bool) -> Option<Fetched> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
             let piece = self.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
@@ -382,12 +424,15 @@ impl Archive {
                 break;
             }
         }
+        if file.is_empty() {
+            return Some(Fetched::Missing);
+        }
         let network = self.context.network.clone();
         let check = move || match wants_rows && !Settled::is_pruned(&file) {
             true => Some(Settled::from_file(&network, epoch, &file)?.to_file()),
             false => Some(Settled::pruned_file(&Settled::summary_of(&network, epoch, &file)?)),
         };
-        self.context.host.compute(check).await
+        self.context.host.compute(check).await.map(Fetched::File)
     }
 
     /// Finds damage while peers still have good copies, instead of when somebody asks, and prunes the

@@ -47,7 +47,7 @@ pub enum Fetch {
     Manifest,
     /// A piece of the snapshot at a height.
     Snapshot { height: u64, chunk: u32 },
-    /// A piece of a settled epoch's file. The last is short.
+    /// A piece of a settled epoch's file. The last is short. The first is empty if the file is missing there too.
     Epoch { epoch: Epoch, chunk: u32 },
     /// A chunk's worth of the file of the nullifiers that were made in a span of epochs.
     Nullifiers { span: Span, offset: u64 },
