@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
     Action, Amount, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
@@ -151,6 +151,7 @@ impl ProberState {
             backoff.pause().await;
         }
         self.status.set_problem(None);
+        self.spawn(self.clone().watch_account());
         let mut next = Epoch(0);
         let mut spread = Duration::ZERO;
         let mut backoff = Backoff::default();
@@ -167,6 +168,32 @@ impl ProberState {
                     backoff.pause().await;
                 }
             }
+        }
+    }
+
+    /// Keeps the status true. A halted ledger still gives out its last checkpoint, so only the answer to
+    /// a read shows that it is running.
+    async fn watch_account(self: Arc<Self>) {
+        const TIMEOUT: Duration = Duration::from_secs(8);
+        const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+        const SILENT: &str = "The ledger is not answering. The prober keeps trying. If the network \
+            has been restarted, start the prober again with the new network file.";
+        const LEFT: &str = "The prober has left, and its stake is back in its account. Stop it, and \
+            run `tollgate wallet collect` in its folder. If it is started again, it bonds again.";
+        let epoch = Duration::from_millis(self.uplink.network().params().epoch_ms);
+        let pause = (epoch / 6).min(LONGEST_PAUSE);
+        let uplink = self.uplink.with_hedge_delay(TIMEOUT / 3);
+        loop {
+            let problem = match timeout(TIMEOUT, uplink.account(self.id.account())).await {
+                Ok(Ok(account)) => {
+                    let has_left = account.bonds.iter().all(|bond| bond.role != Role::Prober);
+                    self.status.set_account(account);
+                    has_left.then_some(LEFT)
+                }
+                Ok(Err(_)) | Err(_) => Some(SILENT),
+            };
+            self.status.set_problem(problem.map(str::to_owned));
+            sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
         }
     }
 
@@ -209,9 +236,6 @@ impl ProberState {
         let draw = Arc::new(draw);
         let is_first = next == Epoch(0);
         self.spawn(epoch::work(self.clone(), draw.clone(), is_first));
-        if let Ok(account) = self.uplink.account(self.id.account()).await {
-            self.status.set_account(account);
-        }
         Ok(draw)
     }
 }

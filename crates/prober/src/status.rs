@@ -37,7 +37,7 @@ pub struct View {
     pub problem: Option<String>,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
-    /// As of the last draw.
+    /// As of the last read that the ledger answered.
     pub account: Option<AccountState>,
     /// Oldest first.
     pub epochs: VecDeque<EpochView>,

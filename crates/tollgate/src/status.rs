@@ -79,7 +79,7 @@ fn describe_prober(ProberStatus { problem, account }: ProberStatus) -> String {
     let mut bonds = account.iter().flat_map(|account| &account.bonds);
     match (problem, bonds.find(|bond| bond.role == Role::Prober)) {
         (Some(problem), _) => format!("state   not measuring\n\n{problem}"),
-        (None, None) => "state   waiting for its first draw".into(),
+        (None, None) => "state   bonding".into(),
         (None, Some(bond)) => format!(
             "state   {}\nstake   {}\nearned  {}, which counts as stake until collected",
             if bond.returns.is_some() { "leaving" } else { "measuring" },
