@@ -8,6 +8,7 @@ mod blocked_uploads;
 mod control;
 mod cover;
 mod datagram;
+mod dial_limits;
 mod egress;
 mod ledger;
 mod meter;

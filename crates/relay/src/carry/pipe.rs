@@ -23,6 +23,7 @@ use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
 
 use super::Dial;
 use super::blocked_uploads::BlockedUploads;
+use super::dial_limits::Attempt;
 use super::meter::Meter;
 use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
 use super::small_frames::UploadQueue;
@@ -87,16 +88,20 @@ impl Pipes {
         let dialled = tokio::select! {
             biased;
             dialled = self.dial(peer, target) => dialled,
-            _ = reset => return peer.dials.lock().charge(1.0),
+            _ = reset => return,
         };
-        let (onward, permit) = match dialled {
+        let (onward, permit, attempt) = match dialled {
             Ok(dialled) => dialled,
             Err(denial) => {
                 tracing::debug!(%denial, "denied");
-                peer.dials.lock().charge(1.0);
                 return deny(&mut respond, denial);
             }
         };
+        // UDP has no handshake to fail, so a scan shows only as flows that nobody answered.
+        let mut unproven = Some(attempt);
+        if let Some(attempt) = unproven.take_if(|_| !is_udp) {
+            attempt.succeed();
+        }
         let Ok(send) = respond.send_response(Response::new(()), false) else { return };
         let stream = send.stream_id().as_u32();
         let evicted = permit.evicted.clone();
@@ -129,39 +134,37 @@ impl Pipes {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
             pipe.report_gone();
         }
-        // UDP has no handshake to fail, so a scan shows only as flows that nobody answered.
-        if is_udp && !pipe.is_answered {
-            peer.dials.lock().charge(1.0);
+        match unproven {
+            Some(attempt) if pipe.is_answered => attempt.succeed(),
+            Some(attempt) => attempt.note_failure(),
+            None => {}
         }
         peer.meter.with(|sessions, id| sessions.handle_stream_end(id, stream));
         peer.meter.handle_streams_changed();
     }
 
     /// One of the relay's streams is taken only once there is a channel, or unpaid connections could hold them all.
-    async fn dial(
+    async fn dial<'a>(
         &self,
-        peer: &Peer,
+        peer: &'a Peer,
         target: Result<Target, Denial>,
-    ) -> Result<(Box<dyn Transport>, Permit<ChannelId>), Denial> {
+    ) -> Result<(Box<dyn Transport>, Permit<ChannelId>, Attempt<'a>), Denial> {
         let target = target?;
         if self.status.borrow().drain_reason.is_some() {
             return Err(Denial::Resting);
         }
-        let _dialling = peer.open_dials.acquire().await;
-        // Connections that fail carry nothing and so cost nothing, which a port scanner would love.
-        if !peer.dials.lock().is_open(peer.age()) {
-            return Err(Denial::Busy);
-        }
+        let (attempt, _turn) = peer.dials.admit(&target).await.ok_or(Denial::Busy)?;
         let client = timeout(CHANNEL_TIMEOUT, poll_fn(|cx| peer.meter.poll_client(cx))).await;
         let client = client.map_err(|_| Denial::Unpaid)?;
         let is_punched = matches!(&target, Target::Relay(next) if next.via.is_some());
         let streams = if is_punched { &self.punched_streams } else { &self.streams };
         let dialling = self.dials.try_enter(client.channel).ok_or(Denial::Busy)?;
         let permit = streams.try_enter(client.channel).ok_or(Denial::Busy)?;
-        let onward = dialling.during(timeout(DIAL_TIMEOUT, self.dial.dial(client, &target)));
+        let onward = attempt.watch(self.dial.dial(client, &target));
+        let onward = dialling.during(timeout(DIAL_TIMEOUT, onward));
         let onward = permit.evicted.run_until_cancelled(onward).await.flatten();
         let onward = onward.ok_or(Denial::Busy)?;
-        Ok((onward.map_err(|_| Denial::TimedOut)??, permit))
+        Ok((onward.map_err(|_| Denial::TimedOut)??, permit, attempt))
     }
 }
 

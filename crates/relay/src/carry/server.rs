@@ -33,6 +33,7 @@ use tracing::{Instrument, debug_span};
 use super::admission::Slot;
 use super::blocked_uploads::BlockedUploads;
 use super::cover::HANDSHAKE_TIMEOUT;
+use super::dial_limits::DialLimits;
 use super::meter::Meter;
 use super::overhead::Charged;
 use super::resume::ResumeEntry;
@@ -102,11 +103,10 @@ pub(super) struct Peer {
     pub meter: Meter,
     pub slot: Arc<Slot>,
     pub cpu: CpuAccount,
-    /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
-    pub dials: Mutex<Bucket>,
+    pub dials: DialLimits,
+    /// The rate limit on ledger requests. It runs on [`Self::age`].
     pub requests: Mutex<Bucket>,
     pub blocked_uploads: BlockedUploads,
-    pub open_dials: Semaphore,
     pub open_requests: Semaphore,
     ticket: ResumeEntry,
     connected: Instant,
@@ -238,10 +238,9 @@ impl Server {
             binding,
             slot,
             cpu,
-            dials: Mutex::new(Bucket::full(10.0, 300.0, Duration::ZERO)),
+            dials: DialLimits::new(),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
             blocked_uploads: BlockedUploads::default(),
-            open_dials: Semaphore::new(64),
             open_requests: Semaphore::new(32),
             has_control: AtomicBool::new(false),
         };
