@@ -358,6 +358,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
 | [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
 | [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
+| [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
+| [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
+| [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
+| [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
 
 ## Old words
 

@@ -362,42 +362,86 @@ fn no_ceremony_is_held_for_a_handover_with_a_true_head_and_a_false_or_short_ledg
     }
 }
 
+/// Stops all the validators, lets `harm` change the first one's folder, and restarts the network from that one
+/// and three newcomers. It returns them all, the survivor first, once each has what it can get.
+fn restart_from_one(net: &mut Devnet, history: &str, harm: impl FnOnce(&Path)) -> Vec<Node> {
+    let validators = net.all("validator");
+    let survivor = &validators[0];
+    for validator in &validators {
+        net.stop(validator, Signal::TERM);
+    }
+    validators[1..].iter().for_each(|lost| net.forget(lost));
+    set_history(survivor, history);
+    harm(&survivor.data);
+
+    let [settings, handover] = ["validator.toml", "handover.bin"].map(|name| file(survivor, name));
+    succeed(&["validator", "export", "--config", &settings, "--out", &handover]);
+    let recruits =
+        ["validator-5", "validator-6", "validator-7"].map(|name| recruit(net, name, survivor));
+    let founders = [&validators[..1], &recruits].concat();
+    refound(&founders, &handover);
+    net.restart(survivor);
+    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    for founder in founders.iter().rev() {
+        let is_whole =
+            |status: Value| status["caught_up"] == true && status["backfilling"] == false;
+        wait("the backfill", || is_whole(founder.read("/v1/status")).then_some(()));
+    }
+    founders
+}
+
+fn set_history(validator: &Node, history: &str) {
+    let mut settings = Config::load(config_file(validator)).unwrap();
+    settings.history = toml::from_str(history).unwrap();
+    tollgate_config::save(config_file(validator), &settings).unwrap();
+}
+
 #[test]
 fn newcomers_to_a_restart_get_the_epochs_that_the_only_survivor_has_pruned() {
+    const HISTORY: &str = "recent_epochs = 2\nmax_bytes = 1";
     let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
-    let validators = net.all("validator");
-    let survivor = validators[0].clone();
+    let survivor = net.all("validator").remove(0);
     net.settle(4);
     let first = survivor.read("/v1/epochs/0");
     let size = || Some(fs::metadata(survivor.data.join("epochs/0")).ok()?.len());
     let whole = wait("the first epoch's file", size);
     // Rows are pruned at each start.
     net.stop(&survivor, Signal::TERM);
-    let mut settings = Config::load(config_file(&survivor)).unwrap();
-    settings.history = toml::from_str("recent_epochs = 2\nmax_bytes = 1").unwrap();
-    tollgate_config::save(config_file(&survivor), &settings).unwrap();
+    set_history(&survivor, HISTORY);
     net.restart(&survivor);
     wait("the rows to be pruned", || size().filter(|size| *size < whole));
     survivor.read("/v1/supply");
-    for validator in &validators {
-        net.stop(validator, Signal::TERM);
-    }
-    validators[1..].iter().for_each(|lost| net.forget(lost));
 
-    let [settings, handover] = ["validator.toml", "handover.bin"].map(|name| file(&survivor, name));
-    succeed(&["validator", "export", "--config", &settings, "--out", &handover]);
-    let recruits =
-        ["validator-5", "validator-6", "validator-7"].map(|name| recruit(&net, name, &survivor));
-    refound(&[&validators[..1], &recruits].concat(), &handover);
-    net.restart(&survivor);
-    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
-    for recruit in &recruits {
-        let is_whole =
-            |status: Value| status["caught_up"] == true && status["backfilling"] == false;
-        wait("the backfill", || is_whole(recruit.read("/v1/status")).then_some(()));
-        assert_eq!(recruit.read("/v1/epochs/0")["root"], first["root"]);
+    for founder in restart_from_one(&mut net, HISTORY, |_| {}) {
+        assert_eq!(founder.read("/v1/epochs/0")["root"], first["root"]);
     }
     let verdict = succeed(&["verify", "--network", &file(&survivor, "restart/network.toml")]);
     assert!(verdict["pruned_epochs"].as_u64() > Some(0), "{verdict}");
     assert!(verdict["pruned_epochs"].as_u64() < verdict["epochs"].as_u64(), "{verdict}");
+}
+
+#[test]
+fn a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_no_lost_file() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    net.settle(4);
+    let witness = net.all("validator").remove(0);
+    let root = |node: &Node, epoch: u64| node.read(&format!("/v1/epochs/{epoch}"))["root"].take();
+    let roots = [0, 1].map(|epoch| root(&witness, epoch));
+    let found_later = net.path("epoch-1");
+    let founders = restart_from_one(&mut net, "recent_epochs = 2", |data| {
+        let mut bytes = fs::read(data.join("epochs/0")).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(data.join("epochs/0"), bytes).unwrap();
+        fs::rename(data.join("epochs/1"), &found_later).unwrap();
+    });
+    for founder in &founders {
+        assert_eq!(root(founder, 0), roots[0]);
+    }
+    let verify = ["verify", "--network", &file(&witness, "restart/network.toml")];
+    let audit = String::from_utf8(tollgate(&verify).stderr).unwrap();
+    assert!(audit.contains("no validator could prove epoch 1"), "{audit}");
+
+    fs::rename(&found_later, witness.data.join("epochs/1")).unwrap();
+    assert_eq!(root(&founders[1], 1), roots[1]);
+    assert_eq!(succeed(&verify)["pruned_epochs"], 1);
 }

@@ -41,6 +41,7 @@ const CERTIFIED_WITHIN: Duration = Duration::from_secs(10);
 const REPAIR_RETRY: Duration = Duration::from_millis(300);
 /// A fork lasts until an operator ends it.
 const FORK_RETRY: Duration = Duration::from_secs(10);
+const LOST_RETRY: Duration = Duration::from_secs(20);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 /// How much of the settled epochs' rows a validator keeps.
@@ -74,22 +75,24 @@ pub struct Archive {
     slow: Mutex<BTreeMap<ValidatorId, Duration>>,
 }
 
-/// Every epoch below `next` is pending, missing, or else on disk.
+/// Every epoch below `next` is pending, missing, lost, or else on disk.
 #[derive(Default)]
 struct State {
     next: Epoch,
     /// Executed here, and not yet both certified and on disk.
     pending: BTreeMap<Epoch, EpochSummary>,
     missing: BTreeSet<Epoch>,
+    /// From before a restart of the network, and no member has even its summary. Nothing waits for these.
+    lost: BTreeSet<Epoch>,
     recent: BTreeMap<Epoch, Arc<Settled>>,
     /// Since nothing was last missing.
     fetched_bytes: u64,
 }
 
 enum Fetched {
-    /// Checked: with all of its rows, or pruned.
+    /// Checked: with all of its rows, or pruned. Rows that fail the check count as pruned.
     File(Vec<u8>),
-    /// The peer is looking for it too.
+    /// The peer is looking for it too, or its summary fails the check.
     Missing,
 }
 
@@ -125,6 +128,7 @@ impl Archive {
         let slow = Default::default();
         let archive = Arc::new(Self { history, context, peers, state, older, last_read, slow });
         archive.context.spawn(archive.clone().backfill());
+        archive.context.spawn(archive.clone().retry_lost());
         archive.context.spawn(archive.clone().scrub());
         archive
     }
@@ -287,12 +291,12 @@ impl Archive {
         let offset = u64::from(chunk) * CHUNK_BYTES as u64;
         let read = move || disk.read(&name(epoch), offset, CHUNK_BYTES);
         let piece = self.context.host.compute(read).await;
-        piece.or_else(|| self.state.read(|state| state.missing.contains(&epoch)).then(Vec::new))
+        piece.or_else(|| self.state.read(|state| state.lacks(epoch)).then(Vec::new))
     }
 
     /// Waits until the epoch is certified. `None` then means that it has to be read from disk.
     async fn cached(&self, epoch: Epoch) -> Result<Option<Arc<Settled>>, RpcError> {
-        let recent = self.state.find(|state| match state.missing.contains(&epoch) {
+        let recent = self.state.find(|state| match state.lacks(epoch) {
             true => Some(Err(RpcError::CatchingUp)),
             false => state.can_show(epoch).then(|| Ok(state.recent.get(&epoch).cloned())),
         });
@@ -339,6 +343,17 @@ impl Archive {
         }
     }
 
+    /// An operator may yet find a copy.
+    async fn retry_lost(self: Arc<Self>) {
+        loop {
+            self.state.until(|state| !state.lost.is_empty()).await;
+            self.context.host.sleep(LOST_RETRY).await;
+            for epoch in self.state.read(|state| state.lost.clone()) {
+                self.repair(epoch, true).await;
+            }
+        }
+    }
+
     /// Makes one try at each peer. An epoch that there is room for is taken without its rows only if no
     /// peer sends them, and all the other members say that they have none. Unless it `awaits_all`,
     /// [enough](Rowless::are_enough) of them will do.
@@ -380,14 +395,27 @@ impl Archive {
         }
         let until = self.context.now() + SLOW_FOR;
         self.slow.lock().extend(retried.into_iter().map(|peer| (peer, until)));
-        let are_rows_gone = rowless.are_enough(&committee, self.context.me)
-            && (!awaits_all || rowless.unheard(&committee, self.context.me) == 0);
+        let has_heard_all = rowless.unheard(&committee, self.context.me) == 0;
+        if is_inherited
+            && has_heard_all
+            && file.is_none()
+            && !rowless.are_enough(&committee, self.context.me)
+        {
+            return self.update(|state| {
+                if state.missing.remove(&epoch) && state.lost.insert(epoch) {
+                    tracing::warn!(%epoch, "no member has this epoch's file; going on without it");
+                }
+            });
+        }
+        let are_rows_gone =
+            rowless.are_enough(&committee, self.context.me) && (!awaits_all || has_heard_all);
         let Some(file) = file.or(pruned_file.filter(|_| are_rows_gone)) else { return };
         let bytes = file.len() as u64;
         let disk = self.context.disk.clone();
         self.context.host.compute(move || disk.write(&name(epoch), &file)).await;
         self.update(|state| {
             state.missing.remove(&epoch);
+            state.lost.remove(&epoch);
             state.fetched_bytes =
                 if state.missing.is_empty() { 0 } else { state.fetched_bytes + bytes };
         });
@@ -414,7 +442,7 @@ impl Archive {
         }
     }
 
-    /// What a peer has of an epoch, unless it is too slow or its file fails the check.
+    /// What a peer has of an epoch, unless it is too slow.
     async fn fetch(&self, attempt: Attempt, epoch: Epoch, wants_rows: bool) -> Option<Fetched> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
@@ -424,15 +452,17 @@ impl Archive {
                 break;
             }
         }
-        if file.is_empty() {
-            return Some(Fetched::Missing);
-        }
         let network = self.context.network.clone();
-        let check = move || match wants_rows && !Settled::is_pruned(&file) {
-            true => Some(Settled::from_file(&network, epoch, &file)?.to_file()),
-            false => Some(Settled::pruned_file(&Settled::summary_of(&network, epoch, &file)?)),
+        let check = move || {
+            if wants_rows
+                && !Settled::is_pruned(&file)
+                && let Some(settled) = Settled::from_file(&network, epoch, &file)
+            {
+                return Some(settled.to_file());
+            }
+            Some(Settled::pruned_file(&Settled::summary_of(&network, epoch, &file)?))
         };
-        self.context.host.compute(check).await.map(Fetched::File)
+        Some(self.context.host.compute(check).await.map_or(Fetched::Missing, Fetched::File))
     }
 
     /// Finds damage while peers still have good copies, instead of when somebody asks, and prunes the
@@ -479,7 +509,10 @@ impl Archive {
     fn update(&self, change: impl FnOnce(&mut State)) {
         self.state.update(|state| {
             change(state);
-            self.context.metrics.missing_epochs.set(state.missing.len() as i64);
+            self.context
+                .metrics
+                .missing_epochs
+                .set((state.missing.len() + state.lost.len()) as i64);
         });
     }
 }
@@ -500,8 +533,12 @@ impl State {
         (0..self.next.0).rev().map(Epoch).find(|epoch| self.can_show(*epoch))
     }
 
+    fn lacks(&self, epoch: Epoch) -> bool {
+        self.missing.contains(&epoch) || self.lost.contains(&epoch)
+    }
+
     fn can_show(&self, epoch: Epoch) -> bool {
-        let stored = !self.pending.contains_key(&epoch) && !self.missing.contains(&epoch);
+        let stored = !self.pending.contains_key(&epoch) && !self.lacks(epoch);
         self.recent.contains_key(&epoch) || (epoch < self.next && stored)
     }
 
