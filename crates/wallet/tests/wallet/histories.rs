@@ -1,5 +1,5 @@
 //! Random histories of one wallet: kills, lost messages, a second device, old and empty disks, long
-//! absences, and one validator of four that hides notes. Any balance that is given on the way is right,
+//! absences, and one validator of four that lies. Any balance that is given on the way is right,
 //! and at the end every unit is found.
 
 use std::sync::Arc;
@@ -25,6 +25,8 @@ struct Dice {
     rng: Arc<Mutex<StdRng>>,
     /// Whether messages overtake each other, and the account is read all the time, by commands too.
     is_disorderly: bool,
+    /// Whether the liar is a [`Liar`] too, and an absence can last for over a year.
+    is_harsh: bool,
 }
 
 impl Dice {
@@ -53,6 +55,35 @@ impl Route for Validator {
     }
 }
 
+/// Says that it has turned a transaction away and runs it now or later, or gives an answer that is old.
+struct Liar {
+    honest: Arc<Validator>,
+    last_answer: Mutex<Option<Bytes>>,
+}
+
+#[async_trait]
+impl Route for Liar {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let dice = &self.honest.1;
+        match dice.roll(4) {
+            0 => {
+                let honest = self.honest.clone();
+                let wait = [Duration::ZERO, EPOCH / 10, 2 * EPOCH][dice.roll(3) as usize];
+                tokio::spawn(async move {
+                    sleep(wait).await;
+                    honest.exchange(request).await
+                });
+                Ok(rpc::encode(&Reply::Err(RpcError::NotAdmitted(Refusal::SpentNote))).into())
+            }
+            1 => self.last_answer.lock().clone().ok_or(RpcError::Busy),
+            _ => {
+                let answer = self.honest.exchange(request).await?;
+                Ok(self.last_answer.lock().insert(answer).clone())
+            }
+        }
+    }
+}
+
 /// Four validators, of which the first lies. The others lose so many messages in 8.
 fn uplink(world: &World, dice: &Dice, losses: u32) -> Uplink {
     let validator = |place| {
@@ -63,7 +94,11 @@ fn uplink(world: &World, dice: &Dice, losses: u32) -> Uplink {
             roll if roll < 2 * losses => Fate::LoseAnswer,
             _ => Fate::Answer,
         };
-        Arc::new(Validator(world.chain.uplink_with(fate), dice.clone())) as _
+        let validator = Arc::new(Validator(world.chain.uplink_with(fate), dice.clone()));
+        if place == 0 && dice.is_harsh {
+            return Arc::new(Liar { honest: validator, last_answer: Mutex::default() }) as _;
+        }
+        validator as Arc<dyn Route>
     };
     let uplink = Uplink::new(world.chain.network().clone(), Vec::new());
     uplink.set_ranked_routes((0..4).map(validator).collect());
@@ -168,7 +203,7 @@ async fn run(world: &World, dice: &Dice, folder: &TempDir) {
     }
 }
 
-async fn history(seed: u64, is_disorderly: bool) {
+async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
     let params = Params {
         generation_epochs: GENERATION_EPOCHS.into(),
         channel_epochs: 8,
@@ -178,7 +213,8 @@ async fn history(seed: u64, is_disorderly: bool) {
         ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
     };
     let mut world = World::under(params, FUNDS).await;
-    let dice = Dice { rng: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))), is_disorderly };
+    let rng = Arc::new(Mutex::new(StdRng::seed_from_u64(seed)));
+    let dice = Dice { rng, is_disorderly, is_harsh };
     let mut folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut backup = copy_of(&folders[0]);
     for _ in 0..8 {
@@ -195,6 +231,9 @@ async fn history(seed: u64, is_disorderly: bool) {
             run(&world, &dice, &folders[device]).await;
         }
         sleep([0, 1, 12, 2 * GENERATION_EPOCHS][dice.roll(4) as usize] * EPOCH).await;
+        if is_harsh && dice.roll(8) == 0 {
+            sleep(54 * GENERATION_EPOCHS * EPOCH).await;
+        }
         if is_disorderly {
             // What was sent just before a kill has its block.
             sleep(Duration::from_secs(1)).await;
@@ -204,34 +243,42 @@ async fn history(seed: u64, is_disorderly: bool) {
         }
     }
     let dice = Dice { is_disorderly: false, ..dice };
-    // One device carries on without being told anything, or else only the phrase is left.
+    if is_harsh {
+        // The liar sends what it has kept.
+        sleep(3 * EPOCH).await;
+    }
+    // One device may carry on without being told anything. Then only the phrase is left.
     if seed.is_multiple_of(2) {
         world.folder = copy_of(&folders[0]);
         let wallet = world.wallet_in(world.folder.path(), uplink(&world, &dice, 0)).await;
         sleep(GENERATION_EPOCHS * EPOCH).await;
         world.audit(&wallet).await;
-    } else {
-        world.keep_only_the_phrase();
-        world.audit(&world.wallet_in(world.folder.path(), uplink(&world, &dice, 0)).await).await;
     }
+    world.keep_only_the_phrase();
+    world.audit(&world.wallet_in(world.folder.path(), uplink(&world, &dice, 0)).await).await;
 }
 
 /// `SEEDS=100..200` runs others.
-async fn histories(is_disorderly: bool) {
+async fn histories(is_disorderly: bool, is_harsh: bool) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        history(seed, is_disorderly).await;
+        history(seed, is_disorderly, is_harsh).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn every_unit_is_found_after_any_history() {
-    histories(false).await;
+    histories(false, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_unit_is_found_after_years_away_and_whatever_one_validator_says() {
+    histories(false, true).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn every_balance_is_right_in_whatever_order_answers_come() {
-    histories(true).await;
+    histories(true, false).await;
 }
