@@ -144,8 +144,6 @@ pub(crate) struct PendingNote {
     pub payer: Option<PayingAccount>,
     /// Its size, once the ledger has certified that order.
     pub paid: Option<Denomination>,
-    /// The ledger refused that order, so if the note exists, someone else may have paid for it.
-    pub refused: bool,
 }
 
 /// How far the wallet has got with a gift. None of it is credit until it is in the account.
@@ -309,7 +307,25 @@ impl WalletRecord {
         let smallest = Denomination::SMALLEST.value();
         let emptied = *amount >= smallest && balance < smallest;
         *amount = balance;
-        self.behind |= emptied;
+        if emptied {
+            self.fall_behind(slot);
+        }
+    }
+
+    /// Another copy has taken what this slot held. It may have done so in any generation since the slot's own,
+    /// unseen by a look at that generation's next slot, which a lost order leaves unpaid.
+    pub fn fall_behind(&mut self, slot: KeySlot) {
+        self.behind = true;
+        self.synced = self.synced.min(slot.generation);
+    }
+
+    /// The generation from which a recovery searches: the oldest in which another copy may have been at work.
+    pub fn in_doubt_since(&self) -> Generation {
+        let held = self.notes.keys().chain(self.unchecked.keys()).chain(self.intents.keys());
+        let is_live = |channel: &&Channel| !matches!(channel.stage, ChannelStage::Closed);
+        let channels = self.channels.values().filter(is_live).map(|channel| &channel.slot);
+        let slots = held.chain(self.one_time_accounts.keys()).chain(channels);
+        slots.map(|slot| slot.generation).fold(self.synced, Generation::min)
     }
 
     /// The deposits and the change that are on their way to the wallet's account.
@@ -445,7 +461,8 @@ impl WalletRecord {
                 *balance = balance.saturating_sub(note.denomination.value());
             }
         }
-        if blinded_note.paid.is_some() || (blinded_note.payer.is_some() && !blinded_note.refused) {
+        // Only the answer to its order shows that it was not another copy that bought it, and may have spent it.
+        if blinded_note.paid.is_some() {
             self.notes.insert(slot, note);
         } else {
             self.unchecked.insert(slot, note);

@@ -126,7 +126,8 @@ impl Core {
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
         // A copy that had not heard of a new generation went on withdrawing in the one before.
-        let since = Generation(self.state.lock().record.synced.min(current).0.saturating_sub(1));
+        let since =
+            Generation(self.state.lock().record.in_doubt_since().min(current).0.saturating_sub(1));
 
         self.collect(|_, _| true).await?;
         let sequences = redeemable(since, current, params);

@@ -117,7 +117,7 @@ impl Core {
             let slots: Vec<_> = slots.iter().filter(|slot| slot.chain == chain).copied().collect();
             for slots in slots.chunks(GAP_LIMIT) {
                 let notes = self.ask_mint(uplink, slots).await?;
-                let State { record, signs, .. } = &mut *self.state.lock();
+                let State { record, signs, busy, .. } = &mut *self.state.lock();
                 for (slot, note) in slots.iter().zip(notes) {
                     let Some(note) = note else { continue };
                     let is_news = match record.blinded_notes.get(slot) {
@@ -129,7 +129,10 @@ impl Core {
                         *signs += 1;
                         self.wake_maintenance.notify_one();
                     }
-                    record.receive(*slot, note);
+                    // An order that is under way is about to learn whether this is its own.
+                    if !(is_news && busy.contains(slot)) {
+                        record.receive(*slot, note);
+                    }
                     found.push(*slot);
                     self.save_later();
                 }
@@ -278,27 +281,17 @@ impl Core {
         if matches!(outcome, Ok(_) | Err(CallError::Refused(_))) {
             self.state.lock().unanswered.remove(&first);
         }
-        let account = {
+        let (account, checkpoint) = outcome?;
+        {
             let state = &mut *self.state.lock();
             state.bought.retain(|_, at| at.elapsed() < State::FRESH_FOR);
             for (slot, size) in reservation.slots.iter().zip(sizes) {
                 let Some(blinded_note) = state.record.blinded_notes.get_mut(slot) else { continue };
-                match &outcome {
-                    Ok(_) => {
-                        blinded_note.paid = Some(*size);
-                        // The ledger sells a note only once, so no other run has had this one.
-                        state.record.shown.remove(slot);
-                        state.bought.insert(*slot, ordered);
-                    }
-                    Err(
-                        CallError::Refused(_) | CallError::Unanswered(RpcError::NotAdmitted(_)),
-                    ) => {
-                        blinded_note.refused = true;
-                    }
-                    Err(_) => {}
-                }
+                blinded_note.paid = Some(*size);
+                // The ledger sells a note only once, so no other run has had this one.
+                state.record.shown.remove(slot);
+                state.bought.insert(*slot, ordered);
             }
-            let (account, checkpoint) = outcome?;
             match payer {
                 PayingAccount::Account => {
                     self.take_reading(state, &account, checkpoint, Some(nonce))
@@ -308,8 +301,7 @@ impl Core {
                     one_time.and_modify(|(amount, _)| *amount = account.balance);
                 }
             }
-            account
-        };
+        }
         let notes = self.uplink_of(key.id()).notes(&blinded_notes).await?;
         let record = &mut self.state.lock().record;
         for (slot, note) in reservation.slots.iter().zip(notes) {
