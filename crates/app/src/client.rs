@@ -83,6 +83,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         invite = Access::unfinished_join(&kept.clone().within(&folder).data);
     }
     let mut is_new = invite.is_some() || home.network.is_some();
+    let is_remembered = kept.invite.is_some() && (invite.is_none() || invite == kept.invite);
     kept.invite = invite.or(kept.invite);
     let mut config = kept.clone().within(&folder);
     config.socks = socks.or(config.socks);
@@ -117,7 +118,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
                 anyhow::Ok(client)
             }
             server => {
-                let client = Arc::new(start_or_rejoin(&config).await?);
+                let client = Arc::new(start_or_rejoin(&config, is_remembered).await?);
                 if let Some(server) = server {
                     server.show(client.clone());
                     show_page(server);
@@ -148,11 +149,21 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 
 /// A newcomer is told at once that its invitation leads nowhere. A client that has joined before, and
 /// has lost its list of relays, waits for the invitation's relays as it would for any others.
-async fn start_or_rejoin(config: &Config) -> Result<Client, StartError> {
+///
+/// If all of its data is lost, the sign is that it has a key, and its invitation `is_remembered`.
+async fn start_or_rejoin(config: &Config, is_remembered: bool) -> Result<Client, StartError> {
+    let is_returning = is_remembered && config.key.exists();
     let mut backoff = Backoff::default();
     loop {
-        match Client::start(config.clone()).await {
-            Err(error @ StartError::Unanswered(_)) if Access::has_joined(&config.data) => {
+        let started = if is_returning {
+            Client::start_again(config.clone()).await
+        } else {
+            Client::start(config.clone()).await
+        };
+        match started {
+            Err(error @ StartError::Unanswered(_))
+                if is_returning || Access::has_joined(&config.data) =>
+            {
                 tracing::warn!("{error}; trying again");
                 backoff.pause().await;
             }

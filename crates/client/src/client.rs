@@ -57,7 +57,14 @@ impl Client {
             Err(error) if error.is_missing() => None,
             key => Some(key?),
         };
-        Self::launch(config, key, None, Hooks::default()).await
+        Self::launch(config, key, None, Hooks::default(), false).await
+    }
+
+    /// The same, for a key that has used this invitation before. Even if its data is lost, it does not wait
+    /// for the ledger to say what became of the gift.
+    pub async fn start_again(config: Config) -> Result<Self, StartError> {
+        let key = files::read_key(&config.key)?;
+        Self::launch(config, Some(key), None, Hooks::default(), true).await
     }
 
     /// The same, with the key and perhaps the network from elsewhere than the configuration's files.
@@ -67,7 +74,7 @@ impl Client {
         network: Option<(Network, Vec<Endpoint>)>,
         hooks: Hooks,
     ) -> Result<Self, StartError> {
-        Self::launch(config, Some(key), network, hooks).await
+        Self::launch(config, Some(key), network, hooks, false).await
     }
 
     /// Sets aside the key that a failed join left, so that a seed phrase can be given. It does nothing if
@@ -93,6 +100,7 @@ impl Client {
         key: Option<SecretKey>,
         network: Option<(Network, Vec<Endpoint>)>,
         hooks: Hooks,
+        is_returning: bool,
     ) -> Result<Self, StartError> {
         if !(1..=8).contains(&config.relays_at_once) {
             return Err(StartError::RelaysAtOnce);
@@ -149,7 +157,9 @@ impl Client {
         tasks.serve(Arc::new(supervisor).run());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
-            let taken = treasury.take_gift(gift).await.inspect_err(|_| access.end_join());
+            let is_returning = is_returning || !is_new && Access::has_joined(&config.data);
+            let taken =
+                treasury.take_gift(gift, is_returning).await.inspect_err(|_| access.end_join());
             if is_new
                 && matches!(taken, Err(WalletError::SpentGift | WalletError::SmallGift { .. }))
             {

@@ -64,9 +64,10 @@ impl Treasury {
         self.wallet.expect(self.size_for(funds), 4);
     }
 
-    /// Only a client that has nothing else to pay with depends on its gift. Any other waits a moment for a
-    /// new one, and leaves the rest to its wallet, since it may have channels and no ledger.
-    pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
+    /// Only a newcomer that has nothing else to pay with depends on its gift. Any other client waits a moment for
+    /// a new one, and leaves the rest to its wallet, since it may have no ledger. One that `is_returning` may
+    /// have credit that a lost record does not show.
+    pub async fn take_gift(&self, gift: Gift, is_returning: bool) -> Result<(), WalletError> {
         const ATTEMPTS: usize = 10;
         const MOMENT: Duration = Duration::from_secs(5);
         let has_credit = || self.wallet.balance().total() > Amount::ZERO;
@@ -89,13 +90,15 @@ impl Treasury {
             }
             outcome.map(drop)
         };
-        let outcome = if has_credit() {
+        let outcome = if has_credit() || is_returning {
             timeout(MOMENT, taking).await.unwrap_or(Ok(()))
         } else {
             taking.await
         };
         match outcome {
-            Err(error) if has_credit() => {
+            Err(error)
+                if has_credit() || is_returning && matches!(error, WalletError::Ledger(_)) =>
+            {
                 tracing::warn!("the invitation's gift was not taken: {error}");
                 Ok(())
             }

@@ -491,6 +491,15 @@ fn stake_is_bonded_and_set_to_return() {
 
 #[test]
 fn a_user_whose_list_of_relays_is_damaged_waits_for_the_invitations_relays_to_come_back() {
+    come_back_while_relays_are_down(|list| fs::write(list, "garbled").unwrap());
+}
+
+#[test]
+fn a_user_whose_data_is_lost_waits_for_the_invitations_relays_to_come_back() {
+    come_back_while_relays_are_down(|list| fs::remove_dir_all(list.parent().unwrap()).unwrap());
+}
+
+fn come_back_while_relays_are_down(damage: fn(&Path)) {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
     let origin = Origin::start();
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
@@ -499,7 +508,7 @@ fn a_user_whose_list_of_relays_is_damaged_waits_for_the_invitations_relays_to_co
     let user = User::start(&net, &phone, &["--invite", link]);
     wait("the relays to be saved", || list.exists().then_some(()));
     drop(user);
-    fs::write(&list, "garbled").unwrap();
+    damage(&list);
     let relays = net.all("relay");
     for relay in &relays {
         net.stop(relay, Signal::KILL);
