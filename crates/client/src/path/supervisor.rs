@@ -10,9 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
-use tollgate_session::paths::{
-    Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
-};
+use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
 use tollgate_wallet::ChangeTo;
 use tracing::{Instrument, debug_span};
@@ -23,6 +21,7 @@ use crate::error::ConnectError;
 use crate::relays::FailureReason;
 use crate::relays::access::Access;
 use crate::relays::exit_flags::ExitFlag;
+use crate::relays::roster::Standing;
 use crate::session::Session;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
@@ -79,7 +78,7 @@ impl Supervisor {
         while let Some(action) = state.pool.poll_action() {
             departures.extend(self.perform(action, &mut state.hops));
         }
-        self.update_roster(&state.pool, saved);
+        self.update_roster(&state, saved);
         let need = state.pool.discovery();
         self.paths.discovery.send_if_modified(|old| std::mem::replace(old, need) != need);
         let deadline = state.pool.poll_timeout();
@@ -202,14 +201,23 @@ impl Supervisor {
     }
 
     /// Copies into the roster what has to outlive the process.
-    fn update_roster(&self, pool: &Pool, saved: &mut Instant) {
+    fn update_roster(&self, State { pool, hops, .. }: &State, saved: &mut Instant) {
+        let working = pool.direct_sessions().filter_map(|id| Some(hops.get(&id)?.relay));
+        let working: Vec<_> = working.collect();
         let mut should_save = false;
         for (&relay, entry) in &mut self.paths.roster.lock().known.relays {
             let history = pool.history(relay).unwrap_or(entry.history);
+            let standing = match entry.avoided {
+                _ if working.contains(&relay) => Standing::Working,
+                Some(_) => Standing::Failed,
+                None => Standing::Unknown,
+            };
             should_save |= history.is_dialled != entry.history.is_dialled
+                || standing != entry.standing
                 || pool.is_prepaid(relay) != entry.is_prepaid
                 || history != entry.history && saved.elapsed() >= Liveness::KEEPALIVE;
             entry.history = history;
+            entry.standing = standing;
             entry.is_prepaid = pool.is_prepaid(relay);
             entry.is_in_use = pool.is_in_use(relay);
         }

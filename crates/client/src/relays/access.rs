@@ -32,7 +32,7 @@ use super::dial_log::DialLog;
 use super::greeting::greet;
 use super::links::LinkCache;
 use super::membership;
-use super::roster::{Entry, Known, RelayTable};
+use super::roster::{Entry, Known, RelayTable, Standing};
 use crate::config::{Config, RouteHook};
 use crate::error::StartError;
 use crate::path::Paths;
@@ -61,7 +61,7 @@ pub(crate) enum Caller {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 7;
+    const FORMAT: u32 = 8;
     /// Has a newcomer's invitation from when its relays have answered until it has joined.
     const JOINING: &str = "joining";
 
@@ -215,7 +215,7 @@ impl Access {
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         relays.shuffle(&mut tollgate_runtime::rng());
         relays.sort_by_key(|entry| {
-            (entry.avoided.is_some(), entry.contact.via.is_some(), entry.score.is_none())
+            (entry.has_failed(), entry.contact.via.is_some(), entry.score.is_none())
         });
         let exit = relays.iter().position(Entry::is_general_exit).unwrap_or(0);
         relays.get_mut(..=exit)?.rotate_right(1);
@@ -352,7 +352,7 @@ struct FallbackRoute {
     spares_exits: bool,
     /// In a command, where the client saves what it has since learnt of exits.
     client_folder: Option<PathBuf>,
-    /// When each relay was last asked, unless it brought an answer. It may be cut off from the validators.
+    /// When each relay was last dialled or asked, unless it brought an answer. It may be cut off from the validators.
     unanswered: Mutex<BTreeMap<RelayId, Instant>>,
 }
 
@@ -372,6 +372,7 @@ impl FallbackRoute {
     /// Some relays may be blocked, so others follow without waiting for a failure.
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
+        const FIRST_FEW: usize = 3;
         let newer = self.clients_table().await;
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         let spares_exits = self.spares_exits && relays.len() > 1;
@@ -392,11 +393,22 @@ impl FallbackRoute {
             .retain(|id, _| relays.iter().any(|relay| relay.contact.relay == *id));
         relays.sort_by_key(|relay| {
             let unanswered = self.last_unanswered(relay.contact.relay);
-            (unanswered, relay.avoided.is_some(), relay.contact.via.is_some())
+            (unanswered, relay.has_failed(), relay.contact.via.is_some())
         });
-        let contacts = relays.into_iter().take(3).map(|relay| relay.contact);
+        if self.client_folder.is_none() {
+            relays.truncate(FIRST_FEW);
+        } else if let Some(place) = relays.iter().position(|it| it.standing == Standing::Working)
+            && place >= FIRST_FEW
+        {
+            // A command has no sessions and little time, so it goes through them all. One that the client
+            // was using comes early, and yet not first, since it holds the account's channels.
+            relays[FIRST_FEW - 1..=place].rotate_right(1);
+        }
+        let contacts = relays.into_iter().map(|relay| relay.contact);
         let connect = |(rank, contact): (u32, Contact)| async move {
             tokio::time::sleep(rank * HEAD_START).await;
+            // If this call is given up, the next begins with others.
+            self.unanswered.lock().insert(contact.relay, Instant::now());
             let link = self.links.share(&contact).await;
             let link = link.inspect_err(|_| self.roster.lock().handle_unreachable(&contact));
             Some((contact.relay, link.ok()?))

@@ -54,11 +54,22 @@ pub(crate) struct Entry {
     pub history: History,
     /// Whether it holds a channel that can be used.
     pub is_prepaid: bool,
+    pub standing: Standing,
     #[borsh(skip)]
     pub is_in_use: bool,
     /// Why its last session ended, unless another has been funded since.
     #[borsh(skip)]
     pub avoided: Option<FailureReason>,
+}
+
+/// What a client has seen of a relay in this run, saved for the commands that run beside it or after it.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Standing {
+    /// It has a direct session that answers.
+    Working,
+    Unknown,
+    /// It is [avoided](Entry::avoided).
+    Failed,
 }
 
 impl Entry {
@@ -90,6 +101,10 @@ impl Entry {
     /// Whether there is only a stranger's word for it, and nothing to lose with it.
     fn is_hearsay(&self) -> bool {
         self.sightings.is_none() && !self.is_prepaid
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.avoided.is_some() || self.standing == Standing::Failed
     }
 
     pub fn is_general_exit(&self) -> bool {
@@ -257,6 +272,7 @@ impl RelayTable {
             serial: None,
             sightings: None,
             history: History::default(),
+            standing: Standing::Unknown,
             is_in_use: false,
             avoided: None,
         });

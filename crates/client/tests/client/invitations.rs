@@ -1,10 +1,12 @@
 //! Joining by a link, through relays that may be blocked or may lie.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tollgate_client::{Access, Client, Config, Hooks, StartError};
 use tollgate_platform::files::{self, FolderLock};
@@ -13,7 +15,7 @@ use tollgate_protocol::{Contact, NetworkId, Params, RelayId, SecretKey};
 use tollgate_uplink::Route;
 use tollgate_wallet::{Gift, Introduction, Invitation, WalletError};
 
-use crate::world::{GIFT, World, until};
+use crate::world::{GIFT, World, listen, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_invited_user_can_invite_another_and_come_back_with_no_link() {
@@ -226,4 +228,66 @@ async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_cre
     files::write_key(&config.key, &world.gift.key()).unwrap();
     Client::set_unused_key_aside(&config).await.unwrap();
     world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger() {
+    let world = World::new(&[true]).await;
+    let config = Config { key: world.folder.path().join("wallet.key"), ..world.config() };
+    files::write_key(&config.key, &world.key).unwrap();
+    world.client(config.clone(), 1).await.stop().await.unwrap();
+    for is_lost in [false, true] {
+        until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
+        world.ledger_up.send_replace(false);
+        let started = if is_lost {
+            std::fs::remove_dir_all(&config.data).unwrap();
+            Client::start_again(config.clone()).await
+        } else {
+            std::fs::write(config.data.join("wallet"), "junk").unwrap();
+            Client::start(config.clone()).await
+        };
+        let client = started.unwrap();
+        world.ledger_up.send_replace(true);
+        until("its credit to be found", || client.wallet().known_balance().is_some()).await;
+        assert!(client.wallet().balance().total().0 > GIFT.0 - (16 << 20));
+        world.fetch(&client, 1000).await.unwrap();
+        client.stop().await.unwrap();
+    }
+}
+
+/// Relays that are at the address of this listener, and so refuse a dial once it is dropped, or else hang.
+fn dead_relays(world: &World, at: &TcpListener, numbers: Range<u8>) -> Vec<Introduction> {
+    let address = at.local_addr().unwrap();
+    let known = &world.relays[0].introduction.contact;
+    let contact = |number| Contact { relay: RelayId([number; 32]), address, ..known.clone() };
+    numbers.map(|number| Introduction { contact: contact(number), exit: true }).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked() {
+    let world = World::new(&[true]).await;
+    let blocked = listen().await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &blocked, 0..7));
+    let network = world.chain.network().clone();
+    let command = async || {
+        let access = Access::find(&config, Some((network.clone(), Vec::new())), None).await;
+        access.unwrap().uplink().tip().await
+    };
+    futures::future::try_join_all((0..12).map(|_| command())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commands_invitation_does_not_name_only_relays_that_the_client_has_found_dead() {
+    let world = World::new(&[true]).await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &listen().await, 0..7));
+    let client = world.client(config.clone(), 1).await;
+    until("every dead relay to be tried", || client.status().avoided.len() == 7).await;
+    world.fetch(&client, 1000).await.unwrap();
+    client.stop().await.unwrap();
+    let access = Access::find(&config, None, None).await.unwrap();
+    for _ in 0..20 {
+        assert_eq!(access.invitation().unwrap().relays[0].contact.relay, world.relays[0].id());
+    }
 }
