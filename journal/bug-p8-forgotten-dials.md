@@ -8,6 +8,8 @@
   The log names the channels that were held at undialled relays. A recovered channel that it lacks shows a gap, so its relay counts as dialled and the channel is given up. So is an exit's channel once anything has dialled that exit, even while the client was off.
 - **What is left, and why.** With both copies lost, a dial that led to no channel has left no trace. A client must dial whichever relay an invitation names, so afterwards any relay may have been dialled, and to assume so would end two hops for that key for good.
   To fix each relay's role by a keyed hash needs no record. But it makes one invitation of 3 relays in 8 useless, and leaves a user of a network of 3 relays no path in 1 case of 4. Neither was built.
+  No copy elsewhere can close it either. The first dial is the only way to reach that place, and in the test it comes before there is a key. So the new device holds exactly what it would have held had that dial never been made, and can be right in both cases only by refusing the relay in both.
+  The only relays that it can be sure of are those that joined after the loss. That rule would have to hold for every newcomer too, who would have no path until an exit joins.
 - **Tests.** `a_relay_that_a_lost_folder_only_dialled_is_not_the_exit`, whose user now has a key file; `…_was_only_dialled_since_a_backup_of_the_folder_…`; `…_at_which_a_lost_folder_had_a_channel_…`; `a_lost_folder_does_not_cost_a_user_her_only_exit`; and the outside check `forgotten_dials`.
   Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit`.
 - **Cost.** One more file, `wallet.dialled`, which outlasts the data folder on a seized device, and one more write before a first dial. `dialled` has a new format.
