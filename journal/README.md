@@ -362,6 +362,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
 | [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
 | [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
+| [N140](bug-n140-return-in-an-outage.md) | An invited user's client exits if it starts in an outage with lost or damaged data | Fixed |
+| [N141](bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
+| [N150](bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
+| [N151](bug-n151-recovery-starts-too-late.md) | An old file's recovery misses what a copy bought beyond a lost order | Fixed |
 
 ## Old words
 

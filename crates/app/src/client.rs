@@ -79,7 +79,8 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let is_attended = !no_browser && !output.json && home.config.is_none();
     let invite = invite.or(link.filter(|word| word != "run"));
     let mut invite = invite.map(|link| link.parse()).transpose()?;
-    if invite.is_none() && home.config.is_none() {
+    let is_given = invite.is_some();
+    if !is_given && home.config.is_none() {
         invite = Access::unfinished_join(&kept.clone().within(&folder).data);
     }
     let mut is_new = invite.is_some() || home.network.is_some();
@@ -100,6 +101,11 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let needs_invitation = config.invite.is_none()
         && config.network.is_none()
         && matches!(Access::find(&config, None, None).await, Err(StartError::NoNetwork));
+    // An invitation from an earlier run must not keep a newer one from being pasted.
+    let may_be_stale = !is_given
+        && config.invite.is_some()
+        && config.key.exists()
+        && !Access::has_joined(&config.data);
     let show_page = |server: &Server| {
         if is_attended {
             open_in_browser(&server.link(), &config.data);
@@ -107,12 +113,17 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     let start = async {
         match &mut server {
-            Some(server) if needs_invitation => {
+            Some(server) if needs_invitation || may_be_stale => {
+                if may_be_stale && let Some(client) = resume_join(&config).await? {
+                    server.show(client.clone());
+                    show_page(server);
+                    return Ok(client);
+                }
                 let link = server.link();
                 let text = format!("To join, paste an invitation into your page:\n  {link}");
                 output.show(&json!({ "page": link, "waiting_for": "invitation" }), text)?;
                 show_page(server);
-                let (client, invitation) = join_by_page(server, &config).await;
+                let (client, invitation) = join_by_page(server, &config, may_be_stale).await;
                 kept.invite = Some(invitation);
                 is_new = true;
                 anyhow::Ok(client)
@@ -172,10 +183,38 @@ async fn start_or_rejoin(config: &Config, is_remembered: bool) -> Result<Client,
     }
 }
 
-/// Tries each invitation that is pasted into the page, until the client starts with one.
-async fn join_by_page(server: &mut Server, config: &Config) -> (Arc<Client>, Invitation) {
+/// Tries the invitation of an earlier run, and returns `None` if its relays do not answer.
+async fn resume_join(config: &Config) -> Result<Option<Arc<Client>>, StartError> {
+    match Client::start_again(config.clone()).await {
+        Err(error @ StartError::Unanswered(_)) => {
+            tracing::warn!("{error}; trying again");
+            Ok(None)
+        }
+        started => Ok(Some(Arc::new(started?))),
+    }
+}
+
+/// Tries each invitation that is pasted into the page, until the client starts with one. If it `resumes`, it
+/// goes on trying the configuration's meanwhile.
+async fn join_by_page(
+    server: &mut Server,
+    config: &Config,
+    resumes: bool,
+) -> (Arc<Client>, Invitation) {
     loop {
-        let Join { invitation, key, outcome } = server.next_join().await;
+        let retry = async {
+            let invitation = config.invite.clone().filter(|_| resumes)?;
+            let started = start_or_rejoin(config, true).await;
+            let client = started.inspect_err(|error| tracing::warn!("{error}")).ok()?;
+            Some((Arc::new(client), invitation))
+        };
+        let Join { invitation, key, outcome } = tokio::select! {
+            join = server.next_join() => join,
+            Some((client, invitation)) = retry => {
+                server.show(client.clone());
+                return (client, invitation);
+            }
+        };
         let attempt = async {
             let config = Config { invite: Some(invitation.clone()), ..config.clone() };
             if let Some(key) = &key {

@@ -158,13 +158,13 @@ impl Client {
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
             let is_returning = is_returning || !is_new && Access::has_joined(&config.data);
-            let taken =
-                treasury.take_gift(gift, is_returning).await.inspect_err(|_| access.end_join());
-            if is_new
-                && matches!(taken, Err(WalletError::SpentGift | WalletError::SmallGift { .. }))
-            {
-                wallet.discard().await?;
-                set_key_aside(&config.key, wallet.account())?;
+            let taken = treasury.take_gift(gift, is_returning).await;
+            if matches!(taken, Err(WalletError::SpentGift | WalletError::SmallGift { .. })) {
+                access.end_join();
+                if is_new {
+                    wallet.discard().await?;
+                    set_key_aside(&config.key, wallet.account())?;
+                }
             }
             taken?;
         }

@@ -221,6 +221,7 @@ async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_cre
     files::write_key(&config.key, &unused).unwrap();
     let hooks = Hooks { route: Some(Arc::new(|_| Arc::new(Down))), ..Hooks::default() };
     assert!(Client::start_with(config.clone(), unused, None, hooks).await.is_err());
+    assert!(Access::unfinished_join(&config.data).is_some(), "an outage cost the invitation");
     until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
     Client::set_unused_key_aside(&config).await.unwrap();
     assert!(!config.key.exists());

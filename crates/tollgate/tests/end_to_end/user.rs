@@ -519,6 +519,10 @@ fn come_back_while_relays_are_down(damage: fn(&Path)) {
         assert_eq!(user.process.try_wait().unwrap(), None);
         fs::read_to_string(&user.node.log).unwrap().contains("trying again").then_some(())
     });
+    if !list.exists() {
+        // It cannot tell that it has joined, so it offers to take a newer invitation meanwhile.
+        assert_eq!(user.next_line()["waiting_for"], "invitation");
+    }
     for relay in &relays {
         net.restart(relay);
     }
@@ -534,6 +538,19 @@ fn a_newcomer_who_is_stopped_while_the_ledger_is_halted_keeps_the_invitation() {
 #[test]
 fn a_newcomer_who_is_killed_while_the_ledger_is_halted_keeps_the_invitation() {
     interrupt_a_join(Signal::KILL);
+}
+
+#[test]
+fn a_newcomer_whose_remembered_invitation_leads_nowhere_is_asked_for_another() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    net.all("validator")[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let phone = home(&net, "phone");
+    let user = User::launch(&net, &phone, &["--invite", link]);
+    wait("a key", || Path::new(&phone[1]).join("wallet.key").exists().then_some(()));
+    drop(user);
+    net.all("relay").iter().for_each(|relay| net.stop(relay, Signal::KILL));
+    assert_eq!(User::launch(&net, &phone, &[]).next_line()["waiting_for"], "invitation");
 }
 
 #[test]
