@@ -8,4 +8,4 @@
 - **Fix.** A client is returning if it has a list of relays, or a key and an invitation that its configuration already had. It waits 5 s for the gift and leaves the rest to its wallet, and it goes on greeting its invitation's relays until one answers.
 - **Tests.** `a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger` and `a_user_whose_data_is_lost_waits_for_the_invitations_relays_*`.
 - **Cost.** With no data and no relay in reach, it does not know its network, so its proxies answer only once a relay has. Its page asks for a newer invitation meanwhile.
-- **Tries at breaking it.** The tester's cases, run again by its fixer.
+- **Tries at breaking it.** Three of the tester's four cases, run again by its fixer.

@@ -8,4 +8,4 @@
 - **Fix.** The list of relays has each one's standing. A command dials all contacts in turn, 0.7 s apart, until one answers: those that have failed last, and one that the client was using third at the latest. Its invitations prefer the same relays as the page's.
 - **Tests.** `a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked` and `a_commands_invitation_does_not_name_only_relays_*`.
 - **Cost.** `relays` has a new format, and is written whenever a standing changes. A command that is offline tries every contact, except a two-hop client's exits.
-- **Tries at breaking it.** The tester's cases, run again by its fixer.
+- **Tries at breaking it.** The tester's case of blocked contacts, run again by its fixer: 0 of 16 commands failed.
