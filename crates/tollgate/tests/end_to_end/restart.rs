@@ -219,7 +219,7 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     // Nor does it help to make the genesis up too. Its name follows the file's header and a length.
     let theirs = ahead["file"].as_str().unwrap();
     let mut renamed = fs::read(theirs).unwrap();
-    renamed["tollgate/handover/4".len() + 4] ^= 1;
+    renamed["tollgate/handover/5".len() + 4] ^= 1;
     fs::write(theirs, renamed).unwrap();
     is_refused();
 

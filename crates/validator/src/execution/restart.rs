@@ -30,7 +30,7 @@ use crate::storage::segment::Damaged;
 use crate::sync::epochs::{self, History};
 use crate::wire::batch::Payload;
 
-const HEADER: [u8; 19] = *b"tollgate/handover/4";
+const HEADER: [u8; 19] = *b"tollgate/handover/5";
 
 /// The state from which a network's log begins.
 pub struct InitialState {
@@ -193,6 +193,8 @@ pub(crate) fn export(
     mut log: Replay,
     history: History,
 ) -> Result<(Handover, Snapshot), ExportError> {
+    // The new ledger would stop at the first lookup in a page that nobody has.
+    carried.catalogue.repair(&**disk)?;
     let store = BatchStore::open(disk.clone());
     let params = network.params();
     while let Some(block) = log.peek() {

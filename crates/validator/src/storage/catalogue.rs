@@ -49,6 +49,18 @@ impl Catalogue {
         Ok(None)
     }
 
+    /// Reads every segment, and repairs those that are damaged. It blocks.
+    pub fn repair(&self, disk: &dyn Disk) -> Result<(), Damaged> {
+        const COPY: &str = "notes/repaired";
+        for segment in self.segments.iter().filter(|segment| !segment.is_whole(disk)) {
+            if !segment.repair_into(disk, COPY) {
+                return Err(Damaged(*segment));
+            }
+            disk.rename(COPY, &segment.span.file());
+        }
+        Ok(())
+    }
+
     /// Whether nearly every spend and withdrawal reads this segment. The older ones are read only for
     /// wallets that were shut for over a generation, or are being restored.
     pub fn is_hot(&self, params: &Params, segment: &Segment) -> bool {

@@ -5,9 +5,12 @@
 //! spills to the next, and nullifiers that were ground to pile up are found by bisection.
 //!
 //! ```text
-//! file  = page..., index          page = checksum, content
-//! index = for each chunk of 64 pages, the hash of their checksums          digest = the index's hash
+//! file  = chunk..., index          chunk = up to 63 pages, their XOR          page = checksum, content
+//! index = for each chunk, the hash of its pages' checksums          digest = the index's hash
 //! ```
+//!
+//! After the loss of a quorum a file may be the only copy. The XOR is a parity page, as in RAID 4, from
+//! which any one page of a chunk is [repaired](Segment::repair_into).
 //!
 //! A wrong "not there" would let a note be spent twice, so whatever is missing or garbled is an error,
 //! never an answer. A page from this disk is checked by its checksum, which covers its position. One
@@ -26,7 +29,7 @@ use crate::storage::page::{self, Counts, PageReader, PageWriter};
 use crate::wire::message::{CHUNK_BYTES, Span};
 
 const PAGE_BYTES: usize = OUT_LEN + page::CONTENT_BYTES;
-const PAGES_PER_CHUNK: u64 = (CHUNK_BYTES / PAGE_BYTES) as u64;
+const PAGES_PER_CHUNK: u64 = (CHUNK_BYTES / PAGE_BYTES) as u64 - 1;
 const PLANNED_BITS_PER_PAGE: u64 = page::CAPACITY_BITS as u64 * 96 / 100;
 
 /// What a snapshot says of a segment. It is the same on every validator.
@@ -161,6 +164,55 @@ impl Segment {
         (0..self.chunks()).all(|chunk| index.read_chunk(disk, chunk).is_some())
     }
 
+    /// Writes a whole copy of a damaged file from what is left of it, and returns whether that was
+    /// enough: each chunk may lack one page, and the index may be gone. It blocks.
+    pub fn repair_into(&self, disk: &dyn Disk, copy: &str) -> bool {
+        disk.remove(copy);
+        let mut unsynced = Vec::new();
+        let mut index = Vec::new();
+        for chunk in 0..self.chunks() {
+            let Some(pages) = self.repaired_pages(disk, chunk) else { break };
+            index.extend(blake3::hash(&checksums(&pages)).as_bytes());
+            unsynced.extend(&pages);
+            unsynced.extend(parity(&pages));
+            if unsynced.len() >= SYNC_BYTES {
+                disk.append(copy, &std::mem::take(&mut unsynced));
+            }
+        }
+        let Some(index) = self.check_index(index) else {
+            disk.remove(copy);
+            return false;
+        };
+        unsynced.extend(index.bytes);
+        disk.append(copy, &unsynced);
+        tracing::warn!(file = self.span.file(), "repaired a file of nullifiers from its parity");
+        true
+    }
+
+    /// A chunk's pages, if at most one of them or the parity is unreadable or unsound.
+    fn repaired_pages(&self, disk: &dyn Disk, chunk: u64) -> Option<Vec<u8>> {
+        // One at a time, since a bad sector fails every read that includes it.
+        let read = |offset| {
+            disk.read(&self.span.file(), offset, PAGE_BYTES).filter(|page| page.len() == PAGE_BYTES)
+        };
+        let numbers = self.pages_of(chunk);
+        let mut pages = Vec::new();
+        let mut lost = None;
+        for number in numbers.clone() {
+            let page = read(offset(number)).filter(|page| self.are_sound(number..number + 1, page));
+            if page.is_none() && lost.replace(pages.len()).is_some() {
+                return None;
+            }
+            pages.extend(page.or_else(|| read(offset(numbers.end - 1) + PAGE_BYTES as u64))?);
+        }
+        // The parity stands in the lost page's place, so the XOR of them all is that page.
+        if let Some(start) = lost {
+            let page = parity(&pages);
+            pages[start..][..PAGE_BYTES].copy_from_slice(&page);
+        }
+        self.are_sound(numbers, &pages).then_some(pages)
+    }
+
     /// The index on this disk, if it is sound. It is written last, so it shows that the file was
     /// finished. It blocks.
     pub fn read_index(&self, disk: &dyn Disk) -> Option<Index> {
@@ -174,7 +226,7 @@ impl Segment {
 
     /// Where in the file its index is. It ends the file.
     pub fn index_range(&self) -> Range<u64> {
-        let start = self.pages * PAGE_BYTES as u64;
+        let start = (self.pages + self.chunks()) * PAGE_BYTES as u64;
         start..start + self.chunks() * OUT_LEN as u64
     }
 
@@ -194,9 +246,10 @@ impl Segment {
         ((u128::from(share) * u128::from(planned_pages)) >> 64) as u64
     }
 
+    /// Pages of one chunk.
     fn read(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<PageReader>, Damaged> {
         let length = (pages.end - pages.start) as usize * PAGE_BYTES;
-        let bytes = disk.read(&self.span.file(), pages.start * PAGE_BYTES as u64, length);
+        let bytes = disk.read(&self.span.file(), offset(pages.start), length);
         let bytes = bytes.filter(|bytes| self.are_sound(pages, bytes)).ok_or(Damaged(*self))?;
         Ok(bytes.chunks(PAGE_BYTES).map(|page| self.reader(page)).collect())
     }
@@ -224,12 +277,15 @@ impl Index {
         self.check_chunk(chunk, read_at(disk, self.segment.span, chunk * CHUNK_BYTES as u64)?)
     }
 
-    /// A chunk's pages without whatever follows them, if they are the certified ones.
+    /// A chunk's pages and parity without whatever follows them, if they are the certified ones.
     pub fn check_chunk(&self, chunk: u64, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
         let pages = self.segment.pages_of(chunk);
-        bytes.truncate((pages.end - pages.start) as usize * PAGE_BYTES);
-        let is_right =
-            self.segment.are_sound(pages, &bytes) && self.covers(chunk, &checksums(&bytes));
+        let length = (pages.end - pages.start) as usize * PAGE_BYTES;
+        bytes.truncate(length + PAGE_BYTES);
+        let (content, rest) = bytes.split_at_checked(length)?;
+        let is_right = self.segment.are_sound(pages, content)
+            && self.covers(chunk, &checksums(content))
+            && rest == parity(content);
         is_right.then_some(bytes)
     }
 
@@ -301,6 +357,19 @@ fn checksums(pages: &[u8]) -> Vec<u8> {
     pages.chunks_exact(PAGE_BYTES).flat_map(|page| &page[..OUT_LEN]).copied().collect()
 }
 
+fn parity(pages: &[u8]) -> Vec<u8> {
+    let mut parity = vec![0; PAGE_BYTES];
+    for page in pages.chunks_exact(PAGE_BYTES) {
+        parity.iter_mut().zip(page).for_each(|(sum, byte)| *sum ^= byte);
+    }
+    parity
+}
+
+/// Where in the file a page is.
+fn offset(page: u64) -> u64 {
+    (page + page / PAGES_PER_CHUNK) * PAGE_BYTES as u64
+}
+
 struct Writer<'a> {
     disk: &'a dyn Disk,
     /// With the pages that are finished.
@@ -324,15 +393,17 @@ impl Writer<'_> {
 
     fn finish(mut self) -> Segment {
         self.turn_page(false);
-        self.extend_index();
+        self.end_chunk();
         self.unsynced.extend(&self.index);
         self.disk.append(&self.segment.span.file(), &self.unsynced);
         Segment { digest: Digest(blake3::hash(&self.index).into()), ..self.segment }
     }
 
     fn turn_page(&mut self, spills: bool) {
+        if self.unsynced.len() % CHUNK_BYTES == CHUNK_BYTES - PAGE_BYTES {
+            self.end_chunk();
+        }
         if self.unsynced.len() == SYNC_BYTES {
-            self.extend_index();
             self.disk.append(&self.segment.span.file(), &self.unsynced);
             self.unsynced.clear();
         }
@@ -343,10 +414,10 @@ impl Writer<'_> {
         self.segment.pages += 1;
     }
 
-    fn extend_index(&mut self) {
-        for chunk in self.unsynced.chunks(CHUNK_BYTES) {
-            self.index.extend(blake3::hash(&checksums(chunk)).as_bytes());
-        }
+    fn end_chunk(&mut self) {
+        let pages = &self.unsynced[self.unsynced.len() / CHUNK_BYTES * CHUNK_BYTES..];
+        self.index.extend(blake3::hash(&checksums(pages)).as_bytes());
+        self.unsynced.extend(parity(pages));
     }
 }
 
@@ -468,6 +539,32 @@ mod tests {
             assert!(found.contains(&Err(Damaged(segment))) && !found.contains(&Ok(None)));
             assert!(!segment.is_whole(&disk));
             assert!(segment.source(&disk).any(|nullifier| nullifier.is_err()));
+        }
+    }
+
+    #[test]
+    fn any_one_page_of_each_chunk_is_repaired_and_two_are_not() {
+        // One page, two chunks, and more than one sync's worth.
+        for count in [1, 25_000, 700_000] {
+            let disk = MemoryDisk::default();
+            let segment = write(&disk, SPAN, spread(0..count));
+            let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
+            let index = segment.index_range().start as usize;
+            let repaired = |garbled: &[usize]| {
+                let mut file = sound[..index].to_vec();
+                for place in garbled {
+                    file.chunks_mut(CHUNK_BYTES)
+                        .filter_map(|chunk| chunk.chunks_mut(PAGE_BYTES).nth(*place))
+                        .for_each(|page| page.fill(0xa5));
+                }
+                disk.write(&SPAN.file(), &file);
+                let is_repaired = segment.repair_into(&disk, "notes/copy");
+                let copy = disk.read("notes/copy", 0, usize::MAX);
+                assert!(copy.as_ref() == is_repaired.then_some(&sound));
+                is_repaired
+            };
+            assert!([0, 1, 30, 62, 63].into_iter().all(|place| repaired(&[place])));
+            assert!(!repaired(&[0, 1]));
         }
     }
 

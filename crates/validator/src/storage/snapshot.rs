@@ -20,7 +20,7 @@ use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR as DIR, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {

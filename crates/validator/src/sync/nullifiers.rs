@@ -5,7 +5,7 @@
 //! page from a peer is checked against it. The ledger drops nullifiers only once their segment is durable
 //! here, whenever that is, so no block ever waits for one to be written.
 //!
-//! A segment that is missing or damaged is *backfilled* from peers. Meanwhile lookups read its pages from
+//! A segment that is missing, or damaged beyond its parity, is *backfilled* from peers. Meanwhile lookups read its pages from
 //! them, each with a Merkle proof. So a wiped validator waits only for the [hot](Catalogue::is_hot)
 //! segments, however many years the network has run. If peers have merged a needed segment away, the
 //! executor is seen to be stuck, and goes on from their next snapshot.
@@ -361,27 +361,28 @@ impl NullifierStore {
         missing.index.get_or_try_init(obtain).await.ok().cloned()
     }
 
-    /// Puts a segment's file together from the chunks that are sound here, and the rest from all peers
-    /// at once. It is safe to cancel.
+    /// Repairs a segment's file, or else puts it together from the chunks that are sound here, and the
+    /// rest from all peers at once. It is safe to cancel.
     async fn download(&self, missing: &Missing, download: &Download) -> Option<()> {
         let segment = missing.segment;
         let lock = Arc::new(download.lock.clone().lock_owned().await);
         if !self.on_disk(move |disk| segment.is_whole(disk)).await {
-            let index = self.index(missing).await?;
             let file = download.file;
-            self.while_holding(&lock, move |disk| disk.remove(file)).await;
-            let chunks = stream::iter(0..segment.chunks())
-                .map(|chunk| self.chunk(segment.span, &index, chunk));
-            let mut chunks = chunks.buffered(download.concurrent_chunks);
             let mut unsynced = Vec::new();
-            while let Some(chunk) = chunks.next().await {
-                unsynced.extend(chunk?);
-                if unsynced.len() >= SYNC_BYTES {
-                    let bytes = std::mem::take(&mut unsynced);
-                    self.while_holding(&lock, move |disk| disk.append(file, &bytes)).await;
+            if !self.while_holding(&lock, move |disk| segment.repair_into(disk, file)).await {
+                let index = self.index(missing).await?;
+                let chunks = stream::iter(0..segment.chunks())
+                    .map(|chunk| self.chunk(segment.span, &index, chunk));
+                let mut chunks = chunks.buffered(download.concurrent_chunks);
+                while let Some(chunk) = chunks.next().await {
+                    unsynced.extend(chunk?);
+                    if unsynced.len() >= SYNC_BYTES {
+                        let bytes = std::mem::take(&mut unsynced);
+                        self.while_holding(&lock, move |disk| disk.append(file, &bytes)).await;
+                    }
                 }
+                unsynced.extend(&index.bytes);
             }
-            unsynced.extend(&index.bytes);
             let write_lock = self.write_lock.clone().lock_owned().await;
             let finish = move |disk: &dyn Disk| {
                 let _write_lock = write_lock;
@@ -411,17 +412,17 @@ impl NullifierStore {
         self.context.host.compute(move || work(&*disk)).await
     }
 
-    async fn while_holding(
+    async fn while_holding<T: Send + 'static>(
         &self,
         lock: &Arc<OwnedMutexGuard<()>>,
-        change: impl FnOnce(&dyn Disk) + Send + 'static,
-    ) {
+        change: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> T {
         let lock = lock.clone();
         self.on_disk(move |disk| {
             let _lock = lock;
-            change(disk);
+            change(disk)
         })
-        .await;
+        .await
     }
 
     /// Newest first, since those are read most.
