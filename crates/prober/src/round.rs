@@ -112,6 +112,10 @@ impl ProbeRound {
     }
 
     /// Opens a channel, trying for as long as the epoch lasts.
+    ///
+    /// The ledger gives a probe back only within the allowance of the epoch in which its channel opened.
+    /// [`Self::ends`] cannot vouch for that, since the monotonic clock stands still in a suspend. A channel
+    /// of another epoch is left unused, and is disclosed with the wallet's other leftovers.
     pub async fn open_channel(
         &self,
         relay: RelayId,
@@ -119,17 +123,23 @@ impl ProbeRound {
         used_for: ChannelUse,
     ) -> Option<Funding> {
         let parity = self.prober.parity_for(relay, used_for);
+        let is_allowed = |epoch| matches!(used_for, ChannelUse::FirstHop) || epoch == self.epoch();
         let mut backoff = Backoff::default();
-        loop {
+        while self.prober.uplink.latest().is_none_or(|tip| is_allowed(tip.epoch)) {
             let opening = self.prober.wallet.open_channel_with(relay, size, parity);
             let opened = timeout_at(self.ends, opening).await.ok()?;
             self.prober.status.set_problem(opened.as_ref().err().map(ToString::to_string));
             match opened {
                 Err(WalletError::Ledger(CallError::Refused(_))) => return None,
                 Err(_) => backoff.pause().await,
-                Ok(funding) => return Some(funding),
+                Ok(funding) => {
+                    let state = funding.proof.unverified().result.channel(funding.key.id())?;
+                    let opened_in = self.params().opening(state.terms.expires);
+                    return is_allowed(opened_in).then_some(funding);
+                }
             }
         }
+        None
     }
 
     async fn ask_directory(
