@@ -81,8 +81,8 @@ pub(super) struct Channel {
     pub account: ChannelCredit,
     pub lease: Lease,
     pub is_closed: bool,
-    /// It has expired, and is kept only until its holder has paid up.
-    pub is_expired: bool,
+    /// When it was first seen to have expired. From then on it is kept only until its holder has paid up.
+    pub expired_in: Option<Epoch>,
     receipt: Option<Receipt>,
     /// The ledger's proof, if that is the only evidence of the total.
     proof: Option<Box<Proof>>,
@@ -100,7 +100,7 @@ impl Channel {
             account: ChannelCredit::new(stored.terms, stored.paid),
             lease: Lease::default(),
             is_closed: stored.is_closed,
-            is_expired: false,
+            expired_in: None,
             receipt: stored.receipt,
             proof: None,
             is_confirmed: false,
@@ -239,6 +239,19 @@ impl Sessions {
         self.wake_queue(channel_id);
     }
 
+    /// The ledger has refused a receipt of this channel in this epoch. A relay that was cut off may hear that
+    /// before it has [expired](Self::expire) the channel, whose holder is then still asked to yield.
+    pub fn handle_refused(&mut self, channel_id: ChannelId, epoch: Epoch) {
+        match self.channels.get_mut(&channel_id) {
+            Some(channel) if channel.account.terms.expires <= epoch => {
+                channel.expired_in.get_or_insert(epoch);
+                self.revoke(channel_id, true);
+                self.wake_queue(channel_id);
+            }
+            _ => self.handle_dead(channel_id),
+        }
+    }
+
     /// A prober has disclosed this channel as its own, and wants its change. It may never have been
     /// shown here, and its record makes sure that it cannot be afterwards.
     pub fn handle_disclosed(&mut self, terms: ChannelTerms, time: LedgerTime) {
@@ -249,14 +262,15 @@ impl Sessions {
     }
 
     /// Closes and forgets the channels that have expired by this epoch. One that is in use is first
-    /// revoked, so that its streams can go on with another. Its holder has `grace` epochs to yield it.
+    /// revoked, so that its streams can go on with another. Its holder has `grace` epochs from then to
+    /// yield it, however late a relay that was cut off learns of the expiry.
     pub fn expire(&mut self, epoch: Epoch, grace: u64, time: LedgerTime) {
         let all = self.channels.values().map(|channel| channel.account.terms);
         for terms in all.filter(|terms| terms.expires <= epoch).collect::<Vec<_>>() {
             let channel = self.channel(terms);
-            channel.is_expired = true;
+            let revoked_in = *channel.expired_in.get_or_insert(epoch);
             let was_closed = channel.is_closed;
-            if channel.lease.holder().is_some() && epoch < terms.expires.plus(grace) {
+            if channel.lease.holder().is_some() && epoch < revoked_in.plus(grace.max(1)) {
                 self.revoke(terms.id, true);
                 self.wake_queue(terms.id);
                 continue;
@@ -323,7 +337,7 @@ impl Sessions {
         let channel = self.channel(state.terms);
         if channel.is_closed || channel.account.left().0 == 0 {
             return Err(Rejection::Closed);
-        } else if channel.is_expired {
+        } else if channel.expired_in.is_some() {
             return Err(Rejection::Expired);
         }
         let paid = channel.account.paid;

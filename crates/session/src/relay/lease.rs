@@ -69,7 +69,7 @@ impl Sessions {
             && channel.lease.holder == Some(id)
             && channel.lease.is_revoked
         {
-            if channel.is_expired {
+            if channel.expired_in.is_some() {
                 self.handle_release(id, channel_id, time);
             } else {
                 self.reclaim(channel_id);
@@ -190,7 +190,9 @@ impl Sessions {
         for channel_id in yielded.map(|(channel_id, _)| *channel_id).collect::<Vec<_>>() {
             let verdict = match self.channels.get(&channel_id) {
                 None => Err(Rejection::Expired),
-                Some(channel) if channel.is_closed || channel.is_expired => Err(Rejection::Closed),
+                Some(channel) if channel.is_closed || channel.expired_in.is_some() => {
+                    Err(Rejection::Closed)
+                }
                 Some(channel) => Ok(channel.evidence()),
             };
             if verdict.is_ok() {

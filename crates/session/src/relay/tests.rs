@@ -495,6 +495,19 @@ fn a_client_that_does_not_yield_an_expired_channel_has_no_credit_and_is_ended_in
 }
 
 #[test]
+fn a_relay_that_learns_late_of_an_expiry_still_gives_the_holder_its_grace() {
+    let mut pair = Pair::new();
+    let channel = pair.attach(1 << 20).id();
+    for epoch in [20, 21] {
+        pair.relay.expire(Epoch(epoch), 2, TIME);
+        assert_eq!(pair.relay.sessions[&pair.id].ending, None);
+        assert_eq!(pair.relay.room(pair.id, Direction::Up), ByteCount::ZERO);
+    }
+    pair.relay.expire(Epoch(22), 2, TIME);
+    assert_eq!(pair.relay.sessions[&pair.id].ending, Some(Ending::Expired(channel)));
+}
+
+#[test]
 fn a_spent_channel_stays_spent_when_its_own_return_makes_a_full_table_forget() {
     let numbered = |number: usize| terms(ChannelId(Digest::of("test", &number).0), 1 << 20);
     let spent = |terms: ChannelTerms| StoredChannel {

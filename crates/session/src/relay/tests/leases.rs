@@ -161,6 +161,18 @@ fn a_shared_channel_that_expires_is_taken_from_every_copy_and_ends_no_session() 
     }
 }
 
+#[test]
+fn a_refused_receipt_ends_the_session_only_if_its_channel_has_not_expired() {
+    for (epoch, is_ended) in [(8, true), (30, false)] {
+        let mut world = World::new();
+        world.connect();
+        world.run(1);
+        world.relay.handle_refused(world.terms.id, Epoch(epoch));
+        assert_eq!(world.run(1), [0]);
+        assert_eq!(world.devices[0].ending.is_some(), is_ended);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
