@@ -366,6 +366,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N141](bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
 | [N150](bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
 | [N151](bug-n151-recovery-starts-too-late.md) | An old file's recovery misses what a copy bought beyond a lost order | Fixed |
+| [N152](bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | **Partly fixed** |
+| [N153](bug-n153-suspended-prober.md) | A prober that was suspended goes on with its old round, and relays keep what those probes cost | Fixed |
+| [N154](bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
 
 ## Old words
 
