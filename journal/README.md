@@ -369,6 +369,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N152](bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | **Partly fixed** |
 | [N153](bug-n153-suspended-prober.md) | A prober that was suspended goes on with its old round, and relays keep what those probes cost | Fixed |
 | [N154](bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
+| [N166](bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
+| [N167](bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
 
 ## Old words
 

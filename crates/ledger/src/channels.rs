@@ -219,8 +219,7 @@ impl Channels {
 
     fn mark_closed(&mut self, params: &Params, epoch: Epoch, position: Position) {
         self.table.at_mut(position).closed = true;
-        self.table
-            .set_deadline(position, position.deadline.min(epoch.plus(params.closed_epochs).into()));
+        self.table.set_deadline(position, epoch.plus(params.closed_epochs).into());
     }
 }
 

@@ -102,7 +102,7 @@ impl BlockRun<'_> {
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
     /// and before any transaction can take them out.
     pub fn collect_debts(&mut self, payouts: &mut [Payout]) {
-        let State { probes, accounts, stakes, .. } = self.state;
+        let State { probes, accounts, stakes, fees, .. } = self.state;
         let now = self.now;
         let kept_ppm = u128::from(1_000_000 - self.params.fee_ppm);
         probes.debts.retain(|&relay, debts| {
@@ -122,7 +122,10 @@ impl BlockRun<'_> {
                 let bytes = debt.bytes.saturating_sub(debt.held).min(funds);
                 let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);
                 accounts.debit(now, relay.account(), earned).expect("no more than it has is due");
-                accounts.credit(now, prober.account(), earned);
+                // The rest of their price went to the fees.
+                let fee = (bytes.price() - earned).min(*fees);
+                *fees -= fee;
+                accounts.credit(now, prober.account(), earned + fee);
                 funds -= bytes;
                 row.returned_bytes += bytes;
                 debt.bytes -= bytes;

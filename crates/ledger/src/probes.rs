@@ -202,10 +202,12 @@ impl Probes {
         Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
     }
 
-    /// The opening fees that probers may still ask back.
+    /// The opening fees that probers may still ask back, and the fees on what relays owe them.
     pub fn reserve(&self, params: &Params) -> Amount {
         let unused: u64 = self.rounds.values().map(|round| round.unused).sum();
-        Amount(params.open_fee.0.saturating_mul(unused))
+        let owed: ByteCount = self.debts.values().flatten().map(|(_, debt)| debt.bytes).sum();
+        let on_debts = owed.price().0.saturating_mul(params.fee_ppm).div_ceil(1_000_000);
+        Amount(params.open_fee.0.saturating_mul(unused).saturating_add(on_debts))
     }
 
     /// The relays that have something to give back.

@@ -104,3 +104,15 @@ fn a_relays_channels_are_counted_until_they_are_forgotten() {
     world.skip(params().closed_epochs + 2);
     assert_eq!(world.ledger.channel_count(relay(0).id()), 1);
 }
+
+#[test]
+fn a_channel_that_is_closed_at_the_end_of_its_window_can_be_looked_up_as_long_as_any() {
+    let mut world = World::new();
+    let (_, ChannelTerms { id, expires, .. }) = world.open();
+    world.skip(expires.plus(params().claim_epochs - 1).0);
+    world.submit(world.claims(&relay(0), Vec::new(), &[id]));
+    world.skip(params().closed_epochs);
+    assert!(world.ledger.channel(id).is_some_and(|state| state.closed));
+    world.skip(1);
+    assert_eq!(world.ledger.channel(id), None);
+}

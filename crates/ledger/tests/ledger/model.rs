@@ -62,11 +62,13 @@ impl Model {
 
     pub fn close(&mut self, params: &Params, by: RelayId, id: ChannelId) {
         let forgotten = self.epoch().plus(params.closed_epochs);
-        if let Some(channel) =
-            self.channels.get_mut(&id).filter(|channel| channel.state.terms.relay == by)
+        if let Some(channel) = self
+            .channels
+            .get_mut(&id)
+            .filter(|channel| channel.state.terms.relay == by && !channel.state.closed)
         {
             channel.state.closed = true;
-            channel.last_epoch = channel.last_epoch.min(forgotten);
+            channel.last_epoch = forgotten;
         }
     }
 
