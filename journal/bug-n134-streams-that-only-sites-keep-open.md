@@ -7,6 +7,6 @@
 - **Cause.** A close looks like a half-close, which is passed on, and the site may then take any time to answer.
 - **Fix.** Before a pong, the exit says which open streams' uploads have all left (`UploadEnded`), so that resetting those cuts nothing. A connection that finds every path full resets all of them that have been silent for 60 s.
   While no [other path](bug-n125-full-paths-ask-for-no-other.md) opens, it then resets one every 5 s that has been silent for as long. A full path also keeps 16 streams for requests to the ledger.
-- **Tests.** `connections_that_only_their_sites_keep_open_give_way_and_no_others_do`.
+- **Tests.** `connections_that_only_their_sites_keep_open_give_way_and_no_others_do`. In the first case, run again, a healthy site answered at once after 900 requests to the hung one.
 - **Cost.** A new message. While every path is full, an application that has half-closed and still waits can get a reset, and a new connection can wait 5 s. Until then, dead streams stay, and keep their path in use.
 - **Tries at breaking it.** None yet by another.

@@ -1,6 +1,6 @@
 # S5: When a crowded link shrinks, users get nothing for up to 75 s
 
-**Partly fixed.** When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md).
+**Partly fixed.** When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md), and rarely without.
 
 - **How it showed.** Seeds 3525, 9088 and 700242, three directed worlds, and the outside check: 11 users of a kernel link that falls to 300 kbps, where the queue dropped half of all packets for 75 s. Also K7 and P7.
 - **Cause.** The scheduler paced only new payload, and much else reached the link. `ss -ti` on the real link showed the first three:
@@ -23,3 +23,4 @@
      The simulated TCP counts bytes beyond a hole only once it is filled, unlike the program on Linux, so it overstates this cause. Correcting that alone left a stall of 31 s in `slowed-hop`, and it is unchanged.
   2. The smaller frames took a first hop's pay for 5 MB past 1% over the payload, in 4 runs of 8. Quanta now grow to 32 KiB as soon as a link with room takes them, and it is about 0.7%.
   3. The check of the promises later stalled a one-hop user for 68 s on such a link with 15% loss, before any download was cancelled. That is [N120](bug-n120-crawling-exit.md).
+  4. One of 16 later draws of `crowded-hop` (seed 10) stalled for 31 s with nothing cancelled. Nothing came from the exit for 7 s, the redial through the same first hop took 5 s, and the replay 4 s more. That has no fix yet.
