@@ -13,3 +13,4 @@
 - **Cost.** A site that offers HTTP/2 and does not acknowledge settings in 5 s is refused. The handshake changes, by 13 bytes inside the flight. A cover site with a self-signed certificate, or without its intermediates, is refused. So is a sample whose two connections are signed by different keys, as with a delegated credential or a site with a key for each server.
 - **Tries at breaking it.** By reading only: a client refuses a chain with no scheme or another one, and an operator's own server at `cover_address` must have the site's certificate too. Nothing new was found. The two changed tests were read: they keep their assertions, and a new one covers the setting that they left. A tester found that it refused an honest site with two certificates: [N103](bug-n103-site-with-two-certificates.md).
   A tester ran 14 set-ups of nginx with both browsers' hellos. A site with two kinds of certificate was wrongly refused, which has its own entry. Impostors were only read.
+  A tester's 14 set-ups of nginx, and Node, were accepted at round trips of up to 1.2 s. Hidden or held tickets were refused.

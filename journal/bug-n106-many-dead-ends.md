@@ -10,3 +10,4 @@
 - **Tests.** N101's, and `with_two_hops_many_first_hops_that_refuse_the_exit_are_soon_passed_over`.
 - **Cost.** A client cannot tell this from an exit that is down. So a newcomer who waits for such an exit pays an opening fee at each first hop that she knows within a minute or two, as its other users already did.
 - **Tries at breaking it.** A tester's four newcomers behind refusing first hops were served in 1 to 18 s, under the first fix.
+  A tester's twelve newcomers, behind 3 of 4 or 6 of 7 refusing first hops, were served within 9 s.

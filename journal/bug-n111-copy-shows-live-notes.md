@@ -13,3 +13,4 @@
   The wallet's file has a new format, and an older one is read back from the ledger.
 - **Tries at breaking it.** A tester's plain and hard-linked copies showed no notes under the first fix. That tester found that the restore which the refusal advises shows the same notes: [N130](bug-n130-restore-shows-live-notes.md).
   No disk image was tried, and nothing on Windows.
+  After the last change, a tester's plain and hard-linked backups gave no stale balance, and a killed wallet's notes bought no channel.

@@ -9,4 +9,4 @@
 - **Tests.** `a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads`, where 510 kB stood ahead of the answer without the fix.
   The tester's script now gives 1.5 to 1.9 s beside 5 uploads, 2.2 to 2.6 s beside 40, 2.1 to 3.7 s beside 100, and 5.8 to 7.2 s beside 240.
 - **Cost.** Smaller frames. In that script, 40 or more uploads together carried 40 to 42 kB/s, where 100 had carried 47. Five carry 48, as before. Fast links were not timed.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** Beside 100 uploads, a tester's small requests took 4 to 9 s. An uplink that then fell led to [N144](bug-n144-uplink-falls-beside-many-uploads.md).

@@ -8,4 +8,4 @@
 - **Fix.** It discards what comes until the site closes (`proxy/exchange.rs`).
 - **Tests.** `stray_bytes_after_an_early_answer_do_not_cut_the_upload`. The first case and its controls, run again, were whole 108 times of 108.
 - **Cost.** Those bytes are paid for. So a site that sends 1 MiB beyond the end of its answer is still reset, and loses what it has not read.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester sent 19 kinds of early answer. 224 uploads of 228 were whole, and in the rest the application closed in mid-answer, which fails without a proxy too. A site that never closes led to [N134](bug-n134-streams-that-only-sites-keep-open.md).

@@ -8,4 +8,4 @@
 - **Fix.** It takes them during the dial too (`carry/pipe.rs`). They still count against its window.
 - **Tests.** `many_small_writes_wait_for_a_site_that_is_being_dialled`. The first case, run again, was whole 4 times of 4.
 - **Cost.** None known.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester's tiny and mixed writes on up to 40 streams held in 18 runs, with slow and refused dials, a paused exit and a reset leg.

@@ -10,4 +10,4 @@
 - **Tests.** `a_running_command_does_not_dial_a_relay_that_has_since_become_the_exit`, `a_command_that_knows_nothing_of_a_running_client_*`, `an_exit_is_not_dialled_even_as_a_rendezvous_*` and `a_relay_that_becomes_an_exit_while_its_dial_is_being_logged_*`. `a_client_leaves_an_exit_that_a_command_dials` now removes the flags first. In the tester's case the exit was not dialled under the first fix, in both runs whose set-up held.
 - **Cost.** A two-hop client reads two small files a second, and makes two for each session with an exit, in `data/dialled.exits` and `wallet.dialled.exits`. A command or second client whose only way in is that exit fails while it is in use.
   On a disk that takes no new file there is no flag, and the second remains.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's commands did not dial the exit, in 4 runs. Another found that a linked key did: [N165](bug-n165-dial-log-and-a-linked-key.md).

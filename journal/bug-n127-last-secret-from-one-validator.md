@@ -8,4 +8,4 @@
 - **Fix.** It waits for all the validators in the network file but as many as may lie, gives the rest 3 s more, and fails with fewer.
 - **Tests.** `the_last_secret_is_not_taken_from_one_quick_validator` and `the_last_secret_is_not_guessed_without_a_quorum`. Both fail without the fix. In the tester's two cases, `init` took the right secret 10 times of 10.
 - **Cost.** A bonded key cannot be set up while a third or more of the file's validators are out of reach, so an old network file may have to be replaced. A key that is not bonded does not ask. A rotation that no honest validator in that quorum has heard of is still undone.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester got the right secret with stale, wiped, paused and distant validators, and a rotation in a halt. A network file that was trimmed by hand to one or two stale validators gave the retired one.

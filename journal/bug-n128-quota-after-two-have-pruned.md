@@ -10,3 +10,4 @@
 - **Tests.** `rows_that_only_some_validators_have_pruned_count_for_the_quota`, and `pruned_rows_that_the_statement_went_on_without_count_for_the_quota` for an old disk.
 - **Cost.** The format of a relay's files changed. While one validator stays silent, each missing row costs two requests to every validator in each pass.
 - **Tries at breaking it.** Its fixer's reading found the old disk's case.
+  With two pruning validators, an empty and then an old folder, and a kill while cut off, a tester's relay counted 60.01 MB of 60.02.

@@ -9,3 +9,4 @@
 - **Tests.** `the_saved_height_follows_the_log_though_the_members_stay_the_same`, and two more assertions in `a_newer_list_replaces_the_files_until_the_operator_edits_the_file`. The tester's first case now gives the right balance; the second was not run again.
 - **Cost.** Every node writes that small file up to twice an epoch. The height can be a term and an epoch behind the log, so a copy of `data` that is newer than that is not caught.
 - **Tries at breaking it.** A tester put the network file in a read-only folder, and found [N136](bug-n136-list-in-the-data-folder.md).
+  A tester ran the first case again, with paused and late variants and nine kills under load, and nothing was lost. The second case no longer forks, but was still halted after 85 s unless the later members' addresses were added. A read-only folder broke the fix: [N136](bug-n136-list-in-the-data-folder.md).

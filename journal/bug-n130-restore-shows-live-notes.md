@@ -11,4 +11,4 @@
 - **Tests.** `no_note_that_a_restore_on_a_copy_shows_is_offered_for_a_channel`, which now parks the notes as the command does. Expected to fail: `no_note_that_a_restore_shows_before_it_is_cut_off_*`.
   Two tests that counted what an opening shows now expect the question, about exactly the opening's notes.
 - **Cost.** An opening from stock takes one more read through the log, so it takes twice as long, and in a flood of reads it takes 2 ms of work. The client's recovery comes just before its next channel, so timing can link the two, as at a start.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** The first tester's script now finds no shown note beside a relay. Through another's four restores on copies, two of them killed, only fees were missing.

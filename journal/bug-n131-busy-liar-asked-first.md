@@ -8,4 +8,4 @@
 - **Fix.** Validators whose last word was that they are behind are asked last. A request is charged 4,224 bytes.
 - **Tests.** That one, and `a_waiting_request_takes_no_more_memory_than_it_is_charged`. Neither was changed.
 - **Cost.** Up to 3% fewer requests can wait at once.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester made nine halts, with one validator paused, cut off and empty, or rate-limited. All claims were saved within 0.1 s of the log's moving. No liar was run.

@@ -9,3 +9,4 @@
 - **Tests.** `an_unstaked_prober_that_is_stopped_in_an_epoch_with_no_draw_gets_its_probes_back`.
 - **Cost.** Up to 13 refused transactions an epoch, for 12 epochs, if no epoch will do.
 - **Tries at breaking it.** By its fixer's reading: a liar's refusal cannot make it go without a ticket that it has, since it then tries no other epoch.
+  A tester's unstaked prober got all 630 kB back, but so it did on the old build: the run did not reach the trigger.

@@ -9,3 +9,4 @@
 - **Tests.** `a_prober_with_a_minority_of_the_stake_that_is_down_stops_a_contested_score_for_one_epoch_only`, `a_prober_that_cannot_reach_a_contested_relay_stops_its_score_for_one_epoch_only`.
 - **Cost.** Such an outage still withholds one score. After it, and after any epoch without reports, a ring can hold one more score down before the prefix is contested again. As under L1, a prober with half of the narrowed places can still lower a score by up to half.
 - **Tries at breaking it.** L1's rings were run again, and pass. A tester broke the first fix with a prober that was up and could not reach the relay, so that it reported 0. That is the second test.
+  A tester killed the large prober, and dropped its packets: one score was withheld each time. With its connections reset the score never came back, which led to the second part of the fix.

@@ -13,3 +13,4 @@
 - **Tries at breaking it.** The model found that the quota's last second could still pass at full speed.
   The tester's cases were run again. With 500 GB, users kept 7.96 Mbps for 6 epochs. With 2 GB the relay slowed at 1.53 GB, kept its score, and was paid in every epoch.
   But epochs of 30 s make that score 3.9 kbps. It was paid 15 kB in an epoch and used 55 kB, so the rest of that quota would pay off under a tenth.
+  A tester's users kept 7.96 Mbps of 8 under a quota of 500 GB. Quotas of 1 and 2 GB slowed them at about 77% and kept their scores, also through a kill. Nobody waited for the pay-off.

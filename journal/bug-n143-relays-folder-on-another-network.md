@@ -9,3 +9,4 @@
 - **Tests.** `the_folder_of_another_network_or_key_is_refused_and_still_serves_its_own`.
 - **Cost.** The format of a relay's files changed.
 - **Tries at breaking it.** The tester's case, run again by its fixer.
+  A tester's foreign folders and single files were refused and left unchanged. Relays kept their folders through two restarts of the network.

@@ -8,4 +8,4 @@
 - **Fix.** The count comes from a query whose random nonce a quorum certifies. With no such answer in 30 s, it checks the epochs that it is offered, says so, and exits with 1.
 - **Tests.** `verify_does_not_take_the_end_of_the_books_from_a_validator_that_is_cut_off`.
 - **Cost.** One more round trip. While the ledger is halted, `verify` waits 30 s and fails, though it still says how many epochs are sound.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran the first cases again, and others with a validator down, stale or wiped, and in a halt. All were right.

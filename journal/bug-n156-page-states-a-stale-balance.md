@@ -8,4 +8,4 @@
 - **Fix.** Both use the known balance, and give no figure without one.
 - **Tests.** `the_pages_forms_state_no_balance_that_the_ledger_has_not_borne_out`.
 - **Cost.** "Add credit" waits up to 3 s for a balance.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's page said "not known" while its relays were blocked, and gave the right figures otherwise.

@@ -8,4 +8,4 @@
 - **Fix.** Each line names its key's account, and others' lines are skipped.
 - **Tests.** `a_key_has_none_of_the_history_of_another_with_a_like_name`.
 - **Cost.** One more field in each line. Older lines count for any key.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's three keys with like names each paid once, and had their own histories.

@@ -8,4 +8,4 @@
 - **Fix.** The page takes a lock of its own before it writes the key.
 - **Tests.** `a_second_start_in_the_same_folder_leaves_the_first_ones_key`.
 - **Cost.** One more file, `page.lock`.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's first case and three variants left the key alone.

@@ -8,4 +8,4 @@
 - **Fix.** That rule is gone. What an exit forbids, or cannot reach, is tried once on each open path.
 - **Tests.** `a_destination_is_reached_by_whichever_one_open_path_can`.
 - **Cost.** A dead destination is shown to the exit of every open path, three by default, where two saw it.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester had no failure in 8 networks, nor with one willing exit of 3, 5 or 8, by any proxy.

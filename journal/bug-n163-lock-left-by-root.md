@@ -8,4 +8,4 @@
 - **Fix.** It does.
 - **Tests.** `what_root_writes_in_a_services_folder_belongs_to_the_service` has a lock too.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran seven commands and a killed client as root, and none left a file of root's.

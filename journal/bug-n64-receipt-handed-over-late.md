@@ -12,3 +12,4 @@
 - **Cost.** The format of a relay's files changed. After such a row there is one query for each 1,024 channels in use, and one lookup for each older channel that returns. Anyone with a channel can bring that about once an epoch.
   After a crash, "Not yet acknowledged" can be low by what was on disk, until that epoch's row is read.
 - **Tries at breaking it.** By its fixer's reading: a second receipt that is saved while the first is handed over would have hidden in the open epoch's total, which is why that no longer counts.
+  A tester held probers' packets for 9 to 16 s, nine times. What was signed never exceeded what was carried, as it did on the old build.

@@ -14,3 +14,4 @@
 - **Cost.** A first hop that makes over about 3 calls a second to one prefix repeats no lost check unless it hears from there. Relays and probers on one public subnet, or behind one router, cannot be each other's next hop, rendezvous or punched caller. The answer to `/v1/call` grows by 133 bytes for each validator. A punched second hop takes two more round trips, and `f + 2` signature checks. While one prefix's calls keep failing, its other callers get one check each, which a relay behind symmetric NAT may find too few.
 - **Tries at breaking it.** The tests try a neighbour's sighting, another relay's, a forged one, and an answer for another port or call. A sighting does not expire, since a relay that is cut off from validators must stay reachable. So someone who once had an address, or who reaches validators through an exit there, can still draw datagrams to it. A relay cannot be used for that as a gateway, since a `Sighting` cannot be sealed (only read).
   A tester ran a punched exit through a restart, a move and a lost disk with no quorum, and it served. Forgeries were only read.
+  After the limit on a first hop's checks, a tester's eight users were served through a punched exit, also at 15% loss. A deaf exit got 1,297 datagrams for 120 calls, against 1,680.

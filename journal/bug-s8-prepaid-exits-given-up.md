@@ -14,4 +14,4 @@
 - **Cost.** Availability. A two-hop user who can reach none of the relays that she knows, except her prepaid exits, has no path for half an hour. She used to have one in 25 to 60 s.
 - **Tests that demanded the bet,** for a reviewer to check. `…_gives_up_its_prepaid_exit_for_one` is now `…_dials_only_an_exit_that_is_not_prepaid`. `…_costs_one_only_if_it_has_lost_the_ledger_too` is now `…_costs_no_prepaid_one`.
   The simulation's `Lockout` no longer owes a path whose first hop is a prepaid exit.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester kept ten users offline for 70 to 140 s with the ledger paused, through restarts and lost files. None dialled a prepaid exit. Two who had lost their lists of relays were not served, which is probably [N140](bug-n140-return-in-an-outage.md).

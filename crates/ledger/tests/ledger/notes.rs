@@ -161,6 +161,18 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
     assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
 }
 
+// An open bug: journal/bug-n168-notes-are-kept-for-ever.md.
+#[test]
+#[should_panic(expected = "is still kept")]
+fn under_the_default_rules_a_spent_note_is_forgotten_in_the_end() {
+    let redeem_generations = Params::for_epoch_ms(600_000).redeem_generations;
+    let mut world = World::with(Params { redeem_generations, ..params() });
+    let note = [world.note(size(5))];
+    world.submit(world.spend(&note, Purpose::Deposit(user(9).id())));
+    world.skip(160 * params().generation_epochs);
+    assert!(world.ledger.record_counts().nullifiers == 0, "its nullifier is still kept");
+}
+
 #[test]
 fn a_small_account_that_a_deposit_opened_is_charged_once_even_after_a_free_transfer() {
     let mut world = World::new();

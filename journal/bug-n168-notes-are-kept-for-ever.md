@@ -1,0 +1,11 @@
+# N168: A validator's record of notes grows for ever
+
+**Open.** So that no absence costs a wallet its notes, a validator's disk grows without bound, by up to 6 TB a year at Driftway's peak; founders who limit `redeem_generations` get a bounded disk, and [that loss](bug-w14-notes-expire.md).
+
+- **Found by** the review of [W14](bug-w14-notes-expire.md)'s fix, which caused it.
+- **How it showed.** With the default rules, no nullifier is ever dropped. The promise that disks stay bounded no longer holds.
+- **Cause.** A note that can always be redeemed must always be known as spent.
+- **Fix.** None is possible beside W14's, by the argument there. Lost credit is the worse bug, so that fix stays.
+- **Tests.** Expected to fail: `under_the_default_rules_a_spent_note_is_forgotten_in_the_end`.
+- **Cost.** None.
+- **Tries at breaking it.** None.
