@@ -130,13 +130,14 @@ impl DialLog {
     }
 
     /// Keeps a relay from being dialled for as long as the flags live, and then takes up the dials that other
-    /// processes have logged. Where no flag can be written, only [`Self::glance`] shows a later dial.
+    /// processes have logged. As with the log itself, only the folder's copy must be written.
     pub async fn reserve_exit(&self, exit: RelayId) -> std::io::Result<Vec<ExitFlag>> {
         let copies = self.copies.clone().lock_owned().await;
         let Self { current, exits, .. } = self.clone();
         let reserve = tollgate_runtime::spawn_blocking(move || {
-            let places = exits.iter().take(if copies.key.exists() { exits.len() } else { 1 });
-            let flags = places.filter_map(|flags| flags.raise(exit).ok()).collect();
+            let mut flags = vec![exits[0].raise(exit)?];
+            let beside_key = exits[1..].iter().filter(|_| copies.key.exists());
+            flags.extend(beside_key.filter_map(|flags| flags.raise(exit).ok()));
             copies.take_up_dials(&current).map(|_| flags)
         });
         reserve.await?.map_err(std::io::Error::other)
@@ -339,6 +340,19 @@ mod tests {
         command.record(&contact(1)).await.unwrap_err();
         command.record(&contact(2)).await.unwrap();
         assert!(client.glance() && client.contains(&contact(2)));
+    }
+
+    #[tokio::test]
+    async fn no_exit_is_used_without_a_flag_in_the_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let client = load(folder.path());
+        let flags = client.copies.lock().await.in_folder.path.with_added_extension("exits");
+        // Not even root can make a folder in the place of a file.
+        files::create_folder(flags.parent().unwrap()).unwrap();
+        std::fs::write(&flags, []).unwrap();
+        assert!(client.reserve_exit(contact(1).relay).await.is_err(), "it has no flag");
+        std::fs::remove_file(flags).unwrap();
+        client.reserve_exit(contact(1).relay).await.unwrap();
     }
 
     #[tokio::test]
