@@ -144,7 +144,14 @@ impl DirectoryService {
     }
 
     pub async fn discover(&self, request: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
+        let Context { engine, host, network, .. } = &*self.context;
         let now = self.context.tip().time;
+        // A ledger that may be old cannot say that a pass is still good, unless the clock agrees.
+        let proved = request.unverified().pass.checkpoint().unverified().time;
+        let has_run_out = host.now().ms_since(proved) > network.params().pass_life_ms();
+        if has_run_out && !engine.status().caught_up {
+            return Err(RpcError::CatchingUp);
+        }
         self.list(move |directory| directory.discover(&request, now)).await
     }
 
