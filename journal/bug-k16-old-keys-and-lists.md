@@ -11,7 +11,7 @@
 - **What is left, and why.** To a client that has been off, f + 1 members of its last committee who have all left look just like the f + 1 who are up in a halt. They can read a pass, and nothing that names an account, a note or a channel.
   A device whose clock is behind also believes a checkpoint of the time that it shows.
 - **Tests.** `a_restarted_client_seals_nothing_to_a_key_that_it_knew_to_be_old` and `a_new_node_does_not_trade_*`, which are the first cases; `a_client_that_does_not_know_the_epoch_seals_nothing_to_an_old_key`; `a_former_validator_that_replays_an_old_checkpoint_reads_only_an_empty_query`;
-  `a_liar_that_gives_out_old_lists_one_by_one_*`; `former_validators_that_repeat_a_stale_list_*`; and `a_former_validator_that_replays_an_old_checkpoint_reads_no_pass`. Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`.
+  `a_liar_that_gives_out_old_lists_one_by_one_*`; `former_validators_that_repeat_a_stale_list_*`; and `a_former_validator_that_replays_an_old_checkpoint_reads_no_pass`. Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass` and `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind`.
 - **Cost.** One round trip before the first request through a relay, after a start or 6 epochs of silence, and one block more if the device's clock is wrong.
   After 6 epochs of a halt, a pass takes f + 1 more round trips, and finds a relay that has moved only while f + 1 validators are up.
   A new node whose file is nearly all out of date, and has no seeds, uses its one validator for up to 3 epochs. A node that hears from f or fewer asks its seeds at each poll.

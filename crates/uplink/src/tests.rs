@@ -167,19 +167,23 @@ async fn nothing_is_sealed_to_a_key_that_is_not_certified_or_is_known_to_be_old(
 
 /// A relay run by so many of the four validators of epoch 0, which has that epoch's key and replays its last
 /// checkpoint. When their own signatures run out, they put an inquiry to the other two, who sit in epoch 99.
-struct FormerValidators(u8, Arc<parking_lot::Mutex<Vec<Request>>>);
+struct FormerValidators {
+    count: u8,
+    checkpoint_ms: u64,
+    read: Arc<parking_lot::Mutex<Vec<Request>>>,
+}
 
 #[async_trait]
 impl Route for FormerValidators {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let authority = Authority::default();
         let reply = match rpc::decode_request(&request).unwrap() {
-            Request::Tip => Ok(Response::Tip(authority.certify(checkpoint(1, 5_000)))),
+            Request::Tip => Ok(Response::Tip(authority.certify(checkpoint(1, self.checkpoint_ms)))),
             Request::Sealed(sealed) => {
                 let member = sealed.skip % 4;
-                let epoch = if member < self.0 { 0 } else { 99 };
+                let epoch = if member < self.count { 0 } else { 99 };
                 let read = |request: Request, _| {
-                    self.1.lock().push(request.clone());
+                    self.read.lock().push(request.clone());
                     std::future::ready(match request {
                         Request::Inquire(inquiry) => Ok(attest(&inquiry, member, epoch, &[])),
                         _ => Err(RpcError::Busy),
@@ -232,25 +236,42 @@ fn pass() -> Signed<Discover> {
     Signed::new(authority.network().id(), &SecretKey::generate(), Discover { pass })
 }
 
-async fn read_by_former_validators(count: u8, request: &Request) -> Vec<Request> {
+async fn read_by_former_validators(
+    count: u8,
+    checkpoint_ms: u64,
+    request: &Request,
+) -> Vec<Request> {
     let read = Arc::default();
     let keys = GatewayKeys::new(Authority::default().network().clone());
-    let route = keys.through(FormerValidators(count, Arc::clone(&read)));
-    route.exchange(rpc::encode(request).into()).await.ok();
+    let route = keys.through(FormerValidators { count, checkpoint_ms, read: Arc::clone(&read) });
+    let reply = route.exchange(rpc::encode(request).into()).await;
+    assert!(count > 1 || reply.is_err(), "one former validator was believed");
     read.lock().clone()
+}
+
+async fn assert_only_an_empty_query_is_read(checkpoint_ms: u64) {
+    let account = SecretKey::generate().id();
+    let request = Request::Submit(Transaction::query(Query::Accounts(vec![account])));
+    let read = read_by_former_validators(1, checkpoint_ms, &request).await;
+    let [Request::Submit(Transaction::Query { query, .. })] = &read[..] else { panic!("{read:?}") };
+    assert_eq!(*query, Query::Notes(Vec::new()), "it read the request");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_former_validator_that_replays_an_old_checkpoint_reads_only_an_empty_query() {
-    let account = SecretKey::generate().id();
-    let request = Request::Submit(Transaction::query(Query::Accounts(vec![account])));
-    let read = read_by_former_validators(1, &request).await;
-    let [Request::Submit(Transaction::Query { query, .. })] = &read[..] else { panic!("{read:?}") };
-    assert_eq!(*query, Query::Notes(Vec::new()));
+    assert_only_an_empty_query_is_read(5_000).await;
+}
+
+/// Open: journal/bug-k16-old-keys-and-lists.md. The device's clock shows the time of the old checkpoint.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it read the request")]
+async fn a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind() {
+    assert_only_an_empty_query_is_read(tollgate_platform::clock::now().0).await;
 }
 
 async fn assert_no_pass_is_read(former_validators: u8) {
-    let read = read_by_former_validators(former_validators, &Request::Discover(pass())).await;
+    let read =
+        read_by_former_validators(former_validators, 5_000, &Request::Discover(pass())).await;
     let is_empty = |request: &Request| matches!(request, Request::Inquire(it) if it.pass.is_none());
     assert!(read.iter().all(is_empty), "it read the pass");
 }
