@@ -1,6 +1,6 @@
 # N120: A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl
 
-**Partly fixed.** When a relay with 11 busy users suddenly falls from 30 Mbps to 300 kbps and loses 15% of its packets, a one-hop user who cancels her downloads may still wait over 30 s behind what was sent of them.
+**Partly fixed.** When a relay with 11 busy users suddenly falls from 30 Mbps to 300 kbps and loses 15% of its packets, a one-hop user who cancels her downloads can still wait up to a minute behind what was sent of them.
 
 - **Found by** the check of the promises, seed 29201, in its trial `congested`.
 - **How it showed.** A funded one-hop user got no byte for 68 s, from 8 s after the link shrank until under a second after it was mended. It had been in the middle of a download. Its other relays were blocked.
@@ -10,5 +10,6 @@
   Once an application gives up, what was on its way stands before every answer, as in [N4](bug-n4-cancelled-queue.md).
 - **Fix.** A frame held 1/8 s of its session's traffic. That is now divided by the number of busy sockets on the link, up to 8.
 - **Tests.** `directed_an_exit_that_falls_to_a_crawl_stalls_no_user`, of whose 8 draws 6 stalled. The longest stalls of 16 draws are now 9 to 16 s.
+  Expected to fail: `directed_cancelled_downloads_at_an_exit_that_falls_to_a_crawl_stall_no_user`, of whose 8 draws 7 stall, for up to 65 s. Users who also have a download that they do not cancel were served in 56 draws of 56.
 - **Cost.** A relay with 8 or more busy users writes up to 64 frames a second to each. Its CPU was not measured. A frame's 43 bytes are up to 2% of it, which a first hop is paid for.
 - **Tries at breaking it.** None yet by another.
