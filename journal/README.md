@@ -309,7 +309,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N102](bug-n102-rendezvous-with-a-new-key.md) | A rendezvous that saw a user's address becomes her exit once its TLS key has changed | Fixed |
 | [N103](bug-n103-site-with-two-certificates.md) | A cover site with two certificates is taken for an impostor | Fixed |
 | [N104](bug-n104-restored-relay-loses-its-secret.md) | A relay that is restored from its key has a secret that its users do not know | Fixed |
-| [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | Fixed |
+| [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
 | [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | Fixed |
 | [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
 | [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
@@ -332,7 +332,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N126](bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
 | [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
 | [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
-| [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
+| [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | **Partly fixed** |
 | [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
 | [N131](bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
 | [N137](bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
@@ -356,12 +356,12 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N132](bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
 | [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
 | [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
-| [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
+| [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | **Partly fixed** |
 | [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
 | [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
 | [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
 | [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
-| [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
+| [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | **Partly fixed** |
 | [N140](bug-n140-return-in-an-outage.md) | An invited user's client exits if it starts in an outage with lost or damaged data | Fixed |
 | [N141](bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
 | [N150](bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |

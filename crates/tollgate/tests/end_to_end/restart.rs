@@ -445,3 +445,15 @@ fn a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_
     assert_eq!(root(&founders[1], 1), roots[1]);
     assert_eq!(succeed(&verify)["pruned_epochs"], 1);
 }
+
+/// Open: journal/bug-n164-damaged-before-a-restart.md.
+#[test]
+#[should_panic(expected = "no validator could prove epoch 1")]
+fn verify_accepts_a_restart_whose_only_survivor_has_lost_an_epoch() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    net.settle(4);
+    let lose = |data: &Path| fs::remove_file(data.join("epochs/1")).unwrap();
+    let founders = restart_from_one(&mut net, "recent_epochs = 2", lose);
+    let audit = tollgate(&["verify", "--network", &file(&founders[0], "restart/network.toml")]);
+    assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stderr));
+}

@@ -114,6 +114,18 @@ async fn founders_with_old_disks_and_a_newer_list_wait_for_its_members() {
     assert_goes_on_from_the_last_state(rig, &channel).await;
 }
 
+/// Open: journal/bug-n129-height-of-the-saved-list.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "they never caught up")]
+async fn founders_with_old_disks_that_move_still_find_the_members_of_their_list() {
+    let (mut rig, channel) = rolled_back(true).await;
+    rig.relocate(&[0, 1, 2]);
+    [NEWCOMER, 0, 1, 2].into_iter().for_each(|validator| rig.start(validator));
+    let answer = timeout(Duration::from_secs(40), rig.saved(0, &channel)).await;
+    rig.finish().await;
+    assert_eq!(answer.expect("they never caught up"), Some(200));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_that_have_heard_a_longer_forks_list_go_on_after_they_restart() {
     let mut rig = Rig::new(2_000, 0);

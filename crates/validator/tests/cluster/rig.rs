@@ -127,6 +127,21 @@ impl Rig {
         self.configs.iter_mut().for_each(|config| config.workers = workers.try_into().ok());
     }
 
+    /// Gives these founders new ports, likewise, and corrects their own network files.
+    pub fn relocate(&mut self, founders: &[usize]) {
+        for &founder in founders {
+            let Config { peers, api, .. } = &mut self.configs[founder];
+            (*peers, *api) = (spare_address(), spare_address());
+            self.endpoints[founder].peers = peers.to_string();
+            self.endpoints[founder].api = api.to_string();
+        }
+        let genesis = self.network.genesis().clone();
+        let file = NetworkFile { genesis, endpoints: self.endpoints[..4].to_vec() };
+        for &founder in founders {
+            tollgate_config::save(&self.configs[founder].network, &file).unwrap();
+        }
+    }
+
     pub fn start(&mut self, validator: usize) {
         self.start_with(validator, Hooks::default());
     }

@@ -79,6 +79,18 @@ fn old_disks_do_not_vote_while_they_fetch_the_snapshot_of_the_one_member_that_is
 /// See journal/bug-n148-fork-adopted.md.
 #[test]
 fn the_one_member_with_the_real_log_keeps_it_when_a_fork_overtakes_it() {
+    undo_a_fork(None);
+}
+
+/// Open: journal/bug-n148-fork-adopted.md.
+#[test]
+#[should_panic(expected = "the real log to go on")]
+fn the_real_log_goes_on_once_the_members_that_forked_are_emptied() {
+    undo_a_fork(Some(10));
+}
+
+/// Three members fork and are then emptied. They fetch the real log, and add so many blocks to it.
+fn undo_a_fork(new_blocks: Option<u64>) {
     Simulation::run(0, async |simulation| {
         let mut cluster = Cluster::new(&simulation, 4);
         (0..4).for_each(|number| cluster.add(number, false));
@@ -106,5 +118,9 @@ fn the_one_member_with_the_real_log_keeps_it_when_a_fork_overtakes_it() {
         restored.iter().for_each(|machine| machine.boot());
         let is_level = || cluster.hosts.iter().all(|site| site.status().height >= height);
         simulation.expect("the others to fetch the real log", IN_CALM, is_level).await;
+        if let Some(blocks) = new_blocks {
+            let is_on = || current.status().height > height + blocks;
+            simulation.expect("the real log to go on", IN_CALM, is_on).await;
+        }
     });
 }
