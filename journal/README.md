@@ -372,6 +372,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N166](bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
 | [N167](bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
 | [N168](bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
+| [N174](bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
 
 ## Old words
 

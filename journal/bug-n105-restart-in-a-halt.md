@@ -17,3 +17,4 @@
   A pass cannot be renewed in a halt, so within a day of its start only validators that have run through it still take one.
 - **Tries at breaking it.** With a restarted, wiped or returning validator in a halt beside one that ran on, a tester's moved exit served in 7 to 11 s. The second fix has had none yet.
   A reviewer saw that an old disk judged a pass's age by its old ledger alone. The third test showed it, and the clock is now asked too.
+  With both remaining validators restarted, on current or old disks, a tester's two moved relays were served within 4 s.

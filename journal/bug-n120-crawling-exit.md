@@ -12,4 +12,4 @@
 - **Tests.** `directed_an_exit_that_falls_to_a_crawl_stalls_no_user`, of whose 8 draws 6 stalled. The longest stalls of 16 draws are now 9 to 16 s.
   Expected to fail: `directed_cancelled_downloads_at_an_exit_that_falls_to_a_crawl_stall_no_user`, of whose 8 draws 7 stall, for up to 65 s. Users who also have a download that they do not cancel were served in 56 draws of 56.
 - **Cost.** A relay with 8 or more busy users writes up to 64 frames a second to each. Its CPU was not measured. A frame's 43 bytes are up to 2% of it, which a first hop is paid for.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester's ten users, with no cancelling, waited at most 10 s, against 30 before.

@@ -11,4 +11,4 @@
 - **Cost.** A new message. An application and a living site that both only write now wait for each other for ever, as over TCP. An exit looks at each site's socket every 5 s, and only on Linux does that tell it anything.
 - **Why that breaks no promise.** The 90 s of [promise 39](../docs/promise-list.md) are the simulation's `Hang`, whose applications and sites owe each other bytes and read them. Two living ends that both refuse to read are silent by their own choice, as two idle ones are, and either can end it.
   To reset them is this bug. The promise already excepts exits off Linux, where none of this was run.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester's echoes, read at 0 to 16,000 bytes a second for 200 s, were whole. Writers whose sites had gone were reset within 88 s.

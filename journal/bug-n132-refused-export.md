@@ -8,4 +8,4 @@
 - **Fix.** A refusal puts the earlier note back. That is right only if the validator has had no block since, so a start now voids the note: see [N135](bug-n135-export-overtaken.md).
 - **Tests.** `a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since`.
 - **Cost.** A survivor that is started after its export must export again, even if it got no block.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester began a start and a refused export together, and in 6 tries of 1,072 the export put back a note that the start had voided. A refused export now leaves that note alone, and a good one writes it under the folder's lock (`a_refused_export_does_not_write_the_note_of_the_last`). That race was not run again.

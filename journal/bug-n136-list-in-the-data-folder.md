@@ -9,3 +9,4 @@
 - **Tests.** `members_that_cannot_write_beside_their_network_file_still_wait_after_losing_their_data`.
 - **Cost.** A validator whose only writable folder is `data` no longer runs.
 - **Tries at breaking it.** In the tester's case the three now wait, and give 96 GB once the fourth is back.
+  With read-only network files, a tester's three old disks waited, and then gave the right balance.

@@ -9,3 +9,4 @@
 - **Tests.** `a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger` and `a_user_whose_data_is_lost_waits_for_the_invitations_relays_*`.
 - **Cost.** With no data and no relay in reach, it does not know its network, so its proxies answer only once a relay has. Its page asks for a newer invitation meanwhile.
 - **Tries at breaking it.** Three of the tester's four cases, run again by its fixer.
+  A tester's wiped and garbled folders, with little credit or offline, kept running, and were served 2 s after the block ended.

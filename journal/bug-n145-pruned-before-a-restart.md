@@ -8,4 +8,4 @@
 - **Fix.** A validator that is itself looking for an epoch now says so, with an empty chunk. For an epoch from before a restart, one member's pruned file is taken if all the others have pruned it or lack it; after a minute, all but `f`. The newcomers then say "pruned" too, which is what `verify` needs. The word of a candidate, which used to count, no longer does.
 - **Tests.** `newcomers_to_a_restart_get_the_epochs_that_the_only_survivor_has_pruned`.
 - **Cost.** A new meaning for an empty chunk. If every survivor that has an epoch's rows is away for the first minute, and another member shows it pruned, the newcomers do without those rows. The survivors keep and serve them.
-- **Tries at breaking it.** None by others yet.
+- **Tries at breaking it.** With one survivor of four, and two of seven, a tester's backfill, `verify` and admission all passed.

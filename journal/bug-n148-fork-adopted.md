@@ -9,3 +9,4 @@
 - **Tests.** `the_one_member_with_the_real_log_keeps_it_when_a_fork_overtakes_it`, in which the three are then emptied, and fetch the real log. Expected to fail: `the_real_log_goes_on_once_the_members_that_forked_are_emptied`.
 - **Cost.** One more round trip before a snapshot, and none is taken until a peer that has it can show that epoch. A fork that began after that epoch's end is not told by this, and belongs to what is left of N81.
 - **Tries at breaking it.** In that test the real log did not go on by itself: the fourth showed the three their votes on the fork, of later terms, and they waited. It then takes a restart of the network from the real log.
+  A tester's fork 900 blocks ahead was refused, and a restart from the real log was right. A nearer fork led to [N174](bug-n174-forks-blocks-in-the-real-log.md). And one damaged epoch at the only holder of a snapshot kept three old disks waiting; a validator now checks the summary that it serves, at one pairing each, and repairs it (`old_disks_take_the_snapshot_of_a_member_whose_older_epochs_have_been_damaged`). The tester's case then recovered.

@@ -9,3 +9,4 @@
 - **Tests.** `a_wallet_does_not_count_the_spent_notes_of_a_copy_that_ordered_the_very_same`.
 - **Cost.** A withdrawal whose answer is lost is followed by a question and an exchange. The wallet's file has a new format.
 - **Tries at breaking it.** The random histories, on fresh seeds.
+  A tester's two runs of copies and empty folders, killed while the ledger was paused, ended with the right balances, but for one difference of 43 kB. Neither was shown to reach the race.

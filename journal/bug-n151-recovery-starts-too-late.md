@@ -9,3 +9,4 @@
 - **Tests.** `an_old_file_finds_the_notes_that_a_copy_bought_beyond_a_lost_order`.
 - **Cost.** A recovery may search more generations.
 - **Tries at breaking it.** The random histories, on fresh seeds.
+  A tester's two runs of copies and empty folders, killed while the ledger was paused, ended with the right balances, but for one difference of 43 kB. Neither was shown to reach the race.

@@ -10,3 +10,4 @@
 - **Tests.** `a_page_of_nullifiers_that_nobody_has_is_repaired_and_its_note_stays_spent`, `no_state_is_exported_without_a_file_of_nullifiers`, `any_one_page_of_each_chunk_is_repaired_and_two_are_not`. Expected to fail: `a_network_restarts_without_a_file_of_nullifiers_that_every_survivor_has_lost`.
 - **Cost.** The files grow by 1.6%, and by 4 KiB at least. Files of nullifiers, snapshots and handovers have new formats. An export reads all of `notes/`, and one by a validator that is still backfilling fails until it has those files.
 - **Tries at breaking it.** The tester's script again: the damaged validator repaired its file, the other caught up from it, both exported the same state, and the restarted network confirmed a transfer after its users came back.
+  A tester's exports repaired a damaged page, parity page, index and a cut file, and refused damage to both a page and its parity. Four damaged validators repaired themselves.

@@ -9,3 +9,4 @@
 - **Tests.** `a_key_that_is_named_by_a_link_has_the_same_history`, `a_key_that_is_moved_and_leaves_a_link_keeps_its_history`.
 - **Cost.** A second write, for a key that is a link.
 - **Tries at breaking it.** The first fix kept them beside the target alone. A tester moved a key and left a link in its place, and the list was paid twice.
+  With the second, another tester made the target's folder read-only after an unreported payment. Its stale line then overruled the link's, and every equal `send` said "Sent" and paid nothing. The line that has come furthest now counts (`a_stale_line_beside_a_links_target_*`). Nine lists at once by three names paid once. A key that is moved without its history, and named by its new path, has none.

@@ -26,3 +26,4 @@ The restored quorum has the same files and gets the same messages in both, and a
 Waiting for every old member would give that promise up, and still fail when all of them are restored. Only state that no copy rolls back, such as a hardware counter, tells the two apart.
 
 The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
+  After the two leads were fixed, a tester's three old disks beside a current one caught up within 25 s, and nine kills of three or four validators lost none of 701 transfers.

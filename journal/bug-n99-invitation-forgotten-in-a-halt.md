@@ -12,3 +12,4 @@
 - **Tries at breaking it.** A first fix saved the link only at a clean stop. In a tester's halt, SIGTERM and SIGINT kept it, and SIGHUP and a kill did not.
   A tester of the second fix found that a remembered invitation whose relays were blocked kept the page from asking for another, and that a halt of over a minute still forgot it. Both are mended: `a_newcomer_whose_remembered_invitation_leads_nowhere_*`, and an assertion in `a_key_whose_gift_got_no_answer_*`.
   A tester's link survived SIGKILL and SIGHUP. A halt of over 60 s erased it, and blocked relays then left no form to paste another into, which led to the last change.
+  Another tester had the remembered gift taken meanwhile, and every start then failed. The page now asks for another (`a_newcomer_whose_remembered_gift_has_been_taken_*`).

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
-use tollgate_wallet::{Invitation, Wallet};
+use tollgate_wallet::{Invitation, Wallet, WalletError};
 
 use crate::folder::{FILE, Home};
 use crate::output::Output;
@@ -183,11 +183,17 @@ async fn start_or_rejoin(config: &Config, is_remembered: bool) -> Result<Client,
     }
 }
 
-/// Tries the invitation of an earlier run, and returns `None` if its relays do not answer.
+/// Tries the invitation of an earlier run, and returns `None` if its relays do not answer or its gift is gone.
 async fn resume_join(config: &Config) -> Result<Option<Arc<Client>>, StartError> {
     match Client::start_again(config.clone()).await {
         Err(error @ StartError::Unanswered(_)) => {
             tracing::warn!("{error}; trying again");
+            Ok(None)
+        }
+        Err(StartError::Wallet(
+            error @ (WalletError::SpentGift | WalletError::SmallGift { .. }),
+        )) => {
+            tracing::warn!("{error}");
             Ok(None)
         }
         started => Ok(Some(Arc::new(started?))),

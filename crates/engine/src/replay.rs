@@ -35,8 +35,8 @@ impl Replay {
                 break;
             }
             if block.parent != parent {
-                let why = format!("block {height} does not follow the one before");
-                return Err(StartError::UnreadableLog(why));
+                tracing::warn!(height, "the log has forked: the blocks from here on are another's");
+                break;
             }
             parent = block.digest();
             blocks.push_back(block);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_app::output::{Output, error_line};
 use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, CeremonyError, Founding};
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Predecessor, ValidatorId,
@@ -172,9 +172,12 @@ pub fn note_export(key: &Path, handover: Digest) -> Result<(), FileError> {
 }
 
 /// The handover that this validator will found a network on, if it has exported one.
-pub fn last_export(key: &Path) -> Option<Digest> {
-    let noted = files::load(&export_note(key), EXPORT_FORMAT).ok().flatten();
-    noted.filter(|&handover| handover != Digest::ZERO)
+pub fn last_export(key: &Path) -> Result<Option<Digest>, FileError> {
+    match files::load(&export_note(key), EXPORT_FORMAT) {
+        // A note that this user cannot read may be in force for the one who founds.
+        Err(error) if matches!(error.problem, Problem::Io(_)) => Err(error),
+        noted => Ok(noted.ok().flatten().filter(|&handover| handover != Digest::ZERO)),
+    }
 }
 
 /// Nobody can check another's handover, so a survivor founds only on the state that its own disk gave. A

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tollgate_app::output::Output;
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_platform::process;
-use tollgate_protocol::Checkpoint;
+use tollgate_protocol::{Checkpoint, Digest};
 use tollgate_uplink::find_validators;
-use tollgate_validator::{Config, Handle, Handover, Hooks, Validator};
+use tollgate_validator::{Config, Handle, Hooks, Validator};
 
 /// Long enough to have fetched a small snapshot.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(15);
@@ -72,8 +72,11 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
     let key = config.key.clone();
-    let earlier = crate::found::last_export(&key);
-    crate::found::note_survivor(&key)?;
+    let data = config.data.clone();
+    // An earlier export stays in force, untouched, unless this one succeeds.
+    if crate::found::last_export(&key)?.is_none() {
+        crate::found::note_survivor(&key)?;
+    }
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
@@ -81,12 +84,10 @@ async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<
     // The engine's storage brings its own runtime, which cannot start inside this one.
     let (sender, exported) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
-    let exported = exported.await?;
-    // A refusal leaves the earlier export in force.
-    if let Some(noted) = exported.as_ref().ok().map(Handover::digest).or(earlier) {
-        crate::found::note_export(&key, noted)?;
-    }
-    let handover = exported?;
+    let handover = exported.await??;
+    // A start that has the folder by now may have looked for the note already.
+    let _folder = FolderLock::take(&data)?;
+    crate::found::note_export(&key, handover.digest())?;
     fs::rename(&draft, &out).map_err(FileError::at(&out))?;
     let Checkpoint { height, settled, .. } = handover.checkpoint();
     let digest = handover.digest();
@@ -131,9 +132,21 @@ fn start(config: &Config, is_first_start: bool) -> anyhow::Result<Handle> {
         );
         return start();
     }
-    let Some(earlier) = crate::found::last_export(&config.key) else { return start() };
-    crate::found::note_survivor(&config.key)?;
+    let began_from = network.genesis().predecessors.last().map(|stopped| stopped.handover);
+    let Some(earlier) = end_export(&config.key, began_from)? else { return start() };
     start().inspect_err(|_| _ = crate::found::note_export(&config.key, earlier))
+}
+
+/// Voids the last export, and returns it. The one that this log `began_from` is dealt with at its first block.
+fn end_export(key: &Path, began_from: Option<Digest>) -> anyhow::Result<Option<Digest>> {
+    const ADVICE: &str = "a start must void this validator's last export, so let it read and \
+                          replace that note; or delete the note and the handover, and export again when they are needed";
+    let earlier = crate::found::last_export(key).context(ADVICE)?;
+    let earlier = earlier.filter(|&handover| Some(handover) != began_from);
+    if earlier.is_some() {
+        crate::found::note_survivor(key).context(ADVICE)?;
+    }
+    Ok(earlier)
 }
 
 /// Where a founder's note is, and whether it lets this log begin. An empty one is its operator's word for that.
@@ -184,8 +197,10 @@ async fn await_first_block(
         fs::remove_file(note).map_err(FileError::at(note))?;
     }
     // A restarted network has now gone beyond the export that it began from.
-    if crate::found::last_export(key).is_some() {
-        crate::found::note_survivor(key)?;
+    if crate::found::last_export(key)?.is_some()
+        && let Err(error) = crate::found::note_survivor(key)
+    {
+        tracing::warn!("{error}; delete that note, since this network has gone beyond its export");
     }
     Ok(())
 }
@@ -200,6 +215,39 @@ mod tests {
         let config = Config::new(folder, anywhere, anywhere);
         fs::write(&config.founding, b"this ceremony").unwrap();
         config
+    }
+
+    #[test]
+    fn an_export_that_cannot_be_voided_stops_a_start_on_the_old_network_and_none_on_the_new() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = founder(folder.path()).key;
+        let handover = Digest([1; 32]);
+        crate::found::note_export(&key, handover).unwrap();
+        fs::create_dir(key.with_added_extension("exported.draft")).unwrap();
+        end_export(&key, None).unwrap_err();
+        assert_eq!(end_export(&key, Some(handover)).unwrap(), None);
+    }
+
+    /// Putting a note back could undo its voiding by a start.
+    #[tokio::test]
+    async fn a_refused_export_does_not_write_the_note_of_the_last() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = founder(folder.path());
+        crate::found::note_export(&config.key, Digest([1; 32])).unwrap();
+        fs::create_dir(config.key.with_added_extension("exported.draft")).unwrap();
+        let _running = FolderLock::take(&config.data).unwrap();
+        let out = folder.path().join("handover.bin");
+        let refusal = export(config, out, Output { json: true }).await.unwrap_err().to_string();
+        assert!(!refusal.contains("exported"), "{refusal}");
+    }
+
+    #[test]
+    fn a_note_of_an_export_that_cannot_be_read_stops_a_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = founder(folder.path()).key;
+        // Not even root can read a folder as a file.
+        fs::create_dir(key.with_added_extension("exported")).unwrap();
+        end_export(&key, None).unwrap_err();
     }
 
     #[test]

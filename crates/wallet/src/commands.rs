@@ -41,7 +41,7 @@ impl CommandWatch {
         Self { seen: Seen::read(&files).into(), files }
     }
 
-    /// Where a key's history is. Of two files, the second has the later word on a transaction.
+    /// Where a key's history is.
     pub fn files_of(key_file: &Path) -> Vec<PathBuf> {
         files::beside(key_file, "history")
     }
@@ -87,12 +87,12 @@ impl Seen {
     fn read(files: &[PathBuf]) -> Self {
         let bytes = CommandWatch::read(files).unwrap_or_default();
         let lines = bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Line>);
-        // A later line about a transaction replaces an earlier one.
+        // A transaction is pending until any line says otherwise.
         let mut outcomes = BTreeMap::new();
         for Line { order, outcome } in lines {
-            outcomes.insert(order, outcome);
+            *outcomes.entry(order).or_insert(true) &= outcome == "pending";
         }
-        outcomes.retain(|_, outcome| outcome == "pending");
+        outcomes.retain(|_, is_pending| *is_pending);
         let expiry = |order: &String| {
             let bytes = hex::decode(order).ok()?;
             let (network, signed): (NetworkId, Signed<AccountTx>) =

@@ -152,6 +152,12 @@ pub fn show(
 }
 
 impl Entry {
+    /// It only rises, so it tells which line is the later when a key has two files.
+    fn progress(&self) -> (bool, bool, bool) {
+        let is_settled = self.outcome != Outcome::Pending;
+        (is_settled, is_settled && !self.is_unreported, self.is_named)
+    }
+
     fn done(time_ms: Timestamp, event: Event) -> Self {
         Self {
             time_ms,
@@ -189,7 +195,7 @@ impl Entry {
 /// The last line about each of this key's transactions on one network.
 pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, FileError> {
     let bytes = CommandWatch::read(&CommandWatch::files_of(key_file))?;
-    let mut entries = Vec::new();
+    let mut entries: Vec<Entry> = Vec::new();
     let mut places = BTreeMap::new();
     let owner = owner(key_file);
     for line in bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Line>) {
@@ -200,7 +206,8 @@ pub(super) fn read(key_file: &Path, network: NetworkId) -> Result<Vec<Entry>, Fi
         }
         let place = entry.order.clone().map(|order| *places.entry(order).or_insert(entries.len()));
         match place.and_then(|place| entries.get_mut(place)) {
-            Some(earlier) => *earlier = entry,
+            Some(earlier) if earlier.progress() <= entry.progress() => *earlier = entry,
+            Some(_) => {}
             None => entries.push(entry),
         }
     }
@@ -261,6 +268,20 @@ mod tests {
             std::os::unix::fs::symlink(&moved, &key_file).unwrap();
             assert_eq!(read(&key_file, network).unwrap().len(), 1, "{new_name}");
         }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_stale_line_beside_a_links_target_does_not_hide_that_a_payment_was_reported() {
+        let folder = tempfile::tempdir().unwrap();
+        let network = NetworkId([1; 32]);
+        let [key_file, link] = ["wallet.key", "link.key"].map(|name| folder.path().join(name));
+        let done = Entry { order: Some("00".into()), ..Entry::done(clock::now(), Event::Other) };
+        append(&key_file, &Entry { is_unreported: true, ..done.clone() }).unwrap();
+        append(&link, &done).unwrap();
+        files::write_key(&key_file, &SecretKey::generate()).unwrap();
+        std::os::unix::fs::symlink(&key_file, &link).unwrap();
+        assert!(!read(&link, network).unwrap()[0].is_unreported);
     }
 
     #[test]

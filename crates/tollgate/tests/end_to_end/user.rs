@@ -554,6 +554,24 @@ fn a_newcomer_whose_remembered_invitation_leads_nowhere_is_asked_for_another() {
 }
 
 #[test]
+fn a_newcomer_whose_remembered_gift_has_been_taken_is_asked_for_another() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let friend = friend(&net);
+    let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    let validators = net.all("validator");
+    validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &["--invite", link]);
+    wait("a key", || Path::new(&phone[1]).join("wallet.key").exists().then_some(()));
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+    validators[..2].iter().for_each(|validator| net.restart(validator));
+    validators[0].read("/v1/supply");
+    wallet(&friend, &["redeem", link]);
+    assert_eq!(User::launch(&net, &phone, &[]).next_line()["waiting_for"], "invitation");
+}
+
+#[test]
 fn a_closed_terminal_stops_a_client_cleanly_unless_it_runs_under_nohup() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);

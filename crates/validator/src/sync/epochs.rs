@@ -289,8 +289,18 @@ impl Archive {
     pub async fn serve(&self, epoch: Epoch, chunk: u32) -> Option<Vec<u8>> {
         let disk = self.context.disk.clone();
         let offset = u64::from(chunk) * CHUNK_BYTES as u64;
-        let read = move || disk.read(&name(epoch), offset, CHUNK_BYTES);
-        let piece = self.context.host.compute(read).await;
+        let network = self.context.network.clone();
+        // The asker may wait for this summary, and nothing else would notice its damage until the next scrub.
+        let checks_head = chunk == 0 && self.state.read(|state| state.can_show(epoch));
+        let read = move || {
+            let piece = disk.read(&name(epoch), offset, CHUNK_BYTES);
+            let is_damaged = |head: &Vec<u8>| Settled::summary_of(&network, epoch, head).is_none();
+            (checks_head && piece.as_ref().is_some_and(is_damaged), piece)
+        };
+        let (is_damaged, piece) = self.context.host.compute(read).await;
+        if is_damaged && !self.state.read(|state| state.lacks(epoch)) {
+            self.damaged(epoch);
+        }
         piece.or_else(|| self.state.read(|state| state.lacks(epoch)).then(Vec::new))
     }
 

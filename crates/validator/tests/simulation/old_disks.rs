@@ -124,3 +124,32 @@ fn undo_a_fork(new_blocks: Option<u64>) {
         }
     });
 }
+
+#[test]
+fn old_disks_take_the_snapshot_of_a_member_whose_older_epochs_have_been_damaged() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        (0..4).for_each(|number| cluster.add(number, false));
+        let (restored, [current]) = cluster.hosts.split_at(3) else { unreachable!() };
+        simulation.wait(Duration::from_secs(30)).await;
+        let images = Vec::from_iter(restored.iter().map(|site| site.machine.image()));
+        let mut files = restored[0].machine.disk().list();
+        files.retain(|name| name.starts_with("epochs/"));
+        assert!(!files.is_empty(), "there is no epoch to damage");
+        simulation.wait(Duration::from_secs(60)).await;
+        let height = current.status().height;
+
+        let disk = current.machine.disk();
+        for name in files {
+            let mut content = disk.read(&name).unwrap().to_vec();
+            content[40] ^= 1;
+            disk.write(&name, content.into());
+        }
+        for (site, image) in restored.iter().zip(images) {
+            site.machine.restore(image);
+            site.machine.boot();
+        }
+        let is_on = || cluster.hosts.iter().all(|site| site.status().height > height + 10);
+        simulation.expect("the log to go on", IN_CALM, is_on).await;
+    });
+}
