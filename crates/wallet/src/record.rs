@@ -187,6 +187,8 @@ pub(crate) struct WalletRecord {
     pub synced: Generation,
     /// Whether the record has to be recovered, from `synced` on.
     pub behind: bool,
+    /// The sequences that an unfinished recovery has followed to their ends, and that can grow no more.
+    pub searched: BTreeSet<(Generation, KeyChain)>,
     /// The [place](crate::store::Store::place) of the wallet that bought these notes, once it has exchanged all
     /// that it started with. No wallet elsewhere will offer them for a channel.
     pub checked_in: Option<String>,
@@ -261,6 +263,7 @@ impl WalletRecord {
             gifts: Vec::new(),
             synced: Generation(0),
             behind: false,
+            searched: BTreeSet::new(),
             checked_in: None,
             spending: BTreeMap::new(),
         }
@@ -346,6 +349,7 @@ impl WalletRecord {
     /// Has the record recovered from the network's beginning.
     pub fn require_full_recovery(&mut self) {
         self.synced = Generation(0);
+        self.searched.clear();
         self.behind = true;
     }
 

@@ -4,18 +4,23 @@
 //! was never paid for, and the mint signs the rest. The ledger is then asked which notes are spent,
 //! and what became of those: a channel, change, or neither.
 //! This is done for every generation since the record was last up to date, because a copy of
-//! the wallet may have been killed in any of them, with notes in hand.
+//! the wallet may have been killed in any of them, with notes in hand. On an old network that is more
+//! questions than a relay takes at once, so a rate limit is waited out, and a search that is cut off
+//! goes on from where it was.
 //!
 //! Recovery shows all of the wallet's notes and channels together, so it starts only on evidence that
 //! takes the wallet's keys to make: a spent note, or an emptied one-time account. An issued note is
 //! not such evidence, since anyone who has seen a blinded point can pay for it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{AccountState, Amount, Epoch, Generation, Query, Transaction, TxResult};
-use tollgate_uplink::{Answer, CallError};
+use tollgate_uplink::{Answer, Backoff, CallError};
 
 use crate::error::WalletError;
 use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot, redeemable};
@@ -24,6 +29,8 @@ use crate::state::{Core, State};
 use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
 
 const SCANS_AT_ONCE: usize = 4;
+/// For how long one question is repeated while it is refused as one too many.
+const RATE_LIMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Core {
     /// Recovers if there is evidence that the record is out of date. It looks for some at the start, when
@@ -96,7 +103,8 @@ impl Core {
         if !found.is_empty() {
             self.state.lock().record.doubt_notes();
         }
-        self.scan_all(found.iter().map(|slot| (slot.generation, slot.chain)).collect()).await
+        let sequences = found.iter().map(|slot| (slot.generation, slot.chain));
+        self.scan_all(sequences.collect(), |_| {}).await
     }
 
     /// Asks about the notes that someone else paid for, and about no others.
@@ -129,11 +137,19 @@ impl Core {
         let since =
             Generation(self.state.lock().record.in_doubt_since().min(current).0.saturating_sub(1));
 
-        self.collect(|_, _| true).await?;
+        patiently(|| self.collect(|_, _| true)).await?;
         let sequences = redeemable(since, current, params);
         let sequences =
             sequences.flat_map(|generation| KeyChain::BOTH.map(|chain| (generation, chain)));
-        self.scan_all(sequences.collect()).await?;
+        let searched = self.state.lock().record.searched.clone();
+        let sequences = sequences.filter(|sequence| !searched.contains(sequence));
+        let note_progress = |(generation, chain)| {
+            if generation < self.oldest_open(epoch) {
+                self.state.lock().record.searched.insert((generation, chain));
+                self.save_later();
+            }
+        };
+        self.scan_all(sequences.collect(), note_progress).await?;
 
         let known: Vec<_> = {
             let record = &mut self.state.lock().record;
@@ -151,7 +167,7 @@ impl Core {
             self.trace(slots).await?;
         }
         while let Some(batch) = self.unchecked_batch() {
-            let mut gone = self.spent_among(&batch).await?;
+            let mut gone = patiently(|| self.spent_among(&batch)).await?;
             // The ledger forgets which notes of a void generation were spent.
             gone.extend(
                 batch.iter().filter(|slot| !slot.generation.is_redeemable_in(current, params)),
@@ -180,15 +196,16 @@ impl Core {
 
         // Since they were read, credit may have moved into the account, or into notes beyond the cursors.
         let next = KeyChain::BOTH.map(|chain| self.state.lock().record.cursor(current, chain));
-        self.find_notes(&next).await?;
-        self.collect_pending().await?;
-        self.read_account(self.key.id()).await?;
+        patiently(|| self.find_notes(&next)).await?;
+        patiently(|| self.collect_pending()).await?;
+        patiently(|| self.read_account(self.key.id())).await?;
         {
             let mut state = self.state.lock();
             if !state.record.unchecked.is_empty() {
                 return Ok(());
             }
             state.record.behind = false;
+            state.record.searched.clear();
             state.is_checked = false;
             state.enter(current);
         }
@@ -197,8 +214,15 @@ impl Core {
         self.save().await
     }
 
-    async fn scan_all(&self, sequences: Vec<(Generation, KeyChain)>) -> Result<(), WalletError> {
-        let scans = stream::iter(sequences).map(|(generation, chain)| self.scan(generation, chain));
+    async fn scan_all(
+        &self,
+        sequences: Vec<(Generation, KeyChain)>,
+        on_end: impl Fn((Generation, KeyChain)),
+    ) -> Result<(), WalletError> {
+        let on_end = &on_end;
+        let scans = stream::iter(sequences).map(|(generation, chain)| async move {
+            self.scan(generation, chain).await.map(|()| on_end((generation, chain)))
+        });
         scans.buffer_unordered(SCANS_AT_ONCE).try_collect().await
     }
 
@@ -206,7 +230,7 @@ impl Core {
         loop {
             let cursor = self.state.lock().record.cursor(generation, chain);
             let asked: Vec<_> = cursor.onwards().take(GAP_LIMIT).collect();
-            if self.find_notes(&asked).await?.is_empty() {
+            if patiently(|| self.find_notes(&asked)).await?.is_empty() {
                 return Ok(());
             }
         }
@@ -251,18 +275,20 @@ impl Core {
         }
         let accounts_before = self.state.lock().record.one_time_accounts.clone();
         let ids: Vec<_> = slots.iter().map(|slot| self.channel_id(*slot)).collect();
-        let channels = self.uplink.channels(ids.clone()).await?;
+        let channels = patiently(|| self.uplink.channels(ids.clone())).await?;
         let found = ids.iter().zip(&channels).filter(|(_, channel)| channel.is_some());
         let found: Vec<_> = found.map(|(id, _)| *id).collect();
         let mut answers = Vec::new();
         for found in found.chunks(CONCURRENT_JOBS) {
             // Each is read again alone, since its proof will be shown to its relay.
-            let reads = found.iter().map(|id| self.ask(Query::Channels(vec![*id])));
+            let reads =
+                found.iter().map(|&id| patiently(move || self.ask(Query::Channels(vec![id]))));
             answers.extend(try_join_all(reads).await?);
         }
         // Accounts are read last, so that they hold the change of every channel that was seen closed.
         let accounts = Query::Accounts(slots.iter().map(|slot| self.key_of(*slot).id()).collect());
-        let TxResult::Accounts(accounts) = self.ask(accounts).await?.result else {
+        let TxResult::Accounts(accounts) = patiently(|| self.ask(accounts.clone())).await?.result
+        else {
             return Err(CallError::Forged.into());
         };
 
@@ -311,5 +337,23 @@ impl Core {
 
     async fn ask(&self, query: Query) -> Result<Answer, CallError> {
         self.uplink.submit(Transaction::query(query)).await
+    }
+}
+
+/// Waits out a rate limit, which would otherwise end every long search at the same place.
+async fn patiently<T, E, F>(call: impl Fn() -> F) -> Result<T, WalletError>
+where
+    F: Future<Output = Result<T, E>>,
+    E: Into<WalletError>,
+{
+    let deadline = Instant::now() + RATE_LIMIT_TIMEOUT;
+    let mut backoff = Backoff::default();
+    loop {
+        match call().await.map_err(E::into) {
+            Err(WalletError::Ledger(CallError::Unanswered(RpcError::Busy)))
+                if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        backoff.pause().await;
     }
 }

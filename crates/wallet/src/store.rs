@@ -31,7 +31,7 @@ impl Store {
     const NAME: &str = "wallet";
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
-    const FORMAT: u32 = 6;
+    const FORMAT: u32 = 7;
     /// Flags that tell a command whether a wallet is open, and whether the ledger has borne its record out.
     /// To test the folder's own lock could make a start fail.
     const RUNNING: &str = "wallet.running";

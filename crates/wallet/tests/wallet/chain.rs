@@ -42,6 +42,8 @@ pub enum Fate {
     HideNotes,
     /// Keeps it out of the log, and says so.
     Deny,
+    /// Refuses it as one too many.
+    Busy,
 }
 
 impl Chain {
@@ -210,6 +212,7 @@ impl<F: Fn(&Request) -> Fate + Send + Sync + 'static> Route for Way<F> {
         let epoch = self.0.ledger(Ledger::checkpoint).unwrap().epoch;
         let reply = match request {
             _ if fate == Fate::LoseRequest => return Err(RpcError::Unreachable),
+            _ if fate == Fate::Busy => return Err(RpcError::Busy),
             _ if fate == Fate::Deny => Err(RpcError::NotAdmitted(Refusal::Malformed)),
             Request::Mint(asked) if fate == Fate::HideNotes => {
                 Ok(Response::Minted(vec![None; asked.len()]))
