@@ -107,6 +107,7 @@ error-link-kind = No Tollgate link was found in that text. Copy the message agai
 error-link-damaged = Part of the link is missing or was changed. Copy all of it again.
 error-link-version = That link needs another version of Tollgate. Update the program, or ask for a new link.
 error-gift-spent = Someone has already taken that credit. Ask for a new link.
+error-gift-unconfirmed = That link is empty. This wallet was cut off while taking its credit. If it got the credit, that is already in your balance.
 error-foreign = That invitation is for another network. Ask for one to this network.
 error-restart = That invitation says that its network was restarted, and a false one could take your credit. Get the network’s file from those who run it, not from whoever sent the invitation, and start Tollgate with “--network” and that file.
 error-unanswered = None of the invitation’s relays answered. Check your internet connection and try again, or ask for a newer invitation.

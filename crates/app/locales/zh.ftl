@@ -99,6 +99,7 @@ error-link-kind = 这段文字中没有 Tollgate 链接。请重新复制消息�
 error-link-damaged = 链接有缺失或被改动。请重新完整复制。
 error-link-version = 此链接需要另一个版本的 Tollgate。请更新程序，或索要新的链接。
 error-gift-spent = 这份额度已被别人领取。请索要新的链接。
+error-gift-unconfirmed = 这个链接已经没有额度。本钱包在领取时被中断。如果已经领到，额度就在你的余额中。
 error-foreign = 此邀请属于另一个网络。请索要本网络的邀请。
 error-restart = 此邀请称其网络已重启，而伪造的邀请可能骗走你的额度。请向网络的运营者（而不是发来邀请的人）索取网络文件，然后用“--network”和该文件启动 Tollgate。
 error-unanswered = 邀请中的中继都没有响应。请检查网络连接后重试，或索要更新的邀请。

@@ -159,7 +159,7 @@ impl Client {
             let _user_is_waiting = paths.add_waiter(None);
             let is_returning = is_returning || !is_new && Access::has_joined(&config.data);
             let taken = treasury.take_gift(gift, is_returning).await;
-            if matches!(taken, Err(WalletError::SpentGift | WalletError::SmallGift { .. })) {
+            if taken.as_ref().is_err_and(WalletError::is_empty_gift) {
                 access.end_join();
                 if is_new {
                     wallet.discard().await?;

@@ -85,7 +85,7 @@ impl Treasury {
                 backoff.pause().await;
                 outcome = self.wallet.redeem(gift).await;
             }
-            if let Err(WalletError::SpentGift | WalletError::SmallGift { .. }) = outcome {
+            if outcome.as_ref().is_err_and(WalletError::is_empty_gift) {
                 self.wallet.catch_up().await?;
             }
             outcome.map(drop)

@@ -18,6 +18,11 @@ pub enum WalletError {
     Empty { needed: Amount, available: Amount },
     #[error("spent gift: its credit has already been taken; ask for a new one")]
     SpentGift,
+    #[error(
+        "that gift is empty: this wallet was cut off while taking it, and the ledger can no longer \
+         say who got it; if it was this wallet, the credit is in its balance"
+    )]
+    UnconfirmedGift,
     #[error("that gift holds only {left}, which does not cover the fee for moving it")]
     SmallGift { left: Amount },
     #[error("another copy of this wallet keeps spending its notes; give each device its own")]
@@ -33,6 +38,11 @@ pub enum WalletError {
 }
 
 impl WalletError {
+    /// Whether it says that there is nothing to take from a gift.
+    pub fn is_empty_gift(&self) -> bool {
+        matches!(self, Self::SpentGift | Self::UnconfirmedGift | Self::SmallGift { .. })
+    }
+
     /// Whether any other work would fail in the same way just now.
     pub(crate) fn is_outage(&self) -> bool {
         use RpcError::{Busy, CatchingUp, NotYet, Unreachable};

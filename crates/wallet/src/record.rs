@@ -155,6 +155,8 @@ pub(crate) enum GiftStage {
     Taken(Timestamp, Amount),
     /// It had nothing to take.
     Gone,
+    /// It is empty, and the ledger no longer says whether by this wallet's transfer, of this time and amount.
+    Unknown(Timestamp, Amount),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

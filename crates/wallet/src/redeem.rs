@@ -3,7 +3,7 @@
 //! A gift moves in one transfer, so only one taker gets any of it. It is counted as credit once the
 //! ledger has certified that transfer, and from then on the phrase alone finds it.
 
-use tollgate_protocol::{AccountTx, Action, Amount, Refusal, SecretKey};
+use tollgate_protocol::{AccountTx, Action, Amount, Epoch, Refusal, SecretKey};
 use tollgate_uplink::CallError;
 
 use crate::error::WalletError;
@@ -21,6 +21,7 @@ impl Core {
             let record = &mut self.state.lock().record;
             match record.stage_of(gift) {
                 Some(GiftStage::Taken(..)) => return Ok(Amount::ZERO),
+                Some(GiftStage::Unknown(..)) => return Err(WalletError::UnconfirmedGift),
                 Some(GiftStage::Taking(_)) => {}
                 // It may not have been paid for yet when it was last read.
                 Some(GiftStage::Gone) | None => record.set_stage(gift, GiftStage::Taking(None)),
@@ -49,7 +50,7 @@ impl Core {
         for (gift, _) in gifts.iter().filter(|(_, stage)| matches!(stage, GiftStage::Taking(_))) {
             match self.take(*gift).await {
                 Ok(arrived) => tracing::info!("a gift of {arrived} has arrived"),
-                Err(error @ (WalletError::SpentGift | WalletError::SmallGift { .. })) => {
+                Err(error) if error.is_empty_gift() => {
                     tracing::warn!("{error}");
                 }
                 Err(error) => outcome = Err(error),
@@ -63,15 +64,25 @@ impl Core {
         // Even an empty gift may have gone there, by a transfer whose answer was lost.
         self.read_account(self.key.id()).await?;
         let now = self.uplink.now().unwrap_or_default();
-        let stage =
-            if moved > Amount::ZERO { GiftStage::Taken(now, moved) } else { GiftStage::Gone };
+        let stage = self.state.lock().record.stage_of(gift);
+        let (stage, outcome) = match stage {
+            _ if moved > Amount::ZERO => (GiftStage::Taken(now, moved), Ok(moved)),
+            _ if left > Amount::ZERO => (GiftStage::Gone, Err(WalletError::SmallGift { left })),
+            // It expired with no answer, and may have run.
+            Some(GiftStage::Taking(Some(AccountTx {
+                valid_through,
+                action: Action::Transfer { amount, .. },
+                ..
+            }))) => {
+                let sent = Epoch(valid_through.0.saturating_sub(AccountTx::LIFE_EPOCHS));
+                let sent = self.uplink.start_of(sent).unwrap_or(now);
+                (GiftStage::Unknown(sent, amount), Err(WalletError::UnconfirmedGift))
+            }
+            _ => (GiftStage::Gone, Err(WalletError::SpentGift)),
+        };
         self.state.lock().record.set_stage(gift, stage);
         self.save().await?;
-        match (moved, left) {
-            (Amount::ZERO, Amount::ZERO) => Err(WalletError::SpentGift),
-            (Amount::ZERO, left) => Err(WalletError::SmallGift { left }),
-            _ => Ok(moved),
-        }
+        outcome
     }
 
     /// Returns what it moved, and what is left because it would not cover the fee. A gift's transfer is on
@@ -106,6 +117,8 @@ impl Core {
             }
             match self.order(key, order).await {
                 Ok((account, _)) => return Ok((amount, account.balance)),
+                // An earlier copy of it may have run.
+                Err(CallError::Refused(Refusal::TxExpired)) => continue,
                 Err(CallError::Refused(Refusal::InsufficientFunds { available, .. }))
                     if available == amount =>
                 {
@@ -113,6 +126,9 @@ impl Core {
                 }
                 Err(CallError::Refused(_)) => {}
                 Err(error) => return Err(error.into()),
+            }
+            if let Some(gift) = gift {
+                self.state.lock().record.set_stage(gift, GiftStage::Taking(None));
             }
         }
         Err(WalletError::Contested)

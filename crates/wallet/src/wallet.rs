@@ -183,14 +183,16 @@ impl Wallet {
         Ok(record.as_ref().map(channels_of).unwrap_or_default())
     }
 
-    /// When each of the latest gifts arrived, and how much, going by the file in this folder.
+    /// When each of the latest gifts arrived, how much, and whether the ledger confirmed it, going by the
+    /// file in this folder.
     pub fn saved_gifts(
         folder: &Path,
         network: &Network,
-    ) -> Result<Vec<(Timestamp, Amount)>, WalletError> {
+    ) -> Result<Vec<(Timestamp, Amount, bool)>, WalletError> {
         let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
         let taken = |(_, stage)| match stage {
-            GiftStage::Taken(time, amount) => Some((time, amount)),
+            GiftStage::Taken(time, amount) => Some((time, amount, true)),
+            GiftStage::Unknown(time, amount) => Some((time, amount, false)),
             GiftStage::Taking(_) | GiftStage::Gone => None,
         };
         Ok(record.into_iter().flat_map(|record| record.gifts).filter_map(taken).collect())

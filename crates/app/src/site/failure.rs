@@ -39,6 +39,10 @@ fn message(error: &anyhow::Error) -> &'static str {
         Some(StartError::Unanswered(_)) => "error-unanswered",
         Some(StartError::Wallet(WalletError::SpentGift)) => "error-gift-spent",
         _ if matches!(error.downcast_ref(), Some(WalletError::SpentGift)) => "error-gift-spent",
+        Some(StartError::Wallet(WalletError::UnconfirmedGift)) => "error-gift-unconfirmed",
+        _ if matches!(error.downcast_ref(), Some(WalletError::UnconfirmedGift)) => {
+            "error-gift-unconfirmed"
+        }
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",
         _ => "error-other",

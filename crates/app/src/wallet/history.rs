@@ -139,8 +139,9 @@ pub fn show(
         ));
     }
     let gifts = data.map(|data| Wallet::saved_gifts(data, uplink.network()));
-    for (time_ms, amount) in gifts.transpose()?.unwrap_or_default() {
-        entries.push(Entry::done(time_ms, Event::Redeemed { amount }));
+    for (time_ms, amount, is_confirmed) in gifts.transpose()?.unwrap_or_default() {
+        let outcome = if is_confirmed { Outcome::Done } else { Outcome::Unknown };
+        entries.push(Entry { outcome, ..Entry::done(time_ms, Event::Redeemed { amount }) });
     }
     entries.sort_by_key(|entry| entry.time_ms);
     let mut lines: Vec<_> = entries.iter().map(Entry::describe).collect();

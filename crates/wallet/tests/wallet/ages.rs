@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_uplink::Uplink;
+use tollgate_wallet::{Wallet, WalletError};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 use crate::chain::Fate;
@@ -69,4 +71,27 @@ async fn a_restore_that_is_cut_off_and_killed_again_and_again_finishes() {
         assert!(found <= FUNDS);
     }
     assert_eq!(found, FUNDS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_arrived_just_before_a_long_absence_is_listed_and_not_blamed_on_another() {
+    let world = World::new(Amount::ZERO).await;
+    let uplink = world.chain.uplink_with(|request| match request {
+        Request::Submit(Transaction::Account(_)) => Fate::LoseAnswer,
+        _ => Fate::Answer,
+    });
+    let wallet = world.wallet_in(world.folder.path(), uplink).await;
+    assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::Ledger(_))));
+    drop(wallet);
+    sleep(20 * EPOCH).await;
+
+    let wallet = world.wallet().await;
+    sleep(EPOCH).await;
+    assert_eq!(wallet.balance().total(), world.gift.amount());
+    let listed = Wallet::saved_gifts(world.folder.path(), world.chain.network()).unwrap();
+    assert!(
+        matches!(listed[..], [(_, amount, false)] if amount == world.gift.amount()),
+        "{listed:?}"
+    );
+    assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::UnconfirmedGift)));
 }
