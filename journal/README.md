@@ -373,6 +373,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N167](bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
 | [N168](bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
 | [N174](bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
+| [N169](bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
+| [N170](bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
 
 ## Old words
 
