@@ -9,3 +9,4 @@
 - **Tests.** `the_end_of_an_upload_outlives_its_first_hop`. In the first case, run again, all 3 uploads arrived whole after the kill.
 - **Cost.** After an upload was reset, an idle session may be moved, or kept, for up to 80 s.
 - **Tries at breaking it.** The simulation broke a first version in a tenth of its seeds: first hops have a backlog too, and one that was moved became an exit that knew the address. `a_first_hop_with_a_backlog_is_not_moved_behind_another` is for that.
+  A tester's ends of uploads survived a killed, stopped, paused or reset first hop, unless only the FIN was outstanding.

@@ -12,3 +12,4 @@
   The odd score that a ring holds down is among [the limits](../docs/measurement.md#limits).
 - **Tries at breaking it.** L1's rings were run again, and pass. A tester broke the first fix with a prober that was up and could not reach the relay, so that it reported 0. That is the second test.
   A tester killed the large prober, and dropped its packets: one score was withheld each time. With its connections reset the score never came back, which led to the second part of the fix.
+  That tester's case was run again after it: one score was withheld, and the next 7 were given.

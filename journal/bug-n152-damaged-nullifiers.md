@@ -11,3 +11,4 @@
 - **Cost.** The files grow by 1.6%, and by 4 KiB at least. Files of nullifiers, snapshots and handovers have new formats. An export reads all of `notes/`, and one by a validator that is still backfilling fails until it has those files.
 - **Tries at breaking it.** The tester's script again: the damaged validator repaired its file, the other caught up from it, both exported the same state, and the restarted network confirmed a transfer after its users came back.
   A tester's exports repaired a damaged page, parity page, index and a cut file, and refused damage to both a page and its parity. Four damaged validators repaired themselves.
+  Another's nine kinds of repairable damage exported the same digest, and spent notes stayed spent after a restart on damaged files. Only files of one page were tried.

@@ -9,3 +9,4 @@
 - **Tests.** `a_prober_that_wakes_from_a_suspend_makes_no_probe_of_an_epoch_that_is_over`.
 - **Cost.** A probe is skipped if its channel's opening was left over from an earlier epoch.
 - **Tries at breaking it.** The tester's script again, with two suspends of six probers: relays kept 0 bytes.
+  A tester suspended four probers of seven at random, for 4 to 22 s. Relays kept 11 bytes, with debts still being collected.

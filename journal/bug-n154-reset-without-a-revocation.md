@@ -9,3 +9,4 @@
 - **Tests.** `a_relay_that_learns_late_of_an_expiry_still_gives_the_holder_its_grace`, `a_refused_receipt_ends_the_session_only_if_its_channel_has_not_expired`.
 - **Cost.** A client that never yields keeps its session for longer after a partition, with no credit on that channel.
 - **Tries at breaking it.** The tester's script again: no reset in 3 tries, where there had been 2 in 6.
+  A tester's six downloads survived partitions that ended just after the expiry, after the claim window, or flapped.
