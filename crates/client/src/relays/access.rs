@@ -208,8 +208,8 @@ impl Access {
     }
 
     /// An invitation to up to three known relays, or `None` if none is known. It prefers relays that
-    /// have not failed, leads with an exit, has one on port 443 if any is, and is shortest when none is
-    /// behind NAT.
+    /// have not failed, leads with an exit, has one on port 443 if any is and one that works if any
+    /// does, and is shortest when none is behind NAT.
     pub fn invitation(&self) -> Option<Invitation> {
         const RELAYS: usize = 3;
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
@@ -222,6 +222,12 @@ impl Access {
         let on_https_port = relays.iter().position(|entry| entry.contact.is_on_https_port());
         if let Some(place) = on_https_port.filter(|place| *place >= RELAYS) {
             relays.swap(RELAYS - 1, place);
+        }
+        // Those that are untried may all be blocked. One is enough, since it holds the account's channels.
+        let working = relays.iter().position(|entry| entry.standing == Standing::Working);
+        if let Some(place) = working.filter(|place| *place >= RELAYS) {
+            let spare = if relays[1].contact.is_on_https_port() { 2 } else { 1 };
+            relays.swap(spare, place);
         }
         let introduce =
             |entry: Entry| Introduction { exit: entry.exit.is_some(), contact: entry.contact };

@@ -292,3 +292,30 @@ async fn a_commands_invitation_does_not_name_only_relays_that_the_client_has_fou
         assert_eq!(access.invitation().unwrap().relays[0].contact.relay, world.relays[0].id());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invitation_names_a_relay_that_works_among_many_that_are_untried() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    let blocked = listen().await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().relays = dead_relays(&world, &blocked, 0..7);
+    // The last place is then taken by the rule for port 443.
+    config.invite.as_mut().unwrap().relays[0].contact.address.set_port(443);
+    let always_names_it = async || {
+        let access = Access::find(&config, None, None).await.unwrap();
+        (0..100).all(|_| {
+            let relays = access.invitation().unwrap().relays;
+            assert!(relays[0].exit && relays.iter().any(|it| it.contact.is_on_https_port()));
+            relays.iter().any(|it| it.contact.relay == world.relays[0].id())
+        })
+    };
+    // The client saves a relay's standing a moment after it changes.
+    let saved = async {
+        while !always_names_it().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), saved).await.expect("a link named only blocked relays");
+}
