@@ -342,6 +342,39 @@ mod tests {
         assert!(client.glance() && client.contains(&contact(2)));
     }
 
+    /// A client's key is a link into a folder that takes no log and no flags, and a command's is a link to `to`.
+    #[cfg(unix)]
+    async fn assert_exit_is_spared_by_a_link_to(to: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().join(name);
+        files::write(&path("vault.key"), b"").unwrap();
+        // These are in the way even for root, whom no permissions stop.
+        std::fs::create_dir(path("vault.dialled.lock")).unwrap();
+        std::fs::write(path("vault.dialled.exits"), "").unwrap();
+        std::os::unix::fs::symlink(path("vault.key"), path("wallet.key")).unwrap();
+        std::os::unix::fs::symlink(path(to), path("link.key")).unwrap();
+        let client = DialLog::load(&path("data"), &path("wallet.key")).unwrap();
+        let command = DialLog::load(&path("other"), &path("link.key")).unwrap();
+        let _flags = client.reserve_exit(contact(1).relay).await.unwrap();
+        assert!(command.record(&contact(1)).await.is_err(), "the exit was dialled");
+    }
+
+    // An open bug: journal/bug-n165-dial-log-and-a-linked-key.md.
+    #[cfg(unix)]
+    #[tokio::test]
+    #[should_panic(expected = "the exit was dialled")]
+    async fn a_link_to_a_link_to_a_read_only_key_spares_the_exit() {
+        assert_exit_is_spared_by_a_link_to("wallet.key").await;
+    }
+
+    // An open bug: journal/bug-n165-dial-log-and-a-linked-key.md.
+    #[cfg(unix)]
+    #[tokio::test]
+    #[should_panic(expected = "the exit was dialled")]
+    async fn a_second_link_to_a_read_only_key_spares_the_exit() {
+        assert_exit_is_spared_by_a_link_to("vault.key").await;
+    }
+
     #[tokio::test]
     async fn no_exit_is_used_without_a_flag_in_the_folder() {
         let folder = tempfile::tempdir().unwrap();

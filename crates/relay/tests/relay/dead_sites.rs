@@ -1,7 +1,7 @@
 //! One of a user's applications keeps asking for destinations that are dead, and another for live ones.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -12,14 +12,15 @@ use tollgate_transport::{Denial, Target, Transport, Tunnel, TunnelError};
 use crate::world::*;
 
 /// Hosts that do as their names say. It counts the dials of those that are dead.
+/// While the flag is set, the live ones refuse too.
 #[derive(Default)]
-struct Sites(AtomicUsize);
+struct Sites(AtomicUsize, AtomicBool);
 
 #[async_trait]
 impl Dial for Sites {
     async fn dial(&self, _: PayingClient, to: &Target) -> Result<Box<dyn Transport>, Denial> {
         let Target::Host { host, .. } = to else { return Err(Denial::BadTarget) };
-        if host.starts_with("live") {
+        if host.starts_with("live") && !self.1.load(Relaxed) {
             return Ok(Box::new(tokio::io::empty()));
         }
         self.0.fetch_add(1, Relaxed);
@@ -118,4 +119,20 @@ async fn a_scan_of_the_web_shuts_out_no_new_web_site() {
     let user = User::new().await;
     user.fail_until_limited(443, |number| format!("refusing-{number}")).await;
     user.open_amid(|number| format!("refusing-b{number}"), 443, ("live", 443)).await;
+}
+
+// An open bug: journal/bug-n147-dead-destinations.md.
+#[tokio::test]
+#[should_panic(expected = "a live site was denied")]
+async fn retries_of_a_dead_site_shut_out_no_site_that_has_restarted() {
+    let user = User::new().await;
+    user.open("live", 443).await.unwrap();
+    // The limit lets a few dials through, and one of them may be the live site's.
+    for _ in 0..20 {
+        user.fail_until_limited(443, |_| "refusing".into()).await;
+        user.sites.1.store(true, Relaxed);
+        assert_eq!(user.open("live", 443).await, Err(Denial::Refused.into()));
+        user.sites.1.store(false, Relaxed);
+        user.open_amid(|_| "refusing".into(), 443, ("live", 443)).await;
+    }
 }

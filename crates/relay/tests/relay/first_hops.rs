@@ -150,8 +150,7 @@ async fn a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads() {
 }
 
 /// There is no first hop here: the client's own uplink slows, and its socket fills.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
+async fn assert_answered_on_a_fallen_uplink(resumptions: usize) {
     const FAST_BYTES: u64 = 4 * MB;
     let world = World::new().await;
     let exit = world.relay().await;
@@ -160,12 +159,12 @@ async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
     uplink.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let uplink = uplink.listen(1).unwrap();
     let contact = Contact { address: uplink.local_addr().unwrap(), ..exit.contact() };
-    let onward = TcpStream::connect(exit.contact().address).await.unwrap();
+    let exit_address = exit.contact().address;
     let passed = Arc::<AtomicU64>::default();
     let count = passed.clone();
-    tokio::spawn(async move {
-        let (mut from_client, mut to_client) = uplink.accept().await?.0.into_split();
-        let (mut from_exit, mut to_exit) = onward.into_split();
+    let carry = move |client: TcpStream, count: Arc<AtomicU64>| async move {
+        let (mut from_client, mut to_client) = client.into_split();
+        let (mut from_exit, mut to_exit) = TcpStream::connect(exit_address).await?.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut from_exit, &mut to_client).await });
         let mut piece = [0; 8000];
         while let length @ 1.. = from_client.read(&mut piece).await? {
@@ -175,6 +174,15 @@ async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
             }
         }
         std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        let mut last: Option<tokio::task::JoinHandle<_>> = None;
+        while let Ok((client, _)) = uplink.accept().await {
+            // A new leg is the end of the one before.
+            if let Some(old) = last.replace(tokio::spawn(carry(client, count.clone()))) {
+                old.abort();
+            }
+        }
     });
     let tunnel = Tunnel::connect(&contact, &TunnelOptions::default()).await.unwrap();
     tunnel.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
@@ -190,10 +198,32 @@ async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
     }
     until("the uplink to fall", || (passed.load(Relaxed) > FAST_BYTES + MB / 4).then_some(()))
         .await;
-    let before = passed.load(Relaxed);
-    let mut stream = tunnel.open_early(&world.target()).await.unwrap();
-    stream.write_u64(1).await.unwrap();
-    stream.read_u8().await.unwrap();
-    let ahead = passed.load(Relaxed) - before;
-    assert!(ahead < MB, "the answer waited behind {ahead} bytes");
+    for _ in 0..resumptions.max(1) {
+        if resumptions > 0 {
+            tunnel.await_resumption();
+            tunnel.resume(tunnel.dial_leg(&contact, None).await.unwrap());
+            let caught_up = passed.load(Relaxed) + MB / 2;
+            until("the new leg to carry", || (passed.load(Relaxed) > caught_up).then_some(()))
+                .await;
+        }
+        let before = passed.load(Relaxed);
+        let mut stream = tunnel.open_early(&world.target()).await.unwrap();
+        stream.write_u64(1).await.unwrap();
+        stream.read_u8().await.unwrap();
+        let ahead = passed.load(Relaxed) - before;
+        assert!(ahead < MB, "the answer waited behind {ahead} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
+    assert_answered_on_a_fallen_uplink(0).await;
+}
+
+// An open bug: journal/bug-n144-uplink-falls-beside-many-uploads.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the answer waited behind")]
+async fn a_request_does_not_wait_behind_many_uploads_after_a_resumption_on_a_fallen_uplink() {
+    // The queue varies in length, so there are several tries.
+    assert_answered_on_a_fallen_uplink(6).await;
 }
