@@ -351,13 +351,13 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N163](bug-n163-lock-left-by-root.md) | A wallet command that is run as root stops a service's page from giving credit | Fixed |
 | [N133](bug-n133-end-of-an-upload-dies-with-its-first-hop.md) | The end of an upload is cut when its first hop dies | Fixed |
 | [N134](bug-n134-streams-that-only-sites-keep-open.md) | Sites that never close use up a client's streams for good | Fixed |
-| [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | Fixed |
+| [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | **Partly fixed** |
 | [N149](bug-n149-slow-sites-taken-for-deaf.md) | An exit resets uploads to a site that reads slowly but never stops | Fixed |
 | [N132](bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
 | [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
 | [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
 | [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | **Partly fixed** |
-| [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
+| [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | **Partly fixed** |
 | [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
 | [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
 | [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |

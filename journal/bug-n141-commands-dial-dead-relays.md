@@ -9,4 +9,4 @@
 - **Tests.** `a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked`, `an_invitation_names_a_relay_that_works_among_many_that_are_untried` and `a_commands_invitation_does_not_name_only_relays_*`.
 - **Cost.** `relays` has a new format, and is written whenever a standing changes. A command that is offline tries every contact, except a two-hop client's exits. Whoever is given an invitation learns that one of its relays carries the inviter's traffic. That relay may be behind NAT, which makes the link longer.
 - **Tries at breaking it.** The tester's case of blocked contacts, run again by its fixer: 0 of 16 commands failed.
-  Found by a tester: with 12 of 14 relays blocked and not dead, 5 to 30 of 40 links still named only blocked ones, since an untried relay ranked with one that worked. That is why one that works is now always named. A restart still forgets which relays have failed, so the other two may be blocked.
+  Found by a tester: with 12 of 14 relays blocked and not dead, 5 to 30 of 40 links still named only blocked ones, since an untried relay ranked with one that worked. That is why one that works is now always named. A restart still forgets which relays have failed, so the other two may be blocked. With that change, its fixer ran the case once more: 0 of 40 at every stage, by command and by page.
