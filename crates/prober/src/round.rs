@@ -128,7 +128,7 @@ impl ProbeRound {
         while self.prober.uplink.latest().is_none_or(|tip| is_allowed(tip.epoch)) {
             let opening = self.prober.wallet.open_channel_with(relay, size, parity);
             let opened = timeout_at(self.ends, opening).await.ok()?;
-            self.prober.status.set_problem(opened.as_ref().err().map(ToString::to_string));
+            self.prober.status.set_wallet_problem(opened.as_ref().err().map(ToString::to_string));
             match opened {
                 Err(WalletError::Ledger(CallError::Refused(_))) => return None,
                 Err(_) => backoff.pause().await,

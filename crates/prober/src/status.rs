@@ -19,6 +19,8 @@ use crate::{Plan, PlannedProbe};
 #[derive(Default)]
 pub struct Status {
     view: Mutex<View>,
+    /// Why the last channel did not open. It is shown unless the view has a problem of its own.
+    wallet_problem: Mutex<Option<String>>,
     reports: Family<[(&'static str, String); 1], Counter>,
     acknowledged: Counter,
     left_out: Counter,
@@ -76,7 +78,9 @@ impl Status {
     const REPORTS: usize = 20;
 
     pub fn view(&self) -> View {
-        self.view.lock().clone()
+        let mut view = self.view.lock().clone();
+        view.problem = view.problem.or_else(|| self.wallet_problem.lock().clone());
+        view
     }
 
     pub fn metrics(&self) -> Registry {
@@ -100,11 +104,11 @@ impl Status {
     }
 
     pub fn set_problem(&self, problem: Option<String>) {
-        let mut view = self.view.lock();
-        if let Some(problem) = problem.as_ref().filter(|_| view.problem != problem) {
-            tracing::warn!("{problem}");
-        }
-        view.problem = problem;
+        replace_problem(&mut self.view.lock().problem, problem);
+    }
+
+    pub fn set_wallet_problem(&self, problem: Option<String>) {
+        replace_problem(&mut self.wallet_problem.lock(), problem);
     }
 
     pub fn set_account(&self, account: AccountState) {
@@ -170,4 +174,11 @@ impl Status {
             change(counts);
         }
     }
+}
+
+fn replace_problem(shown: &mut Option<String>, problem: Option<String>) {
+    if let Some(problem) = problem.as_ref().filter(|_| *shown != problem) {
+        tracing::warn!("{problem}");
+    }
+    *shown = problem;
 }
