@@ -64,7 +64,12 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     for epoch in (0..epochs).map(Epoch) {
         let missing = || format!("no validator could prove epoch {epoch}");
         // The rows of an unknown version would look like broken rules.
-        let summary = uplink.epoch(epoch).await.with_context(missing)?;
+        let summary = match uplink.epoch(epoch).await {
+            Err(CallError::Unanswered(RpcError::Pruned)) => {
+                anyhow::bail!("{}: one says that a restart has lost its file", missing())
+            }
+            summary => summary.with_context(missing)?,
+        };
         summary.version.check_known(Version::NEWEST).with_context(|| {
             format!("the epochs before {epoch} are sound, and the rest cannot be checked")
         })?;

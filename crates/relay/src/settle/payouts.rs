@@ -7,7 +7,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Epoch, EpochSummary, Params, Payout, Rate, RelayId, Transaction,
+    ByteCount, ChannelId, Epoch, EpochSummary, Params, Payout, Rate, RelayId, Timestamp,
+    Transaction,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -79,8 +80,9 @@ impl Payouts {
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
         loop {
             let epoch = self.next_ended(polling.first_delay).await;
-            let (payout, summary) = self.fetch(&uplink, epoch).await;
-            if let Some(observer) = &self.on_paid {
+            let (payout, summary) = self.fetch(&uplink, epoch).await.unzip();
+            let payout = payout.flatten();
+            if let Some((observer, summary)) = self.on_paid.as_ref().zip(summary.as_ref()) {
                 observer(&SettledEpoch {
                     payout,
                     summary: summary.clone(),
@@ -105,7 +107,8 @@ impl Payouts {
                     .await
                     .ok();
             }
-            let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
+            let end_ms = summary.map_or_else(|| self.likely_end(epoch), |summary| summary.end_ms);
+            let record = EpochRecord { epoch, end_ms, payout, measurement };
             let unplaced = self.earnings.accounts.lock().unplaced_with(&record);
             if let Some(unplaced) = unplaced {
                 // If this fails, receipts are held in doubt, and it is tried again with the next row.
@@ -185,7 +188,18 @@ impl Payouts {
         Epoch(ledger_time(&self.uplink).epoch.0.saturating_sub(MAX_MISSED_EPOCHS))
     }
 
-    async fn fetch(&self, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
+    /// For an epoch whose summary is lost. It is only shown, and an outage makes it inexact.
+    fn likely_end(&self, epoch: Epoch) -> Timestamp {
+        let epoch_ms = self.uplink.network().params().epoch_ms;
+        let last =
+            self.earnings.accounts.lock().epochs().back().map(|last| (last.epoch, last.end_ms));
+        let time = ledger_time(&self.uplink);
+        let (known, end) = last.unwrap_or((time.epoch, time.epoch_ends));
+        Timestamp((end.0 + epoch.0 * epoch_ms).saturating_sub(known.0 * epoch_ms))
+    }
+
+    /// `None` if a restart of the network has lost even the epoch's summary.
+    async fn fetch(&self, uplink: &Uplink, epoch: Epoch) -> Option<(Option<Payout>, EpochSummary)> {
         let mut backoff = Backoff::default();
         let mut denials = 0;
         let mut failures = 0;
@@ -196,13 +210,13 @@ impl Payouts {
                 self.sessions.with(|sessions| sessions.claims.handle_slow_answer());
             }
             match uplink.payout(epoch, self.id).await {
-                Ok((payout, summary)) => return (Some(payout), summary),
+                Ok((payout, summary)) => return Some((Some(payout), summary)),
                 Err(error) if error == NO_ROW => {
                     denials += 1;
                     if denials >= 3
                         && let Ok(found) = self.after_denials(uplink, epoch).await
                     {
-                        return found;
+                        return Some(found);
                     }
                 }
                 Err(CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp)) => {
@@ -216,11 +230,15 @@ impl Payouts {
             let is_superseded = uplink.latest().is_some_and(|tip| tip.settled > Some(epoch));
             let may_be_pruned = is_superseded && failures > denials;
             let request = Request::Payout(epoch, self.id);
-            if (is_too_old
-                || (may_be_pruned && uplink.is_denied(&request, &[RpcError::Pruned]).await))
-                && let Ok(summary) = uplink.epoch(epoch).await
+            if is_too_old
+                || (may_be_pruned && uplink.is_denied(&request, &[RpcError::Pruned]).await)
             {
-                return (None, summary);
+                if let Ok(summary) = uplink.epoch(epoch).await {
+                    return Some((None, summary));
+                } else if uplink.is_denied(&Request::Epoch(epoch), &[RpcError::Pruned]).await {
+                    tracing::warn!(%epoch, "the network has lost this epoch; going on without it");
+                    return None;
+                }
             }
             // An outage's length must not decide how late the payout is noticed.
             if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {

@@ -545,6 +545,19 @@ impl Route for HasPruned {
     }
 }
 
+/// A validator of a network that has lost even the summary of epoch 1.
+struct HasLost(HasPruned);
+
+#[async_trait]
+impl Route for HasLost {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Epoch(Epoch(1)) | Request::Measurement(Epoch(1), _) => Err(RpcError::Pruned),
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
 /// One of four validators. Until the flag is set, only the one that denies every row can be asked for rows.
 struct DeniesOrIsAway(Arc<Chain>, usize, Arc<AtomicBool>);
 
@@ -664,6 +677,15 @@ async fn recount_beside_pruned_validators(has_backup: bool) {
 
 #[tokio::test]
 async fn a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest() {
+    goes_on_to_the_newest(|chain| Arc::new(HasPruned(chain))).await;
+}
+
+#[tokio::test]
+async fn a_relay_that_missed_a_lost_epoch_goes_on_to_the_newest() {
+    goes_on_to_the_newest(|chain| Arc::new(HasLost(HasPruned(chain)))).await;
+}
+
+async fn goes_on_to_the_newest(route: fn(Arc<Chain>) -> Arc<dyn Route>) {
     let world = World::new().await;
     let has_read = |relay: &Relay, epoch| {
         relay.overview().latest.filter(|latest| latest.epoch == Epoch(epoch))
@@ -676,7 +698,7 @@ async fn a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest() {
     world.chain.run_until(|checkpoint| checkpoint.settled == Some(Epoch(3)));
 
     let start = || {
-        let validator = |_| Arc::new(HasPruned(world.chain.clone())) as Arc<dyn Route>;
+        let validator = |_| route(world.chain.clone());
         let uplink = Uplink::new(world.network().clone(), (0..4).map(validator).collect());
         tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).ok()
     };

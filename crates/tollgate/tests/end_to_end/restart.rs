@@ -365,6 +365,20 @@ fn no_ceremony_is_held_for_a_handover_with_a_true_head_and_a_false_or_short_ledg
 /// Stops all the validators, lets `harm` change the first one's folder, and restarts the network from that one
 /// and three newcomers. It returns them all, the survivor first, once each has what it can get.
 fn restart_from_one(net: &mut Devnet, history: &str, harm: impl FnOnce(&Path)) -> Vec<Node> {
+    let founders = refound_from_one(net, history, harm);
+    net.restart(&founders[0]);
+    founders[1..].iter().for_each(|recruit| net.add(recruit.clone()));
+    founders.iter().rev().for_each(wait_for_backfill);
+    founders
+}
+
+fn wait_for_backfill(validator: &Node) {
+    let is_whole = |status: Value| status["caught_up"] == true && status["backfilling"] == false;
+    wait("the backfill", || is_whole(validator.read("/v1/status")).then_some(()));
+}
+
+/// The same, but it starts none of them.
+fn refound_from_one(net: &mut Devnet, history: &str, harm: impl FnOnce(&Path)) -> Vec<Node> {
     let validators = net.all("validator");
     let survivor = &validators[0];
     for validator in &validators {
@@ -380,13 +394,6 @@ fn restart_from_one(net: &mut Devnet, history: &str, harm: impl FnOnce(&Path)) -
         ["validator-5", "validator-6", "validator-7"].map(|name| recruit(net, name, survivor));
     let founders = [&validators[..1], &recruits].concat();
     refound(&founders, &handover);
-    net.restart(survivor);
-    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
-    for founder in founders.iter().rev() {
-        let is_whole =
-            |status: Value| status["caught_up"] == true && status["backfilling"] == false;
-        wait("the backfill", || is_whole(founder.read("/v1/status")).then_some(()));
-    }
     founders
 }
 
@@ -440,6 +447,7 @@ fn a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_
     let verify = ["verify", "--network", &file(&witness, "restart/network.toml")];
     let audit = String::from_utf8(tollgate(&verify).stderr).unwrap();
     assert!(audit.contains("no validator could prove epoch 1"), "{audit}");
+    assert!(audit.contains("a restart has lost its file"), "{audit}");
 
     fs::rename(&found_later, witness.data.join("epochs/1")).unwrap();
     assert_eq!(root(&founders[1], 1), roots[1]);
@@ -456,4 +464,27 @@ fn verify_accepts_a_restart_whose_only_survivor_has_lost_an_epoch() {
     let founders = restart_from_one(&mut net, "recent_epochs = 2", lose);
     let audit = tollgate(&["verify", "--network", &file(&founders[0], "restart/network.toml")]);
     assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stderr));
+}
+
+#[test]
+fn damaged_rows_are_not_given_up_while_a_member_is_unheard() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    net.settle(4);
+    let mut sound = Vec::new();
+    let founders = refound_from_one(&mut net, "recent_epochs = 2", |data| {
+        sound = fs::read(data.join("epochs/0")).unwrap();
+        let mut bytes = sound.clone();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(data.join("epochs/0"), bytes).unwrap();
+    });
+    net.restart(&founders[0]);
+    founders[1..3].iter().for_each(|recruit| net.add(recruit.clone()));
+    founders[1].read("/v1/status");
+    // Pruned rows are given up after a minute.
+    std::thread::sleep(std::time::Duration::from_secs(80));
+    let copy = founders[1].data.join("epochs/0");
+    assert!(!copy.exists(), "the rows were given up");
+
+    fs::write(founders[0].data.join("epochs/0"), &sound).unwrap();
+    assert_eq!(wait("the rows", || fs::read(&copy).ok()), sound);
 }

@@ -106,7 +106,8 @@ impl Validator {
             Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
             Request::Epoch(epoch) => {
-                Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
+                let epoch = self.archive.unless_lost(self.near(epoch)?)?;
+                Response::Epoch(self.archive.summary(epoch).await?)
             }
             Request::Payout(epoch, relay) => {
                 let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
@@ -228,7 +229,7 @@ impl Validator {
     }
 
     async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
-        self.archive.get(self.near(epoch)?).await
+        self.archive.get(self.archive.unless_lost(self.near(epoch)?)?).await
     }
 
     async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {

@@ -90,8 +90,10 @@ struct State {
 }
 
 enum Fetched {
-    /// Checked: with all of its rows, or pruned. Rows that fail the check count as pruned.
+    /// Checked: with all of its rows, or pruned.
     File(Vec<u8>),
+    /// Its rows fail the check. This is its summary, as a pruned file.
+    Damaged(Vec<u8>),
     /// The peer is looking for it too, or its summary fails the check.
     Missing,
 }
@@ -100,22 +102,28 @@ enum Fetched {
 #[derive(Default)]
 struct Rowless {
     pruned: BTreeSet<ValidatorId>,
+    damaged: BTreeSet<ValidatorId>,
     /// Only for an epoch from before a restart of the network, which the newcomers never had.
     missing: BTreeSet<ValidatorId>,
 }
 
 impl Rowless {
     /// Whether an honest member has pruned it. But a restart may have `f` survivors or fewer, so it is
-    /// also enough that somebody has, and that all but `f` members are without the rows.
+    /// also enough that somebody has, and that all but `f` members are without the rows. Damage
+    /// is no sign that the rows are old, so it is enough only if no member at all has them.
     fn are_enough(&self, committee: &Committee, me: ValidatorId) -> bool {
         let pruned = self.pruned.iter().filter(|peer| committee.contains(**peer)).count();
         pruned > committee.max_faults()
             || (pruned > 0 && self.unheard(committee, me) <= committee.max_faults())
+            || (self.damaged.iter().any(|peer| committee.contains(*peer))
+                && self.unheard(committee, me) == 0)
     }
 
     /// How many members may still have the rows.
     fn unheard(&self, committee: &Committee, me: ValidatorId) -> usize {
-        let is_heard = |id: &ValidatorId| self.pruned.contains(id) || self.missing.contains(id);
+        let is_heard = |id: &ValidatorId| {
+            self.pruned.contains(id) || self.damaged.contains(id) || self.missing.contains(id)
+        };
         committee.members().iter().filter(|id| **id != me && !is_heard(id)).count()
     }
 }
@@ -199,6 +207,12 @@ impl Archive {
 
     pub fn is_whole(&self) -> bool {
         self.state.read(|state| state.missing.is_empty())
+    }
+
+    /// [`RpcError::Pruned`] if no member has even the epoch's summary, so that nodes wait for it no longer.
+    pub fn unless_lost(&self, epoch: Epoch) -> Result<Epoch, RpcError> {
+        let is_lost = self.state.read(|state| state.lost.contains(&epoch));
+        if is_lost { Err(RpcError::Pruned) } else { Ok(epoch) }
     }
 
     pub fn has_recent(&self) -> bool {
@@ -397,6 +411,10 @@ impl Archive {
                     file = Some(fetched);
                     break;
                 }
+                Some(Fetched::Damaged(summary)) => {
+                    rowless.damaged.insert(peer);
+                    pruned_file = Some(summary);
+                }
                 Some(Fetched::Missing) if is_inherited => {
                     rowless.missing.insert(peer);
                 }
@@ -464,15 +482,14 @@ impl Archive {
         }
         let network = self.context.network.clone();
         let check = move || {
-            if wants_rows
-                && !Settled::is_pruned(&file)
-                && let Some(settled) = Settled::from_file(&network, epoch, &file)
-            {
-                return Some(settled.to_file());
+            let has_rows = wants_rows && !Settled::is_pruned(&file);
+            if has_rows && let Some(settled) = Settled::from_file(&network, epoch, &file) {
+                return Some(Fetched::File(settled.to_file()));
             }
-            Some(Settled::pruned_file(&Settled::summary_of(&network, epoch, &file)?))
+            let summary = Settled::pruned_file(&Settled::summary_of(&network, epoch, &file)?);
+            Some(if has_rows { Fetched::Damaged(summary) } else { Fetched::File(summary) })
         };
-        Some(self.context.host.compute(check).await.map_or(Fetched::Missing, Fetched::File))
+        Some(self.context.host.compute(check).await.unwrap_or(Fetched::Missing))
     }
 
     /// Finds damage while peers still have good copies, instead of when somebody asks, and prunes the
