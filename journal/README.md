@@ -375,6 +375,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N174](bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
 | [N169](bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
+| [N173](bug-n173-relays-wait-for-a-lost-epoch.md) | Relays waited for ever for an epoch that a restart had lost | Fixed |
 
 ## Old words
 

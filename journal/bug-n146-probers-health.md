@@ -8,4 +8,4 @@
 - **Fix.** A prober reads its account 6 to 12 times an epoch, and at least every 30 s. No answer in 8 s is a problem, and so is an account with no bond. Each has a sentence in the log, on the page, in `tollgate status` and in a 503.
 - **Tests.** `a_prober_is_unhealthy_for_as_long_as_the_ledger_has_no_quorum`, `a_prober_whose_stake_has_returned_says_that_it_has_left`, `a_prober_that_cannot_pay_for_probes_stays_unhealthy`.
 - **Cost.** A read of the ledger every 15 to 30 s from each prober, where there was one an epoch.
-- **Tries at breaking it.** A tester found that the first fix hid an empty wallet: each answered read wiped the wallet's problem, so a prober that could pay for no probe was 200 in 150 of 219 looks. The wallet's problem now has a place of its own, and lasts until a channel opens.
+- **Tries at breaking it.** A tester found that the first fix hid an empty wallet: each answered read wiped the wallet's problem, so a prober that could pay for no probe was 200 in 150 of 219 looks. The wallet's problem now has a place of its own, and lasts until a channel opens. Run again, that case was 200 in none of 218 looks.
