@@ -36,7 +36,7 @@ pub(crate) struct Inbox {
     reader: Waker,
     /// The relay has passed all of the upload on.
     is_half_closed: bool,
-    /// Since when the reader has been waiting.
+    /// Since when the reader has been waiting, leaving out the time before the upload's end.
     silent_since: Option<Instant>,
     /// See [`Stream::gone`](crate::Stream::gone).
     pub gone: CancellationToken,
@@ -78,7 +78,9 @@ impl Inboxes {
 
     pub fn handle_upload_end(&self, stream: u32) {
         if let Some(inbox) = self.open.get(&stream) {
-            inbox.lock().is_half_closed = true;
+            let mut inbox = inbox.lock();
+            inbox.is_half_closed = true;
+            inbox.silent_since = inbox.silent_since.map(|_| Instant::now());
         }
     }
 
@@ -166,5 +168,25 @@ impl Receive {
             Self::Open(body) => Poll::Ready(Ok(body)),
             Self::Failed(error) => Poll::Ready(Err(error.clone())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_that_an_upload_took_is_not_silence() {
+        let (near, _far) = tokio::io::duplex(1 << 10);
+        let (mut requests, _connection) = h2::client::handshake(near).await.unwrap();
+        let request = http::Request::connect("site.example:443").body(()).unwrap();
+        let (answer, _send) = requests.send_request(request, false).unwrap();
+        let mut inboxes = Inboxes::default();
+        inboxes.open(1, answer).lock().silent_since = Some(Instant::now());
+        tokio::time::sleep(Duration::from_secs(65)).await;
+        inboxes.handle_upload_end(1);
+        assert_eq!(inboxes.half_closed(), [(Instant::now(), 1)]);
     }
 }
