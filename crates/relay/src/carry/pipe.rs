@@ -257,6 +257,8 @@ impl Pipe<'_> {
         if self.reading && !matches!(error.kind(), BrokenPipe | NotConnected) {
             self.failure = Some(error.kind());
         }
+        // The stream lives on for its download, and whatever else is uploaded stays in its queue.
+        self.blocked.insert(self.id, self.receive.flow_control().clone());
         self.report_gone();
         0
     }
