@@ -31,6 +31,8 @@ pub struct ClientSession {
     offers: VecDeque<Offer>,
     /// For each unanswered ping, whether the driver asked for it.
     pings: VecDeque<bool>,
+    /// How many more pongs will show that the newest end of an upload has arrived.
+    pongs_to_confirm_end: usize,
     outputs: VecDeque<Output>,
     is_credit_blocked: bool,
     is_draining: bool,
@@ -97,6 +99,7 @@ impl ClientSession {
             network: None,
             offers: VecDeque::new(),
             pings: VecDeque::new(),
+            pongs_to_confirm_end: 0,
             outputs: VecDeque::new(),
             is_credit_blocked: false,
             is_draining: false,
@@ -152,6 +155,12 @@ impl ClientSession {
         self.payer.handle_sent(bytes);
         self.liveness.handle_use(now);
         bytes
+    }
+
+    /// The application has ended an upload. Only the answer to a later ping acknowledges that.
+    pub fn handle_shutdown(&mut self, now: Instant) {
+        self.pongs_to_confirm_end = self.pings.len() + 1;
+        self.liveness.handle_use(now);
     }
 
     /// The application took these bytes from a stream.
@@ -218,6 +227,7 @@ impl ClientSession {
             FromRelay::UploadEnded(stream) => self.outputs.push_back(Output::UploadEnded(stream)),
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
+                self.pongs_to_confirm_end = self.pongs_to_confirm_end.saturating_sub(1);
                 if self.pings.pop_front() == Some(true) {
                     self.outputs.push_back(Output::Pong(round_trip));
                 }
@@ -290,6 +300,11 @@ impl ClientSession {
     /// Whether streams are stuck, or crawl, until another channel is attached.
     pub fn is_credit_blocked(&self) -> bool {
         self.is_credit_blocked
+    }
+
+    /// Whether the end of an upload may not have reached the relay yet.
+    pub fn has_unconfirmed_end(&self) -> bool {
+        self.pongs_to_confirm_end > 0
     }
 
     /// Whether the relay is stopping, and has asked for new streams to go elsewhere.

@@ -144,6 +144,7 @@ impl AsyncWrite for Stream {
         if !std::mem::replace(&mut self.shut, true) {
             // It fails only if the stream is already over, and the reader learns how that ended.
             let _ = self.send.send_data(Bytes::new(), true);
+            self.tunnel.report(ClientSession::handle_shutdown);
         }
         Poll::Ready(Ok(()))
     }

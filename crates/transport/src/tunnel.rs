@@ -59,6 +59,8 @@ pub struct TunnelStatus {
     pub remaining: ByteCount,
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
+    /// The end of an upload may not have reached the relay yet.
+    pub unconfirmed_end: bool,
     /// Streams are stuck, or crawl, until another channel is attached or cancelled ones are paid for.
     pub credit_blocked: bool,
     /// The relay is stopping, and new streams should go elsewhere.
@@ -251,6 +253,7 @@ impl Tunnel {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
             backlog: session.payer().backlog(),
+            unconfirmed_end: session.has_unconfirmed_end(),
             credit_blocked: session.is_credit_blocked(),
             draining: session.is_draining(),
             overloaded: session.is_overloaded(),

@@ -408,6 +408,7 @@ impl SessionTask {
                 status.broken,
                 status.draining,
                 status.overloaded,
+                status.unconfirmed_end,
             ];
             (status.responsiveness, flags)
         };
@@ -461,6 +462,7 @@ fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
         remaining: status.remaining,
         received: ByteCount(received),
         backlog: status.backlog,
+        has_unconfirmed_end: status.unconfirmed_end,
         is_credit_blocked: status.credit_blocked,
         is_broken: status.broken,
         is_draining: status.draining,

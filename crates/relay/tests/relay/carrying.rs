@@ -318,3 +318,54 @@ async fn uploads_to_sites_that_are_behind_hold_up_no_other_and_are_not_cut() {
     };
     futures::future::join_all(sites.into_iter().map(read)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_to_sites_that_have_gone_hold_up_no_other() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut pairs = Vec::new();
+    for _ in 0..12 {
+        let stream = tunnel.open(&listener.local_addr().unwrap().into()).await.unwrap();
+        pairs.push((stream, listener.accept().await.unwrap().0));
+    }
+    // Each answers until it is blocked, so that its stream outlives it, and is then reset.
+    let answer_and_go = async |(stream, mut site): (_, tokio::net::TcpStream)| {
+        let chunk = [0; 16 << 10];
+        while tokio::time::timeout(Duration::from_secs(2), site.write(&chunk)).await.is_ok() {}
+        site.set_zero_linger().unwrap();
+        stream
+    };
+    let uploads = futures::future::join_all(pairs.into_iter().map(answer_and_go)).await;
+    for mut upload in uploads {
+        tokio::spawn(async move {
+            upload.write_all(&vec![0; 9 * MB as usize]).await.ok();
+            std::future::pending::<()>().await;
+        });
+    }
+    let mut other = tunnel.open(&world.target()).await.unwrap();
+    other.write_u64(0).await.unwrap();
+    // Echoes widen the streams' windows.
+    let echoes = async {
+        let mut echoed = vec![0; MB as usize / 4];
+        for _ in 0..40 {
+            other.write_all(&echoed).await.unwrap();
+            other.read_exact(&mut echoed).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), echoes).await.expect("the other is held up");
+}
+
+#[tokio::test]
+async fn the_end_of_an_upload_is_unconfirmed_until_a_later_ping_is_answered() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 3 * MB).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    assert!(!tunnel.status().unconfirmed_end);
+    stream.shutdown().await.unwrap();
+    assert!(tunnel.status().unconfirmed_end);
+    assert_eq!(tunnel.wait_for(|status| !status.unconfirmed_end).await.ended, None);
+}

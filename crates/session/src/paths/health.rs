@@ -177,8 +177,9 @@ impl Pool {
             self.modest_speed = speeds.iter().copied().fold(0.0, f64::max).min(MODEST_SPEED);
         }
         for session in self.sessions.values_mut() {
-            session.is_uploading = session.status.backlog.0 > 0
-                && !clock.has_reached(session.backlog_moved + LONGEST_UPLOAD_PAUSE);
+            session.is_uploading = session.status.has_unconfirmed_end
+                || session.status.backlog.0 > 0
+                    && !clock.has_reached(session.backlog_moved + LONGEST_UPLOAD_PAUSE);
         }
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             if self.sessions.contains_key(&id) {

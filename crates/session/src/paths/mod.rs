@@ -178,6 +178,8 @@ pub struct SessionStatus {
     pub received: ByteCount,
     /// What has been uploaded and not passed on. That of a stream which was reset never will be.
     pub backlog: ByteCount,
+    /// The end of an upload may not have reached the relay yet.
+    pub has_unconfirmed_end: bool,
     /// The relay gives little or no credit, since bytes lost in broken connections have used it up.
     pub is_credit_blocked: bool,
     /// The connection has broken, and the session waits to be resumed.

@@ -491,13 +491,22 @@ fn a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on() {
 
 #[test]
 fn the_end_of_an_upload_outlives_its_first_hop() {
+    outlives_its_first_hop(|exit| exit.backlog = MB);
+}
+
+#[test]
+fn a_close_with_no_bytes_before_it_outlives_its_first_hop() {
+    outlives_its_first_hop(|exit| exit.has_unconfirmed_end = true);
+}
+
+fn outlives_its_first_hop(leave_unsent: fn(&mut world::Relay)) {
     for fate in [State::Down, State::Blocked] {
         let relays = [exit(20.0), exit(20.0), volunteer(20.0), volunteer(20.0)];
         let mut world = busy(Hops::Two, &relays, 0);
         world.download("video.example", 2 * MB);
         world.run(SECOND / 2);
         let [first, exit] = world.route()[..] else { panic!("{:?}", world.dials) };
-        world.relays[exit].backlog = MB;
+        leave_unsent(&mut world.relays[exit]);
         world.finish(HOUR).unwrap();
         world.closings.clear();
         world.relays[first].state = fate;

@@ -43,6 +43,7 @@ pub struct Relay {
     pub is_credit_blocked: bool,
     /// What it has yet to pass on of uploads.
     pub backlog: u64,
+    pub has_unconfirmed_end: bool,
 }
 
 pub fn exit(mbps: f64) -> Relay {
@@ -62,6 +63,7 @@ pub fn exit(mbps: f64) -> Relay {
         is_draining: false,
         is_credit_blocked: false,
         backlog: 0,
+        has_unconfirmed_end: false,
     }
 }
 
@@ -479,6 +481,7 @@ impl World {
             remaining: ByteCount(u64::from(link.is_funded)),
             received: ByteCount(link.received),
             backlog: ByteCount(self.relays[link.relay].backlog),
+            has_unconfirmed_end: self.relays[link.relay].has_unconfirmed_end,
             is_overloaded: self.relays[link.relay].is_overloaded,
             is_draining: self.relays[link.relay].is_draining,
             is_credit_blocked: self.relays[link.relay].is_credit_blocked,
