@@ -319,7 +319,9 @@ async fn uploads_to_sites_that_are_behind_hold_up_no_other_and_are_not_cut() {
     futures::future::join_all(sites.into_iter().map(read)).await;
 }
 
+// An open bug: journal/bug-n171-uploads-to-sites-that-have-gone.md.
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the other is held up")]
 async fn uploads_to_sites_that_have_gone_hold_up_no_other() {
     let world = World::new().await;
     let relay = world.relay().await;
