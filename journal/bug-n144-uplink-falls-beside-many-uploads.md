@@ -10,4 +10,3 @@
 - **Cost.** Many uploads at once go in smaller frames: 1.3 kB each for 100. Their speed on a fast link was not measured.
 - **Tries at breaking it.** Found by a tester: on the fallen uplink a new connection took about 10 s. Once the leg was reset, they failed at about 40 s in 3 runs of 5, and took 24 to 34 s in the others. With no reset, one run of 5 had four failures in a row over 160 s, perhaps after a resumption that the client began itself. Uploads stayed whole, and two hops took 6 s (1 run).
   In the test, a request waited behind 1.3 to 3.4 MB after a resumption, and 0.3 to 0.5 MB with none (3 runs). No test shows the failures with no reset. The cause has not been found, and no fix has been tried.
-  After a resumption on the fallen uplink (one hop, 100 uploads, 400 kbps), a tester's new connections took 24 to 34 s, or failed at about 40 s in 3 runs of 5, and in one run with no reset. The cause has not been found, and no test shows this case.
