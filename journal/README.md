@@ -376,6 +376,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N169](bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
 | [N173](bug-n173-relays-wait-for-a-lost-epoch.md) | Relays waited for ever for an epoch that a restart had lost | Fixed |
+| [N171](bug-n171-uploads-to-sites-that-have-gone.md) | Uploads to sites that have gone freeze every connection on the path | **Partly fixed** |
+| [N172](bug-n172-close-dies-with-its-first-hop.md) | The close of an upload dies with its first hop | Fixed |
 
 ## Old words
 
