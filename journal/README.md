@@ -74,6 +74,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [full-links](full-links.md) | How much of a link does a burst need, and what fills the third of an overloaded link that is not payload? |
 | [stalls](stalls.md) | Why did users give up on relays that were not overloaded? **Partly superseded:** its rules for leaving a relay by [paths](paths.md). |
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the bug fixes cost in speed? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
 | [directory](directory.md) | Who learns a relay's address? **Partly superseded:** picking by score by [dealing](dealing.md). |
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? **Partly superseded:** its model and live figures by [market-attacks](market-attacks.md). |
