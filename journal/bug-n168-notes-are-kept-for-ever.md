@@ -8,4 +8,5 @@
 - **Fix.** None is possible beside W14's, by the argument there. Lost credit is the worse bug, so that fix stays.
 - **Tests.** Expected to fail: `under_the_default_rules_a_spent_note_is_forgotten_in_the_end`.
 - **Cost.** None.
-- **Tries at breaking it.** None.
+- **Tries at breaking it.** A tester read two more effects, and ran neither. Withdrawing notes and depositing them again costs no fee, so a stranger can add to the record for good, at the rate of the free allowance.
+  And a lookup reads a page for each generation since its note's. That was at most 53, and is now some 260 after five years, at the same price. Pricing it by age has not been tried.

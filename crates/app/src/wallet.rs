@@ -543,7 +543,7 @@ impl Owner {
         };
         let collected = timeout(TIMEOUT, collect).await.context("the ledger did not answer");
         wallet.stop().await?;
-        collected.and_then(|swept| Ok(swept?)).context("run this again, or notes could expire")?;
+        collected.and_then(|swept| Ok(swept?)).context("run this again")?;
         Ok(Some(wallet.balance()))
     }
 
