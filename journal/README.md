@@ -379,6 +379,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N173](bug-n173-relays-wait-for-a-lost-epoch.md) | Relays waited for ever for an epoch that a restart had lost | Fixed |
 | [N171](bug-n171-uploads-to-sites-that-have-gone.md) | Uploads to sites that have gone freeze every connection on the path | **Partly fixed** |
 | [N172](bug-n172-close-dies-with-its-first-hop.md) | The close of an upload dies with its first hop | Fixed |
+| [N179](bug-n179-former-validators-crowd-out-an-honest-deal.md) | Former validators' answers crowd an honest one out of a newcomer's deal | Fixed |
 
 ## Old words
 

@@ -12,3 +12,4 @@
 - **Tries at breaking it.** A reviewer ran a newcomer all of whose routes end at the liar. She knew 1 relay of 3, which is what is left. The signatures have had no tries but their test's.
 - **What is left, and why.** No client can pass that test. All that she hears comes from the liar and its friend, and relays' addresses are secrets, so they need only keep silent about the others. An invitation names 3 relays, and one honest one among them is enough.
   A liar can also add its friends to an honest deal. Taking only relays that f + 1 validators list would stop that, but would hide every relay that has reached fewer, as after a validator is wiped. That was not built.
+  A client takes 8 relays of a merged answer, in turns. So, by reading, two liars leave an honest validator 2 of its 4, and from 8 liars, which takes 25 validators, none. Taking more would let liars flush the client's 32 contacts.

@@ -220,7 +220,7 @@ impl<Relay: Route> Oblivious<Relay> {
         self.ask_in_turn(first, request, is_confirmed).await.map(drop)
     }
 
-    /// The relays that a pass reveals. A new one is returned only together with all that an honest validator
+    /// The relays that a pass reveals. A new one is returned only together with what an honest validator
     /// lists, so a relay that forwards to a liar can keep the rest from its user, but cannot choose them.
     async fn discover(&self, first: u8, pass: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
         let GatewayKeys { network, knows_relay, .. } = &self.keys;
@@ -230,9 +230,10 @@ impl<Relay: Route> Oblivious<Relay> {
         let mut witnesses = Vec::new();
         let mut signers = BTreeSet::new();
         let mut answers = Vec::new();
+        let mut of_old_lists = Vec::new();
         let is_enough = |response| {
             let Response::Attested(answer) = response else { return false };
-            if answers.is_empty() && answer.listings.iter().all(is_known) {
+            if signers.is_empty() && answer.listings.iter().all(is_known) {
                 answers.push(answer.listings);
                 return true;
             }
@@ -242,12 +243,17 @@ impl<Relay: Route> Oblivious<Relay> {
             };
             let Some(witness) = inquiry.witness(network, &answer) else { return false };
             if signers.insert(witness.validator) {
-                answers.push(answer.listings);
-                witnesses.extend(Some(witness).filter(is_recent));
+                if is_recent(&witness) {
+                    answers.push(answer.listings);
+                    witnesses.push(witness);
+                } else {
+                    of_old_lists.push(answer.listings);
+                }
             }
             Witness::are_enough(&witnesses)
         };
         if let Err(error) = self.ask_in_turn(first, request, is_enough).await {
+            answers.append(&mut of_old_lists);
             answers.iter_mut().for_each(|listings| listings.retain(is_known));
             if answers.iter().all(Vec::is_empty) {
                 return Err(error);

@@ -341,6 +341,17 @@ async fn a_relay_that_forwards_to_a_liar_cannot_choose_its_users_other_relays() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_answers_of_an_old_lists_members_crowd_out_no_honest_one() {
+    let answers: [fn(&Inquiry) -> Response; 4] = [
+        |inquiry| attest(inquiry, 2, 0, &[30, 31, 32, 33]),
+        |inquiry| attest(inquiry, 3, 0, &[40, 41, 42, 43]),
+        |inquiry| attest(inquiry, 0, 60, &[10, 11, 12, 13]),
+        |inquiry| attest(inquiry, 1, 60, &[20, 21, 22, 23]),
+    ];
+    assert_eq!(relays_shown(&answers).await, [10, 20, 11, 21, 12, 22, 13, 23]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_relay_cannot_pass_off_a_refusal_as_a_validators() {
     struct Refusing;
     #[async_trait]
