@@ -286,3 +286,37 @@ One of the judge's 37 planted faults, a funded user cut off, needs a transfer th
 A tester ran and traced the first two seeds. The other four were run by someone who wrote some of the fixes.
 
 The short check of one download while three first hops die now fails, and the check is wrong. Its user dials the only exit before she chooses two hops, so it needs N27. With two hops from her first start it passes.
+
+## Two seeds at 0bf44a7
+
+Someone who wrote none of the code ran the outside check unchanged, once for each seed. Both failed, and each caught all 37 planted faults.
+
+| Seed | Bugs | False alarms |
+| --- | --- | --- |
+| 30101 | `P5` twice ([N154](bug-n154-reset-without-a-revocation.md)). `P5` twice more for slow uploads, probably the limit on a relay whose pay is held, which was not isolated. | `STALL`, `MONEY` |
+| 30102 | `STALL` four times, for 33 to 49 s at 5% loss ([S5](bug-s5-shrinking-link.md), [N4](bug-n4-cancelled-queue.md), [N120](bug-n120-crawling-exit.md)) | None |
+
+Testers of that commit, and of each batch of fixes after it, found N132 to N174. Three more seeds, 30201 to 30203, were interrupted, and have no result.
+
+## Two seeds at 7947c83
+
+Someone who wrote none of the code ran the outside check unchanged, once for each of two seeds that were chosen beforehand, at a load of 16 to 140.
+
+**No money was lost, doubled or made. Both seeds failed, each for one known bug and for false alarms.**
+
+| Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
+| --- | ---: | ---: | --- | --- |
+| 33101 | 108 | 10,936, 2,665 | `STALL`: 36 s behind an exit at 400 kbps with 5% loss, beside an idle funded path ([N120](bug-n120-crawling-exit.md)) | `MONEY` |
+| 33102 | 107 | 10,810, 2,038 | `STALE`: a second copy showed 1.2 MB too much, [a stated limit](../docs/client.md#limits) | `MONEY`, `DIED` |
+
+- **`MONEY`** is again the two-hop wallets' change, which went to the fees between the two readings: 60,061 and 60,030 in the first, and 59,903 and 59,893 in the second. Each pair is the alarm's sum, and the rise in the fees, to the unit.
+- **`DIED`** is again a relay that drained after its disk had filled, and exited with status 1 and that error within 3 s of the fault's start.
+- The judge caught 36 and 37 of its 37 planted faults. No transfer of 33101 could take the one for promise 5.
+- The check limits `redeem_generations` to 52, so it says nothing of the default, and it never restarts the network.
+
+A second judge read both records for what the first skips. No channel changed its terms or its closed total, came back once forgotten, or was forgotten early. No unhurt wallet paid more than it had signed.
+Every statement's earnings were a sum of consecutive rows, and no upload was delivered twice, or answered without having arrived. It also found these:
+
+- One stream was reset with no fault near. The check's site takes a short first read for a bad request, which is the likely cause: beside large uploads 2,286 of 8,387 first reads were short, and a site that allows for that saw no reset.
+- One download in the long halt used up its exit's channel, and timed out. A client with an old disk was served 24 s after the ledger had returned.
+- One small parked account was charged 1 MiB, [as the rules say](../docs/ledger.md#accounts). A relay's statement covers only the life of its data folder.
