@@ -60,16 +60,19 @@ impl Inspection<'_> {
         let Some(before) = self.record(is_running)? else { return Ok(None) };
         let account = self.uplink.account(self.key.id()).await?;
         let params = self.uplink.network().params();
-        let current = params.generation(self.uplink.latest().ok_or(CallError::Forged)?.epoch);
+        let generation =
+            || self.uplink.latest().map(|it| params.generation(it.epoch)).ok_or(CallError::Forged);
+        let current = generation()?;
         let blind = |slot: KeySlot| BlindedNote::new(&self.note_key(slot), slot.generation);
         let next: Vec<_> = before.next_slots(current, params).into_iter().map(blind).collect();
-        if before.has_missed_void(current, params) && !self.is_new_key {
-            return Ok(None);
-        }
         for next in next.chunks(GAP_LIMIT) {
             if self.uplink.are_paid_for(next).await?.contains(&true) {
                 return Ok(None);
             }
+        }
+        // This comes after the questions, since the ledger may have forgotten a generation just before them.
+        if before.has_missed_void(generation()?, params) && !self.is_new_key {
+            return Ok(None);
         }
         let Some(mut record) = self.record(is_running)? else { return Ok(None) };
         let next_of_account = |record: &WalletRecord| record.cursor(current, KeyChain::Account);

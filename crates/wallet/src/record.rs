@@ -358,7 +358,7 @@ impl WalletRecord {
     /// Whether a generation has become void since the record was up to date. The mint has forgotten it, and the
     /// ledger forgets an empty account, so only a recovery can show whether the record has missed something.
     pub fn has_missed_void(&self, current: Generation, params: &Params) -> bool {
-        self.synced < current && !self.synced.is_redeemable_in(current, params)
+        is_void(self.synced, current, params)
     }
 
     /// The slots that another copy would have used first, since the record was up to date, and those of the
@@ -544,9 +544,7 @@ impl WalletRecord {
     /// Drops what a certified epoch has made worthless, and history beyond the limits.
     pub fn expire(&mut self, epoch: Epoch, params: &Params) {
         let current = params.generation(epoch);
-        let alive = |generation: Generation| {
-            generation >= current || generation.is_redeemable_in(current, params)
-        };
+        let alive = |generation: Generation| !is_void(generation, current, params);
         self.cursors.retain(|(generation, _), _| alive(*generation));
         self.blinded_notes.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));
@@ -588,6 +586,11 @@ impl WalletRecord {
             self.cursors.insert((slot.generation, slot.chain), passed.index + 1);
         }
     }
+}
+
+/// Whether a generation is too old for its notes to be good. One that is later than `now` is not.
+pub(crate) fn is_void(generation: Generation, now: Generation, params: &Params) -> bool {
+    generation < now && !generation.is_redeemable_in(now, params)
 }
 
 /// The generations from `since` on whose notes are still good.

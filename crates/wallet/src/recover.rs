@@ -23,7 +23,7 @@ use tollgate_protocol::{AccountState, Amount, Epoch, Generation, Query, Transact
 use tollgate_uplink::{Answer, Backoff, CallError};
 
 use crate::error::WalletError;
-use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot, redeemable};
+use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot, is_void, redeemable};
 use crate::spend::ATTEMPTS;
 use crate::state::{Core, State};
 use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
@@ -65,6 +65,10 @@ impl Core {
         if !is_behind() {
             self.check_found_notes().await?;
         }
+        if let Some((_, epoch)) = looked {
+            // The ledger may have forgotten a generation just before it was asked about it.
+            self.check_for_void(self.generation_since(epoch));
+        }
         if is_behind() {
             self.read_back().await?;
         } else if let Some((signs, epoch)) = looked {
@@ -76,6 +80,19 @@ impl Core {
     /// The oldest generation whose notes can still be ordered. An order is good until just after its own.
     fn oldest_open(&self, epoch: Epoch) -> Generation {
         self.uplink.network().params().generation(epoch.previous().unwrap_or(epoch))
+    }
+
+    /// The generation of the newest answer, for a search that began in this epoch. Any number can pass during one.
+    fn generation_since(&self, epoch: Epoch) -> Generation {
+        let latest = self.uplink.latest().map_or(epoch, |latest| latest.epoch.max(epoch));
+        self.uplink.network().params().generation(latest)
+    }
+
+    /// Calls for a recovery if a generation has become void since the record was up to date.
+    fn check_for_void(&self, now: Generation) {
+        let params = self.uplink.network().params();
+        let State { record, is_new_key, .. } = &mut *self.state.lock();
+        record.behind |= record.has_missed_void(now, params) && !*is_new_key;
     }
 
     /// Notes that a search has ended, which began in this epoch and after so many signs.
@@ -91,11 +108,8 @@ impl Core {
     async fn look_ahead(&self, epoch: Epoch) -> Result<(), WalletError> {
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
-        let next = {
-            let State { record, is_new_key, .. } = &mut *self.state.lock();
-            record.behind |= record.has_missed_void(current, params) && !*is_new_key;
-            record.next_slots(current, params)
-        };
+        self.check_for_void(current);
+        let next = self.state.lock().record.next_slots(current, params);
         self.collect(State::is_stale).await?;
         let mut found = self.find_notes(&next).await?;
         // A slot that this run has come to use meanwhile is no news.
@@ -169,9 +183,8 @@ impl Core {
         while let Some(batch) = self.unchecked_batch() {
             let mut gone = patiently(|| self.spent_among(&batch)).await?;
             // The ledger forgets which notes of a void generation were spent.
-            gone.extend(
-                batch.iter().filter(|slot| !slot.generation.is_redeemable_in(current, params)),
-            );
+            let now = self.generation_since(epoch);
+            gone.extend(batch.iter().filter(|slot| is_void(slot.generation, now, params)));
             self.trace(&Vec::from_iter(gone.iter().copied())).await?;
             let record = &mut self.state.lock().record;
             record.unchecked.retain(|slot, _| !gone.contains(slot));
@@ -179,23 +192,29 @@ impl Core {
                 record.confirm(slot);
             }
         }
+        // A generation that is void by now may have been so when the questions above were asked.
+        let now = self.generation_since(epoch);
         let may_be_marked = |generation: &Generation| {
-            !generation.is_redeemable_in(current, params)
+            is_void(*generation, now, params)
                 || self.state.lock().record.needed_marker(*generation).is_some()
         };
-        let marked = (since.0..=current.0).map(Generation).filter(may_be_marked);
+        let marked = (since.0..=now.0).map(Generation).filter(may_be_marked);
         let markers: Vec<_> = marked.flat_map(KeySlot::markers).collect();
         for markers in markers.chunks(Transaction::MAX_ITEMS) {
             self.trace(markers).await?;
         }
-        for generation in since.0..current.0.saturating_sub(params.redeem_generations) {
+        for generation in since.0..now.0.saturating_sub(params.redeem_generations) {
             for chain in KeyChain::BOTH {
                 self.trace_void(Generation(generation), chain).await?;
             }
         }
 
         // Since they were read, credit may have moved into the account, or into notes beyond the cursors.
-        let next = KeyChain::BOTH.map(|chain| self.state.lock().record.cursor(current, chain));
+        let cursors = |generation| {
+            KeyChain::BOTH.map(|chain| self.state.lock().record.cursor(generation, chain))
+        };
+        let recent = redeemable(current, self.generation_since(epoch), params);
+        let next: Vec<_> = recent.flat_map(cursors).collect();
         patiently(|| self.find_notes(&next)).await?;
         patiently(|| self.collect_pending()).await?;
         patiently(|| self.read_account(self.key.id())).await?;

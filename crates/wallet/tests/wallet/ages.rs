@@ -1,8 +1,11 @@
 //! A wallet that comes back after a long time.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
@@ -12,8 +15,7 @@ use tollgate_wallet::{Wallet, WalletError};
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 use crate::chain::Fate;
 
-/// An old network, and the phrase of a wallet that was killed with notes in hand halfway through its life.
-async fn old_world(redeem_generations: u64) -> World {
+async fn new_world(redeem_generations: u64) -> World {
     let params = Params {
         generation_epochs: GENERATION_EPOCHS.into(),
         channel_epochs: 8,
@@ -22,7 +24,12 @@ async fn old_world(redeem_generations: u64) -> World {
         redeem_generations,
         ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
     };
-    let mut world = World::under(params, FUNDS).await;
+    World::under(params, FUNDS).await
+}
+
+/// An old network, and the phrase of a wallet that was killed with notes in hand halfway through its life.
+async fn old_world(redeem_generations: u64) -> World {
+    let mut world = new_world(redeem_generations).await;
     sleep(20 * GENERATION_EPOCHS * EPOCH).await;
     let wallet = world.wallet().await;
     wallet.expect(SIZE, 4);
@@ -71,6 +78,104 @@ async fn a_restore_that_is_cut_off_and_killed_again_and_again_finishes() {
         assert!(found <= FUNDS);
     }
     assert_eq!(found, FUNDS);
+}
+
+/// Leaves some credit in a one-time account, as a clean stop does.
+async fn park(world: &World) {
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 4);
+    sleep(EPOCH).await;
+    wallet.sweep_to_accounts().await.unwrap();
+    wallet.stop().await.unwrap();
+    assert!(wallet.balance().returning > Amount::ZERO);
+}
+
+async fn sleep_to_last_second_of(world: &World, generation: u64) {
+    let last = Epoch((generation + 1) * u64::from(GENERATION_EPOCHS) - 1);
+    while world.chain.ledger(|ledger| ledger.checkpoint()).unwrap().epoch < last {
+        sleep(EPOCH / 100).await;
+    }
+    sleep(EPOCH - Duration::from_secs(1)).await;
+}
+
+/// Begins a restore in generation 0, and returns in generation 1. The search is held up until the flag is cleared.
+async fn restore_across_generations(world: &World, folder: &TempDir) -> (Wallet, Arc<AtomicBool>) {
+    let is_held = Arc::new(AtomicBool::new(true));
+    let holds = is_held.clone();
+    let uplink = world.chain.uplink_with(move |request| match request.transaction() {
+        Some(Transaction::Query { query: Query::Issued(_), .. }) if holds.load(Relaxed) => {
+            Fate::Busy
+        }
+        _ => Fate::Answer,
+    });
+    Wallet::restore_later(folder.path()).unwrap();
+    sleep_to_last_second_of(world, 0).await;
+    let wallet = world.wallet_in(folder.path(), uplink).await;
+    sleep(EPOCH / 2).await;
+    (wallet, is_held)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_keeps_the_notes_that_are_bought_in_a_generation_that_begins_meanwhile() {
+    let world = World::new(FUNDS).await;
+    let (wallet, is_held) = restore_across_generations(&world, &world.folder).await;
+    wallet.expect(SIZE, 4);
+    world.open(&wallet).await.unwrap();
+    assert!(wallet.balance().notes > Amount::ZERO && wallet.known_balance().is_none());
+    is_held.store(false, Relaxed);
+    assert_eq!(world.audit(&wallet).await, world.fee(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_finds_what_a_copy_moves_into_a_generation_that_begins_meanwhile() {
+    let world = World::new(FUNDS).await;
+    park(&world).await;
+    let folder = tempfile::tempdir().unwrap();
+    let (wallet, is_held) = restore_across_generations(&world, &folder).await;
+    let copy = world.wallet().await;
+    sleep(EPOCH).await;
+    assert!(copy.balance().notes > Amount::ZERO);
+    drop(copy);
+    is_held.store(false, Relaxed);
+    sleep(3 * EPOCH).await;
+    assert_eq!(wallet.known_balance().unwrap().total(), FUNDS);
+}
+
+/// Starts with an empty folder, so slowly that the generation of a parked account is void by its second question.
+async fn finds_what_was_parked_in_a_generation_that_becomes_void(is_restore: bool) {
+    let world = new_world(2).await;
+    park(&world).await;
+    let folder = tempfile::tempdir().unwrap();
+    if is_restore {
+        Wallet::restore_later(folder.path()).unwrap();
+    }
+    sleep_to_last_second_of(&world, 2).await;
+    *world.chain.latency.lock() = Duration::from_secs(2);
+    let wallet = world.wallet_in(folder.path(), world.chain.uplink()).await;
+    sleep(Duration::from_secs(1)).await;
+    *world.chain.latency.lock() = Duration::ZERO;
+    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_searches_a_generation_that_becomes_void_meanwhile() {
+    finds_what_was_parked_in_a_generation_that_becomes_void(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_recovers_if_a_generation_becomes_void_while_it_looks_ahead() {
+    finds_what_was_parked_in_a_generation_that_becomes_void(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_gives_no_balance_if_a_generation_becomes_void_while_it_looks_ahead() {
+    let world = new_world(2).await;
+    park(&world).await;
+    let folder = tempfile::tempdir().unwrap();
+    sleep_to_last_second_of(&world, 2).await;
+    *world.chain.latency.lock() = Duration::from_secs(2);
+    let balance = Wallet::inspect(&world.key, folder.path(), &world.chain.uplink()).await;
+    assert_eq!(balance.unwrap(), None);
 }
 
 #[tokio::test(start_paused = true)]
