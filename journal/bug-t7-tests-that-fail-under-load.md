@@ -17,6 +17,7 @@
 
   `every_page_agrees_with_the_ledger` failed later under load, when held pay came an epoch after the one that it summed to. It now sums to the newest epoch on the page.
   `a_wiped_validator_takes_a_snapshot…` failed once under load. It wanted 4 transactions to be skipped, but on a slow machine the snapshot comes before most of them: with that order forced, it skipped just 4. It now requires that no block up to the snapshot was executed.
+  `an_epochs_receipts_are_claimed_at_its_end…` waited 300 ms for a relay's first sweep, which comes at its next tick, after 1 s. So it passed only if it had looked at its receipts by then. It now waits out the tick, on the relay's own thread. Paused for 150 ms of every 160, it failed in 3 runs of 10 before, and in none after.
 - **Tests.** All eight pass at a load of 80, and the validator's seven on two shared cores and with 100 ms added to each sync. Each of the three replacements fails with its guard taken out. `a_stalled_log_ends_the_crowd…` only showed a cause, and is gone.
 - **Cost.** None.
 - **Tries at breaking it.** A reviewer read each replacement beside its original. The three flood tests are as strict or stricter, since they name each forgery where the originals counted. The rest keep their bounds, and count

@@ -284,7 +284,7 @@ impl Cursor<'_> {
         self.resume().await;
     }
 
-    /// Brings everything into IP prefix with a ledger that was loaded instead of executed.
+    /// Brings everything into line with a ledger that was loaded instead of executed.
     async fn resume(&self) {
         let Executor { context, archive, .. } = self.executor;
         let ledger = context.ledger.read().await;
