@@ -49,6 +49,8 @@ pub struct Access {
     gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
     folder: PathBuf,
+    /// Held while the list of relays is written.
+    saving: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Who needs the way to the ledger.
@@ -175,6 +177,7 @@ impl Access {
             gateway_keys,
             hook,
             folder: config.data.clone(),
+            saving: Arc::default(),
         };
         access.change_session_routes(|_| ());
         Ok(access)
@@ -284,11 +287,16 @@ impl Access {
             tracing::warn!("the log of dials was not saved: {error}");
         }
         self.gateway_keys.observe(self.uplink.latest().map(|tip| tip.epoch).unwrap_or_default());
-        let known = Known { epoch: self.gateway_keys.epoch(), ..self.roster.lock().known.clone() };
+        // The guard goes with the write, or one that a stop has cut off could overlap the stop's own.
+        let turn = self.saving.clone().lock_owned().await;
+        let epoch = self.gateway_keys.epoch();
+        let known = self.roster.lock().known.to_save(epoch);
         let saved = (self.uplink.network().genesis().clone(), known);
         let path = self.folder.join(Self::FILE);
-        let write =
-            tollgate_runtime::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
+        let write = tollgate_runtime::spawn_blocking(move || {
+            let _turn = turn;
+            files::save(&path, Self::FORMAT, &saved)
+        });
         match write.await {
             Ok(Ok(())) => self.end_join(),
             Ok(Err(error)) => tracing::warn!("the list of relays was not saved: {error}"),

@@ -72,6 +72,20 @@ pub(crate) enum Standing {
     Failed,
 }
 
+impl Known {
+    /// A copy for the disk, which has no [`Entry::avoided`]. A standing follows that only at the next plan, and
+    /// a stop may come first.
+    pub fn to_save(&self, epoch: Epoch) -> Self {
+        let mut known = Self { epoch, ..self.clone() };
+        for entry in known.relays.values_mut() {
+            if entry.standing == Standing::Unknown && entry.avoided.is_some() {
+                entry.standing = Standing::Failed;
+            }
+        }
+        known
+    }
+}
+
 impl Entry {
     /// The chance that it can be reached at `then`. Behind NAT, its rendezvous has to last as well.
     fn survival(&self, then: Timestamp) -> f64 {
@@ -305,6 +319,16 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let dial_log = DialLog::load(folder.path(), &folder.path().join("wallet.key")).unwrap();
         RelayTable { known: Known::default(), dial_log }
+    }
+
+    #[test]
+    fn a_failure_is_saved_though_no_plan_has_followed_it() {
+        let mut table = empty_table();
+        table.insert(introduction(0, true).contact, None).handle_failure(&FailureReason::Slow);
+        table.introduce(introduction(1, true));
+        let saved = borsh::to_vec(&table.known.to_save(Epoch(0))).unwrap();
+        let Known { relays, .. } = borsh::from_slice(&saved).unwrap();
+        assert_eq!(Vec::from_iter(relays.values().map(Entry::has_failed)), [true, false]);
     }
 
     #[test]
