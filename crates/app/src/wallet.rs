@@ -28,6 +28,9 @@ use self::recipient::Recipient;
 use crate::folder::{Home, NodeFiles};
 use crate::output::{Output, spinner};
 
+/// The extension of the files beside a key that have its gifts' links.
+const GIFTS: &str = "gifts";
+
 /// See, send, give, back up and stake credit.
 #[derive(Args)]
 #[command(after_help = "\
@@ -180,7 +183,7 @@ enum RoleName {
 /// A key file is in the way of the one that is being restored.
 #[derive(Debug, thiserror::Error)]
 #[error("{} holds another wallet; use --dir for a new folder", .0.display())]
-pub(crate) struct OtherWallet(PathBuf);
+pub(crate) struct OtherWallet(pub PathBuf);
 
 /// Runs one command.
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -196,9 +199,9 @@ pub(crate) async fn fund(
 ) -> anyhow::Result<PathBuf> {
     // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
     let mut orders = Orders::take_turn(uplink, key_file).await?;
-    let record = gifts_file(key_file);
+    let record = key_file.with_extension(GIFTS);
     let amount = gift.amount();
-    files::append(&record, format!("{gift} {amount}\n").as_bytes())?;
+    files::append_beside(key_file, GIFTS, format!("{gift} {amount}\n").as_bytes())?;
     let payment = Action::Transfer { to: gift.account(), amount };
     match orders.submit(key, payment, Event::Gave { amount }).await {
         Ok(_) => Ok(record),
@@ -210,8 +213,13 @@ pub(crate) async fn fund(
     }
 }
 
-fn gifts_file(key_file: &Path) -> PathBuf {
-    key_file.with_extension("gifts")
+/// Names the files that have gifts' links. Those that were made by the name of a link's target are only beside that.
+fn where_gifts_are(key_file: &Path) -> String {
+    let mut paths = files::beside(key_file, GIFTS);
+    if paths.iter().any(|path| path.exists()) {
+        paths.retain(|path| path.exists());
+    }
+    Vec::from_iter(paths.iter().map(|path| path.display().to_string())).join(" or ")
 }
 
 /// Writes a key file, unless it would replace another key.

@@ -167,6 +167,22 @@ pub fn beside(key_file: &Path, extension: &str) -> Vec<PathBuf> {
     std::iter::once(own).chain(other).collect()
 }
 
+/// Gives a file that root has made [`beside`] a key to the key's owner, who may not own the folder.
+pub fn give_to_owner_of(key_file: &Path, path: &Path) {
+    File::open(path).and_then(|file| os::inherit_owner(&file, path, key_file)).ok();
+}
+
+/// [`append`]s to each file that is [`beside`] a key. Only the first must take it, since a link's target may be
+/// where nothing can be written.
+pub fn append_beside(key_file: &Path, extension: &str, content: &[u8]) -> Result<(), FileError> {
+    let mut outcomes = Vec::new();
+    for path in beside(key_file, extension) {
+        outcomes.push(append(&path, content));
+        give_to_owner_of(key_file, &path);
+    }
+    outcomes.swap_remove(0)
+}
+
 /// Writes a key file.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     write(path, format!("{}\n", hex::encode(key.seed())).as_bytes())

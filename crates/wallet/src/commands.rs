@@ -35,6 +35,9 @@ struct Line {
 }
 
 impl CommandWatch {
+    /// That of a history's files.
+    pub const EXTENSION: &str = "history";
+
     /// Call it before the wallet first reads its account.
     pub fn new(key_file: &Path) -> Self {
         let files = Self::files_of(key_file);
@@ -43,7 +46,7 @@ impl CommandWatch {
 
     /// Where a key's history is.
     pub fn files_of(key_file: &Path) -> Vec<PathBuf> {
-        files::beside(key_file, "history")
+        files::beside(key_file, Self::EXTENSION)
     }
 
     /// The lines of those files. Each begins with its line break.

@@ -93,13 +93,7 @@ fn owner(key_file: &Path) -> Option<AccountId> {
 pub(super) fn append(key_file: &Path, entry: &Entry) -> Result<(), FileError> {
     let line = serde_json::json!(Line { owner: owner(key_file), entry: entry.clone() });
     // The line break comes first, so that a line which a crash cut short spoils no other.
-    let line = format!("\n{line}");
-    let mut outcomes = Vec::new();
-    for path in CommandWatch::files_of(key_file) {
-        outcomes.push(files::append(&path, line.as_bytes()));
-    }
-    // A link's target may be where nothing can be written.
-    outcomes.swap_remove(0)
+    files::append_beside(key_file, CommandWatch::EXTENSION, format!("\n{line}").as_bytes())
 }
 
 /// What this machine has done with the key in the last 24 hours.
@@ -146,7 +140,7 @@ pub fn show(
     entries.sort_by_key(|entry| entry.time_ms);
     let mut lines: Vec<_> = entries.iter().map(Entry::describe).collect();
     if entries.iter().any(|entry| matches!(entry.event, Event::Gave { .. })) {
-        lines.push(format!("Every gift's link is in {}.", super::gifts_file(key_file).display()));
+        lines.push(format!("Every gift's link is in {}.", super::where_gifts_are(key_file)));
     }
     lines.push("Not listed: what others sent, stakes, and what was done on other machines.".into());
     output.show(&entries, lines.join("\n"))

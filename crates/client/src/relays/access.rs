@@ -79,7 +79,10 @@ impl Access {
             Err(error) if error.is_missing() => None,
             key => Some(key?.id()),
         };
-        let dial_log = DialLog::load(&config.data, &config.key)?;
+        let mut dial_log = DialLog::load(&config.data, &config.key)?;
+        if !Self::has_joined(&config.data) {
+            dial_log.require_copy_beside_key();
+        }
         dial_log.set_spares_exits(dial_log.spares_exits() || config.hops == Hops::Two);
         Self::find_for(Caller::Command, account, dial_log, config, given, hook).await
     }

@@ -27,6 +27,8 @@ pub(crate) struct DialLog {
     copies: Arc<tokio::sync::Mutex<Copies>>,
     /// Those in the folder, and those beside the key.
     exits: Arc<[ExitFlags]>,
+    /// Whether no dial is made unless it is logged beside the key's own file.
+    needs_copy_beside_key: bool,
 }
 
 struct Copies {
@@ -74,7 +76,14 @@ impl DialLog {
         let all = std::iter::once(&in_folder).chain(&beside_key);
         let exits = all.map(|copy| ExitFlags::beside(&copy.path)).collect();
         let copies = Copies { folder: folder.into(), key: key.into(), in_folder, beside_key };
-        Ok(Self { current: Arc::new(Mutex::new(current)), copies: Arc::new(copies.into()), exits })
+        let current = Arc::new(Mutex::new(current));
+        Ok(Self { current, copies: Arc::new(copies.into()), exits, needs_copy_beside_key: false })
+    }
+
+    /// For a command whose folder is no client's. The copy beside the key's own file is then the only one that a
+    /// client of this key is sure to read, and without it that client's exits cannot be known or spared.
+    pub fn require_copy_beside_key(&mut self) {
+        self.needs_copy_beside_key = true;
     }
 
     /// Whether a relay that may become the exit must be kept from seeing the address.
@@ -91,14 +100,18 @@ impl DialLog {
     }
 
     /// Returns once all who will see a dial of this contact are on disk, and fails if one is a two-hop client's
-    /// exit. With fewer than two hops, a disk that fails does not stop the dial.
+    /// exit. With fewer than two hops, a disk that fails does not stop a client's dial.
     pub async fn record(&self, contact: &Contact) -> std::io::Result<()> {
         let witnesses = [contact.relay].into_iter().chain(contact.via.map(|via| via.relay));
         let witnesses: Vec<_> = witnesses.collect();
         // Without this look, a dial that is never made would cost the client its exit.
         self.ensure_no_exit(&witnesses).await?;
         witnesses.iter().for_each(|&relay| self.assume_dialled(relay));
-        self.save().await.or_else(|error| if self.spares_exits() { Err(error) } else { Ok(()) })?;
+        if let Err(error) = self.save().await
+            && (self.spares_exits() || self.needs_copy_beside_key)
+        {
+            return Err(error);
+        }
         self.ensure_no_exit(&witnesses).await
     }
 
@@ -165,12 +178,24 @@ impl DialLog {
             return Ok(());
         }
         let current = self.current.clone();
+        let required = self.needs_copy_beside_key.then(|| copies.beside_key.len() - 1);
         let write = tollgate_runtime::spawn_blocking(move || {
-            // A key may be kept where nothing can be written, and the folder's copy is then the only one.
-            for copy in copies.beside_key.iter_mut().filter(|_| is_key_due) {
-                if let Err(error) = copy.write(&current) {
-                    tracing::warn!("{error}, so it does not record who has seen this address");
-                    copy.saved = own.clone();
+            let Copies { key, beside_key, .. } = &mut *copies;
+            for (place, copy) in beside_key.iter_mut().enumerate().filter(|_| is_key_due) {
+                match copy.write(&current) {
+                    Ok(()) => copy.give_to_owner_of(key),
+                    Err(error) if required == Some(place) => {
+                        tracing::warn!(
+                            "{error}, so no relay is dialled: it may be the exit of a client of this key. \
+                             Run this in that client's folder, start a client in this one, or give --network"
+                        );
+                        return Err(error);
+                    }
+                    // A key may be kept where nothing can be written, and the folder's copy is then the only one.
+                    Err(error) => {
+                        tracing::warn!("{error}, so it does not record who has seen this address");
+                        copy.saved = own.clone();
+                    }
                 }
             }
             if is_folder_due {
@@ -214,9 +239,18 @@ impl LogFile {
         }
     }
 
+    fn lock_file(&self) -> PathBuf {
+        self.path.with_added_extension("lock")
+    }
+
+    fn give_to_owner_of(&self, key: &Path) {
+        files::give_to_owner_of(key, &self.path);
+        files::give_to_owner_of(key, &self.lock_file());
+    }
+
     fn write(&mut self, current: &Mutex<Contents>) -> Result<(), FileError> {
         let own = current.lock().clone();
-        let _turn = FileLock::take(&self.path.with_added_extension("lock"))?;
+        let _turn = FileLock::take(&self.lock_file())?;
         let mut merged = Self::read(&self.path)?.unwrap_or_else(|| self.saved.clone());
         merged.apply(&self.saved, &own);
         files::save(&self.path, DialLog::FORMAT, &merged)?;
@@ -342,7 +376,7 @@ mod tests {
         assert!(client.glance() && client.contains(&contact(2)));
     }
 
-    /// A client's key is a link into a folder that takes no log and no flags, and a command's is a link to `to`.
+    /// A client's key is a link into a folder that takes no log and no flags, and that of a second client is a link to `to`.
     #[cfg(unix)]
     async fn assert_exit_is_spared_by_a_link_to(to: &str) {
         let folder = tempfile::tempdir().unwrap();

@@ -214,6 +214,36 @@ async fn a_command_that_knows_nothing_of_a_running_client_does_not_dial_its_exit
     world.fetch(&client, 1000).await.unwrap();
 }
 
+#[cfg(unix)]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_in_another_folder_does_not_dial_the_exit_by_any_name_of_a_read_only_key() {
+    let world = World::new(&[false, true]).await;
+    let path = |name| world.folder.path().join(name);
+    files::write_key(&path("vault.key"), &world.key).unwrap();
+    // These are in the way even for root, whom no permissions stop.
+    std::fs::create_dir(path("vault.dialled.lock")).unwrap();
+    std::fs::write(path("vault.dialled.exits"), "").unwrap();
+    std::os::unix::fs::symlink(path("vault.key"), key_file(&world)).unwrap();
+    std::os::unix::fs::symlink(path("vault.key"), path("second.key")).unwrap();
+    std::os::unix::fs::symlink(key_file(&world), path("chained.key")).unwrap();
+    let own = invited_to(&world, &[0, 1], "data", Hops::Two);
+    let client = world.client(own.clone(), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+
+    let refused = async |name| {
+        let config = Config { key: path(name), ..invited_to(&world, &[1], "command", Hops::Auto) };
+        let Err(error) = Access::find(&config, None, None).await else {
+            panic!("her exit has seen her address, by {name}")
+        };
+        assert!(error.to_string().contains("vault.dialled"), "{error}");
+    };
+    tokio::join!(refused("vault.key"), refused("second.key"), refused("chained.key"));
+
+    until("her relays to be saved", || Access::has_joined(&own.data)).await;
+    Access::find(&own, None, None).await.unwrap().uplink().tip().await.unwrap();
+    world.fetch(&client, 1000).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_leaves_an_exit_that_a_command_dials() {
     let world = World::new(&[false, true]).await;

@@ -369,6 +369,25 @@ async fn a_gift_that_a_killed_command_took_is_not_called_spent_after_another_com
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another() {
+    let world = World::new();
+    let gift = Gift::new(AMOUNT);
+    world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
+    let take = async {
+        let uplink = world.uplink(Fate::AnswerLost);
+        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await?;
+        let payment = Action::Transfer { to: world.key.id(), amount: AMOUNT };
+        orders.submit(&gift.key(), payment, Event::Redeemed { amount: AMOUNT }).await
+    };
+    timeout(Duration::from_secs(5), take).await.unwrap_err();
+    world.outlive_transactions();
+    let uplink = world.uplink(Fate::Answered);
+    let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
+    let error = orders.taken_from(gift.account()).await.unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(WalletError::UnconfirmedGift)), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn as_many_sends_succeed_as_are_paid_though_the_end_of_one_cannot_be_recorded() {
     let world = World::new();
     let file = world.key_file().with_extension("history");
