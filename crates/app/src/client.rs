@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
-use tollgate_wallet::{Invitation, Wallet, WalletError};
+use tollgate_wallet::{Invitation, Wallet};
 
 use crate::folder::{FILE, Home};
 use crate::output::Output;
@@ -190,9 +190,7 @@ async fn resume_join(config: &Config) -> Result<Option<Arc<Client>>, StartError>
             tracing::warn!("{error}; trying again");
             Ok(None)
         }
-        Err(StartError::Wallet(
-            error @ (WalletError::SpentGift | WalletError::SmallGift { .. }),
-        )) => {
+        Err(StartError::Wallet(error)) if error.is_empty_gift() => {
             tracing::warn!("{error}");
             Ok(None)
         }
@@ -235,6 +233,7 @@ async fn join_by_page(
         match attempt.await {
             Ok(client) => {
                 server.show(client.clone());
+                outcome.send(Ok(())).ok();
                 return (client, invitation);
             }
             Err(error) => drop(outcome.send(Err(error))),
@@ -259,15 +258,19 @@ fn open_in_browser(link: &str, data: &Path) {
     }
 }
 
-/// Says how to use the client, once it can be used.
+/// Says how to use the client, once it can be used, and before that where its page is.
 async fn announce(client: &Client, server: Option<&Server>, output: Output) {
-    // The log says what is wrong meanwhile.
+    let page = server.map(Server::link);
+    // The log says what is wrong meanwhile. The cure may be a gift, which the page takes only by this link.
+    let mut untold = page.as_ref().filter(|_| !output.json);
     while client.ready().await.is_err() {
+        if let Some(link) = untold.take() {
+            crate::output::line(format_args!("Not connected yet.\n  Your page     {link}")).ok();
+        }
         sleep(Duration::from_secs(1)).await;
     }
     let Addresses { socks, http } = client.addresses();
     let api = server.map(Server::address);
-    let page = server.map(Server::link);
     // A wallet takes a few seconds to ask about its channels, and longer in an outage.
     let deadline = Instant::now() + Duration::from_secs(6);
     while !output.json && client.wallet().known_balance().is_none() && Instant::now() < deadline {

@@ -157,16 +157,22 @@ impl Client {
         tasks.serve(Arc::new(supervisor).run());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
-            let is_returning = is_returning || !is_new && Access::has_joined(&config.data);
-            let taken = treasury.take_gift(gift, is_returning).await;
-            if taken.as_ref().is_err_and(WalletError::is_empty_gift) {
-                access.end_join();
-                if is_new {
-                    wallet.discard().await?;
-                    set_key_aside(&config.key, wallet.account())?;
+            let has_joined = !is_new && Access::has_joined(&config.data);
+            match treasury.take_gift(gift, is_returning || has_joined).await {
+                // No other invitation is asked for after a join, so it must start, to be given another gift.
+                Err(error) if error.is_empty_gift() && has_joined => {
+                    tracing::warn!("the invitation's gift was not taken: {error}");
                 }
+                Err(error) if error.is_empty_gift() => {
+                    access.end_join();
+                    if is_new {
+                        wallet.discard().await?;
+                        set_key_aside(&config.key, wallet.account())?;
+                    }
+                    return Err(error.into());
+                }
+                taken => taken?,
             }
-            taken?;
         }
         // Saved relays are the sign that it has joined, after which its page asks for no invitation.
         tasks.serve(access.clone().keep_saved(paths.clone()));

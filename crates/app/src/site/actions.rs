@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use tollgate_client::Client;
 use tollgate_platform::files;
-use tollgate_protocol::Amount;
+use tollgate_protocol::{AccountId, Amount, SecretKey};
 use tollgate_wallet::{Balance, Gift, Invitation, Link, key_of, phrase_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
@@ -65,13 +65,23 @@ pub async fn join(
     Form(fields): Form<Fields>,
 ) -> Result<Redirect, Page> {
     let attempt = async {
-        let invitation = fields.link.parse()?;
+        let invitation: Invitation = fields.link.parse()?;
         let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
         let key = phrase.map(key_of).transpose()?;
         let (outcome, answer) = oneshot::channel();
-        // A request is dropped unanswered only when the client has started already.
-        let _ = site.joins.send(Join { invitation, key, outcome }).await;
-        answer.await.unwrap_or(Ok(()))
+        let account: Option<AccountId> = key.as_ref().map(SecretKey::id);
+        let _ = site.joins.send(Join { invitation: invitation.clone(), key, outcome }).await;
+        if let Ok(outcome) = answer.await {
+            return outcome;
+        }
+        // The client has started already, by an earlier request or by an invitation that it remembered.
+        let client = site.client.get().context("the client is stopping")?;
+        let is_same_wallet = account.is_none_or(|account| account == client.wallet().account());
+        ensure!(is_same_wallet, wallet::OtherWallet(site.wallet_key.clone()));
+        if invitation.gift.is_some_and(|gift| client.wallet().knows(gift)) {
+            return Ok(client.introduce(&invitation)?);
+        }
+        finish(take(client.clone(), fields.link.clone())).await
     };
     match attempt.await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/"))),

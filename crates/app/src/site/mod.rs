@@ -144,11 +144,11 @@ fn lock_page_key(data: &Path) -> Result<Option<FileLock>, FileError> {
 /// Each start has its own, since a tab or a bookmark shows the old one to whoever has the port meanwhile.
 /// The file is only for its owner's scripts, so the page is served even if it cannot be written.
 fn page_key(config: &Config) -> String {
-    let key = tollgate_protocol::SecretKey::generate();
-    if let Err(error) = files::write_key(&config.data.join("page.key"), &key) {
+    let key = hex::encode(&tollgate_protocol::SecretKey::generate().seed()[..16]);
+    if let Err(error) = files::write(&config.data.join("page.key"), format!("{key}\n").as_bytes()) {
         tracing::warn!("the page's key was not saved: {error}");
     }
-    hex::encode(&key.seed()[..16])
+    key
 }
 
 #[cfg(test)]
@@ -163,7 +163,7 @@ mod tests {
         let overheard = start().site.key.clone();
         let key = start().site.key.clone();
         assert_ne!(key, overheard);
-        assert!(files::read_secret(&config.data.join("page.key")).unwrap().starts_with(&key));
+        assert_eq!(files::read_secret(&config.data.join("page.key")).unwrap().trim(), key);
     }
 
     #[tokio::test]
@@ -174,7 +174,7 @@ mod tests {
         let running = start().unwrap();
         start().ok();
         let saved = files::read_secret(&config.data.join("page.key")).unwrap();
-        assert!(saved.starts_with(&running.site.key));
+        assert_eq!(saved.trim(), running.site.key);
     }
 
     /// A browser gives a service worker every request to its origin.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::num::NonZeroU32;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -331,7 +331,8 @@ fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_i
 
 /// What the owner is shown for a form that has a link in it.
 fn post_link(client: &Node, path: &str, link: &str) -> String {
-    let key = &fs::read_to_string(client.data.join("page.key")).unwrap()[..32];
+    let key = fs::read_to_string(client.data.join("page.key")).unwrap();
+    let key = key.trim();
     let host = client.api.trim_start_matches("http://");
     let body = format!("link={link}&amount=none");
     let mut stream = std::net::TcpStream::connect(host).unwrap();
@@ -343,6 +344,26 @@ fn post_link(client: &Node, path: &str, link: &str) -> String {
     )
     .unwrap();
     std::io::read_to_string(stream).unwrap()
+}
+
+#[test]
+fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let friend = friend(&net);
+    let [first, second] =
+        ["1GB", "2GB"].map(|amount| text(&wallet(&friend, &["gift", amount, "--invite"])["link"]));
+    let phone = home(&net, "phone");
+    let user = User::start(&net, &phone, &["--invite", &first]);
+    let node = Node { data: Path::new(&phone[1]).join("data"), ..user.node.clone() };
+
+    let phrase = text(&wallet(&friend, &["backup"])["phrase"]).replace(' ', "+");
+    let refused = post_link(&node, "/", &format!("{second}&phrase={phrase}"));
+    assert!(refused.starts_with("HTTP/1.0 200") && refused.contains("<textarea"), "{refused}");
+    for _click in 0..2 {
+        let accepted = post_link(&node, "/", &second);
+        assert!(accepted.starts_with("HTTP/1.0 303"), "{accepted}");
+    }
+    assert!(failure(&["wallet", "redeem", &second, &friend[0], &friend[1]]).contains("spent gift"));
 }
 
 #[test]
@@ -572,6 +593,86 @@ fn a_newcomer_whose_remembered_gift_has_been_taken_is_asked_for_another() {
 }
 
 #[test]
+fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes_another() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let friend = friend(&net);
+    let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    let validators = net.all("validator");
+    validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let phone = home(&net, "phone");
+    let appears = |file| wait(file, || Path::new(&phone[1]).join(file).exists().then_some(()));
+    let mut user = User::launch(&net, &phone, &["--invite", link]);
+    appears("wallet.key");
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+    let user = User::launch(&net, &phone, &[]);
+    appears("data/relays");
+    drop(user);
+    validators[..2].iter().for_each(|validator| net.restart(validator));
+    validators[0].read("/v1/supply");
+    wallet(&friend, &["redeem", link]);
+
+    let mut user = User::launch(&net, &phone, &[]);
+    let has_said = |words| fs::read_to_string(&user.node.log).unwrap().contains(words);
+    wait("it to find its gift gone", || has_said("spent gift").then_some(()));
+    wallet(&phone, &["redeem", &text(&wallet(&friend, &["gift", "2GB"])["link"])]);
+    user.await_connection();
+}
+
+#[test]
+fn a_client_with_too_little_credit_to_connect_says_where_its_page_is() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "3MB", "--invite"])["link"]);
+    let printed = net.path("printed");
+    let mut client = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    client.args(["client", "--no-browser", "--invite", link]).args(home(&net, "phone"));
+    client.args(ANY_PORTS).stdout(File::create(&printed).unwrap()).stderr(Stdio::null());
+    let _client = Killed(client.spawn().unwrap());
+    wait("the page's link", || fs::read_to_string(&printed).unwrap().find("/?key="));
+}
+
+/// A folder whose key is a link to the devnet's client's, which is moved to `vault/real.key`.
+fn home_with_a_linked_key(net: &Devnet) -> (Home, PathBuf) {
+    let folder = Path::new(&friend(net)[1]).with_file_name("");
+    let target = net.path("vault/real.key");
+    fs::create_dir(net.path("vault")).unwrap();
+    fs::rename(folder.join("wallet.key"), &target).unwrap();
+    std::os::unix::fs::symlink(&target, folder.join("wallet.key")).unwrap();
+    (friend(net), target)
+}
+
+#[test]
+fn what_root_writes_beside_a_services_key_belongs_to_the_service() {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    const SERVICE: u32 = 65534;
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let (friend, target) = home_with_a_linked_key(&net);
+    let link = &text(&wallet(&friend, &["gift", "1GB", "--invite"])["link"]);
+    chown(&target, Some(SERVICE), Some(SERVICE)).expect("this test needs root");
+    wallet(&home(&net, "other"), &["redeem", link, "--key", target.to_str().unwrap()]);
+    for extension in ["history", "lock", "dialled", "dialled.lock"] {
+        let owner = fs::metadata(target.with_extension(extension)).unwrap().uid();
+        assert_eq!(owner, SERVICE, "{extension}");
+    }
+}
+
+#[test]
+fn a_gifts_link_is_where_the_history_says_by_either_name_of_a_linked_key() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let (friend, target) = home_with_a_linked_key(&net);
+    let by_target = ["--key", target.to_str().unwrap()];
+    for (giver, reader) in [(&by_target[..], &[][..]), (&[], &by_target)] {
+        let link = text(&wallet(&friend, &[&["gift", "1GB"], giver].concat())["link"]);
+        let history = tollgate(&[&["wallet", "history", &friend[0], &friend[1]], reader].concat());
+        let history = String::from_utf8(history.stdout).unwrap();
+        let named = history.lines().find_map(|line| line.strip_prefix("Every gift's link is in "));
+        let file = named.unwrap().strip_suffix('.').unwrap();
+        assert!(fs::read_to_string(file).is_ok_and(|links| links.contains(&link)), "{file}");
+    }
+}
+
+#[test]
 fn a_closed_terminal_stops_a_client_cleanly_unless_it_runs_under_nohup() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
@@ -665,6 +766,15 @@ impl User {
 impl Drop for User {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+/// A process that ends with its test.
+struct Killed(Child);
+
+impl Drop for Killed {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
 }
 

@@ -1,0 +1,11 @@
+# N188: The join form is ignored if the client has joined meanwhile
+
+**Fixed.**
+
+- **Found by** a tester of the fix for [N99](bug-n99-invitation-forgotten-in-a-halt.md).
+- **How it showed.** While the form was open, the remembered invitation came through. The form then answered as on success, but its gift was not taken, and with a seed phrase the page showed the other key's credit.
+- **Cause.** A request that nobody took was counted as a second click.
+- **Fix.** Its link is redeemed by the running client, and a phrase of another key is refused.
+- **Tests.** `a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored`. In the tester's case both gifts arrived, and the phrase was refused.
+- **Cost.** None.
+- **Tries at breaking it.** None yet. Before the fix, the tester once saw a form that cut off the remembered invitation's try fail with an error about the data folder. That did not come again in 4 such races.
