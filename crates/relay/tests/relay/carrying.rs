@@ -319,28 +319,28 @@ async fn uploads_to_sites_that_are_behind_hold_up_no_other_and_are_not_cut() {
     futures::future::join_all(sites.into_iter().map(read)).await;
 }
 
-// An open bug: journal/bug-n171-uploads-to-sites-that-have-gone.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the other is held up")]
 async fn uploads_to_sites_that_have_gone_hold_up_no_other() {
     let world = World::new().await;
     let relay = world.relay().await;
     let (tunnel, _) = world.user(&relay, 63 * MB).await;
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut pairs = Vec::new();
-    for _ in 0..12 {
-        let stream = tunnel.open(&listener.local_addr().unwrap().into()).await.unwrap();
-        pairs.push((stream, listener.accept().await.unwrap().0));
+    for _ in 0..100 {
+        let mut stream = tunnel.open(&listener.local_addr().unwrap().into()).await.unwrap();
+        let (mut site, _) = listener.accept().await.unwrap();
+        // Longer answers would use up the credit, which holds the other up until a channel is added.
+        site.write_u8(0).await.unwrap();
+        stream.fill_buf().await.unwrap();
+        pairs.push((stream, site));
     }
-    // Each answers until it is blocked, so that its stream outlives it, and is then reset.
-    let answer_and_go = async |(stream, mut site): (_, tokio::net::TcpStream)| {
-        let chunk = [0; 16 << 10];
-        while tokio::time::timeout(Duration::from_secs(2), site.write(&chunk)).await.is_ok() {}
+    // The relay takes a stream that is unread for 1 s for paused, so that it outlives its site.
+    tunnel.ping().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    tunnel.ping().await.unwrap();
+    for (mut upload, site) in pairs {
         site.set_zero_linger().unwrap();
-        stream
-    };
-    let uploads = futures::future::join_all(pairs.into_iter().map(answer_and_go)).await;
-    for mut upload in uploads {
+        drop(site);
         tokio::spawn(async move {
             upload.write_all(&vec![0; 9 * MB as usize]).await.ok();
             std::future::pending::<()>().await;
