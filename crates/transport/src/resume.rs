@@ -208,7 +208,10 @@ impl Resumable {
     fn note_fullness(&mut self, polled: Poll<io::Result<()>>) -> Poll<io::Result<()>> {
         let polled = self.wait_out_failure(polled);
         if let Role::Client { .. } = self.role {
-            self.signals.uploads.lock().is_leg_full = polled.is_pending();
+            // Until the relay says where to go on, frames only pile up here. They are taken all the
+            // same, since HTTP/2 may not read that answer while a write waits.
+            self.signals.uploads.lock().is_leg_full =
+                polled.is_pending() || self.sequence.awaits_position();
         }
         polled
     }
@@ -386,5 +389,48 @@ impl Drop for Resumable {
         self.sequence.write(&[]);
         let _ = self.poll_send_and_flush(&mut Context::from_waker(Waker::noop()));
         self.signals.uploads.lock().close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncWriteExt, duplex};
+    use tollgate_protocol::ByteCount;
+
+    use super::*;
+
+    /// Writes as a stream and HTTP/2 would, until it has to wait or has written 4 MiB.
+    async fn upload(stream: &mut Resumable, legs: &Legs) -> usize {
+        const FRAME: usize = 64 << 10;
+        let mut sent = 0;
+        loop {
+            stream.flush().await.unwrap();
+            legs.uploads().handle_written();
+            let turn = legs.uploads().poll_turn(1, FRAME, &Context::from_waker(Waker::noop()));
+            match turn {
+                Poll::Ready(size) if sent < 4 << 20 => {
+                    legs.uploads().handle_sent(ByteCount(size as u64));
+                    stream.write_all(&vec![0; size]).await.unwrap();
+                    sent += size;
+                }
+                _ => return sent,
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn uploads_wait_until_the_relay_has_said_where_a_new_leg_goes_on() {
+        let (old, _old_far) = duplex(16 << 20);
+        let (mut stream, legs) = Resumable::client(old, Digest::of("ticket", &0u8));
+        stream.write_all(&[0; 32 << 10]).await.unwrap();
+        let (new, mut relay) = duplex(16 << 20);
+        legs.offer(new, None);
+        assert_eq!(upload(&mut stream, &legs).await, 128 << 10);
+
+        relay.write_u8(ACCEPTED).await.unwrap();
+        relay.write_u64_le(0).await.unwrap();
+        assert!(tokio::task::unconstrained(stream.read_u8()).now_or_never().is_none());
+        assert_eq!(upload(&mut stream, &legs).await, 4 << 20);
     }
 }

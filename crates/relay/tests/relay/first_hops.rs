@@ -220,9 +220,7 @@ async fn a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls() {
     assert_answered_on_a_fallen_uplink(0).await;
 }
 
-// An open bug: journal/bug-n144-uplink-falls-beside-many-uploads.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the answer waited behind")]
 async fn a_request_does_not_wait_behind_many_uploads_after_a_resumption_on_a_fallen_uplink() {
     // The queue varies in length, so there are several tries.
     assert_answered_on_a_fallen_uplink(6).await;
