@@ -33,6 +33,8 @@ pub struct ClientSession {
     pings: VecDeque<bool>,
     /// How many more pongs will show that the newest end of an upload has arrived.
     pongs_to_confirm_end: usize,
+    /// That end may be queued behind bytes that wait for a window, where a ping overtakes it.
+    is_end_behind_backlog: bool,
     outputs: VecDeque<Output>,
     is_credit_blocked: bool,
     is_draining: bool,
@@ -100,6 +102,7 @@ impl ClientSession {
             offers: VecDeque::new(),
             pings: VecDeque::new(),
             pongs_to_confirm_end: 0,
+            is_end_behind_backlog: false,
             outputs: VecDeque::new(),
             is_credit_blocked: false,
             is_draining: false,
@@ -160,6 +163,7 @@ impl ClientSession {
     /// The application has ended an upload. Only the answer to a later ping acknowledges that.
     pub fn handle_shutdown(&mut self, now: Instant) {
         self.pongs_to_confirm_end = self.pings.len() + 1;
+        self.is_end_behind_backlog = self.payer.backlog().0 > 0;
         self.liveness.handle_use(now);
     }
 
@@ -208,6 +212,10 @@ impl ClientSession {
                 if self.payer.backlog() < backlog {
                     self.liveness.handle_payload(now);
                     self.frame_size.handle_forwarded(backlog - self.payer.backlog(), now);
+                    // These may have been the last bytes before the end, which leaves only now.
+                    if self.is_end_behind_backlog {
+                        self.handle_shutdown(now);
+                    }
                 }
             }
             FromRelay::CreditBlocked(is_credit_blocked) => {
@@ -383,4 +391,30 @@ fn proved(
         }
     };
     shown.ok_or(SessionError::FalseTotal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ping_that_overtakes_an_upload_does_not_confirm_its_end() {
+        let now = Instant::now();
+        let mut session = ClientSession::new(now);
+        let round_trip = |session: &mut ClientSession| {
+            session.ping(now, 0);
+            session.handle_message(FromRelay::Pong, now).unwrap();
+        };
+        let upload = session.handle_write(ByteCount(1000), now);
+        session.handle_shutdown(now);
+        round_trip(&mut session);
+        session.handle_message(FromRelay::Forwarded(upload), now).unwrap();
+        assert!(session.has_unconfirmed_end());
+        round_trip(&mut session);
+        assert!(!session.has_unconfirmed_end());
+
+        let total = upload + session.handle_write(ByteCount(1000), now);
+        session.handle_message(FromRelay::Forwarded(total), now).unwrap();
+        assert!(!session.has_unconfirmed_end());
+    }
 }
