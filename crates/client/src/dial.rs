@@ -33,7 +33,7 @@ const ANSWER_TIMEOUTS: u32 = 3;
 /// another path is paid for. It is Linux's `tcp_fin_timeout`.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 /// How long another path has to open, before one that has been silent only for as long is reset too.
-const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
+pub(crate) const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
 const ATTEMPTS: usize = 4;
 
 /// What an application says before the relay has answered. It is sent on at once, which saves a
@@ -229,11 +229,17 @@ impl Dialer {
     /// Frees streams for a connection that is waiting. An application that closes its socket looks like
     /// one that has only finished sending, so a site that never closes would keep their streams for ever.
     async fn make_room(&self, to: &Destination) -> Infallible {
-        self.paths.evict(to, ABANDONED_AFTER, usize::MAX);
+        self.paths.evict(Some(to), ABANDONED_AFTER, usize::MAX);
         loop {
             sleep(EVICT_AFTER).await;
-            self.paths.evict(to, EVICT_AFTER, 1);
+            self.paths.evict(Some(to), EVICT_AFTER, 1);
         }
+    }
+
+    /// The same on any path, for a proxy that can accept no more. Such streams keep their sockets too.
+    pub fn free_sockets(&self) {
+        self.paths.evict(None, EVICT_AFTER, 1);
+        self.paths.evict(None, ABANDONED_AFTER, usize::MAX);
     }
 
     /// Has a path built without delay, until `find` finds one. An empty wallet is not waited for.

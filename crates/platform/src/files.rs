@@ -53,9 +53,13 @@ impl FileError {
 
     /// Whether the process or the system has too many files open, which says nothing of the disk.
     pub fn is_out_of_files(&self) -> bool {
-        let Problem::Io(error) = &self.problem else { return false };
-        error.raw_os_error().is_some_and(|code| os::OUT_OF_FILES.contains(&code))
+        matches!(&self.problem, Problem::Io(error) if is_out_of_files(error))
     }
+}
+
+/// Whether the process or the system has too many files open. Sockets count as files.
+pub fn is_out_of_files(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|code| os::OUT_OF_FILES.contains(&code))
 }
 
 /// Replaces a file. When this returns, the new content survives a power cut; until then, the old does.

@@ -173,12 +173,15 @@ impl Paths {
         })
     }
 
-    /// Resets up to `most` connections on full paths whose uploads are over, and that have been silent
-    /// for this long. The longest silent go first.
-    pub fn evict(&self, to: &Destination, silence: Duration, most: usize) {
+    /// Resets up to `most` connections whose uploads are over, and that have been silent for this long.
+    /// The longest silent go first. With a destination, only the full paths that serve it are looked at.
+    pub fn evict(&self, to: Option<&Destination>, silence: Duration, most: usize) {
         let state = self.state.lock();
-        let sessions =
-            state.pool.full_paths(to).filter_map(|id| state.hops.get(&id)?.session.as_ref());
+        let paths: Vec<_> = match to {
+            Some(to) => state.pool.full_paths(to).collect(),
+            None => state.hops.keys().copied().collect(),
+        };
+        let sessions = paths.iter().filter_map(|id| state.hops.get(id)?.session.as_ref());
         let mut streams = Vec::new();
         for tunnel in sessions.map(Session::tunnel) {
             let silent = tunnel.half_closed().into_iter().filter(|(at, _)| at.elapsed() >= silence);

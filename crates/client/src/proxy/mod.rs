@@ -18,16 +18,21 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_transport::Target;
 
 use crate::connection::Connection;
-use crate::dial::{Dialer, EarlyData};
+use crate::dial::{Dialer, EVICT_AFTER, EarlyData};
 use crate::error::ConnectError;
 
 /// How long an application may take to say where it wants to go.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// For each of the two proxies.
 const MAX_CONNECTIONS: usize = 4096;
+/// Both proxies' connections, and as much again for UDP, relays and the disk.
+const WANTED_FILES: u64 = 4 * MAX_CONNECTIONS as u64;
 
 pub(crate) async fn serve<F>(
     listener: TcpListener,
@@ -36,18 +41,29 @@ pub(crate) async fn serve<F>(
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
+    // The usual limit is 1,024 files, or 256 on macOS.
+    let _ = rlimit::increase_nofile_limit(WANTED_FILES);
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = room.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((application, _)) => {
-                let connection = handle(application, dialer.clone());
-                dialer.tasks.serve(async move { drop((connection.await, permit)) });
-                // It is answered before the next is looked for, which is seldom there.
-                yield_now().await;
-            }
-            // Out of file descriptors, most likely, until some connection ends.
-            Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+    let mut next_eviction = Instant::now();
+    loop {
+        let is_full = match room.clone().try_acquire_owned() {
+            Err(_) => true,
+            Ok(permit) => match listener.accept().await {
+                Err(error) => is_out_of_files(&error),
+                Ok((application, _)) => {
+                    let connection = handle(application, dialer.clone());
+                    dialer.tasks.serve(async move { drop((connection.await, permit)) });
+                    // It is answered before the next is looked for, which is seldom there.
+                    yield_now().await;
+                    continue;
+                }
+            },
+        };
+        if is_full && Instant::now() >= next_eviction {
+            next_eviction = Instant::now() + EVICT_AFTER;
+            dialer.free_sockets();
         }
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

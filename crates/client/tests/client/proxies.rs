@@ -349,6 +349,35 @@ async fn connections_that_only_their_sites_keep_open_give_way_and_no_others_do()
     idle.read_u8().await.unwrap();
 }
 
+#[cfg(unix)]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_that_only_its_site_keeps_open_gives_way_when_no_file_is_left() {
+    if crate::apart::ran_apart(&[]) {
+        return;
+    }
+    let world = World::new(&[true]).await;
+    let files = rlimit::Resource::NOFILE;
+    files.set(256, 512).unwrap();
+    let client = world.client(world.config(), 1).await;
+    let listener = listen().await;
+    let port = listener.local_addr().unwrap().port();
+    let (_, mut idle) = socks(&client, port, b"").await;
+    let mut idle_site = listener.accept().await.unwrap().0;
+    assert_eq!(files.get().unwrap().0, 512, "the proxies take all the files that they may");
+    let (_, mut abandoned) = socks(&client, port, b"request").await;
+    let _hung_site = listener.accept().await.unwrap().0;
+    abandoned.shutdown().await.unwrap();
+
+    let next = tokio::net::TcpSocket::new_v4().unwrap();
+    files.set(0, 512).unwrap();
+    let _waiting = next.connect(client.addresses().socks.unwrap()).await.unwrap();
+    let end = timeout(Duration::from_secs(60), abandoned.read(&mut [0])).await;
+    assert!(end.expect("it kept its socket").is_err());
+    files.set(512, 512).unwrap();
+    idle_site.write_u8(1).await.unwrap();
+    idle.read_u8().await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn many_small_writes_wait_for_a_site_that_is_not_reading() {
     let world = World::new(&[true]).await;
