@@ -8,4 +8,5 @@
 - **Fix.** A session also counts as uploading from the end of an upload until a later ping is answered.
 - **Tests.** `a_close_with_no_bytes_before_it_outlives_its_first_hop` and `the_end_of_an_upload_is_unconfirmed_until_a_later_ping_is_answered`. In the first case, run again, the site got a clean end 3 times of 3.
 - **Cost.** A close brings a ping about a second later, as a write does, and the session is kept until the pong.
-- **Tries at breaking it.** None yet by another. On reading: a ping can overtake an upload that waits for its window, so a first hop that dies exactly between the frame with the last bytes and the one with the end could still lose that end.
+- **Tries at breaking it.** On reading: a ping can overtake an upload that waits for its window, so a first hop that died exactly between the frame with the last bytes and the one with the end could still lose that end.
+  `a_ping_that_overtakes_an_upload_does_not_confirm_its_end` showed the early confirmation; the loss was not tried on real programs. An end that had a backlog before it now needs a ping that follows the backlog's last acknowledgement.

@@ -52,9 +52,7 @@ impl HttpSocket {
                 return Ok(false);
             }
             if more.filled().is_empty() {
-                if self.ahead.is_empty() {
-                    self.ends.application.cancel();
-                }
+                self.ends.application.cancel();
                 return Ok(false);
             }
             self.ahead.extend_from_slice(more.filled());

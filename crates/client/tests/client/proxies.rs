@@ -249,6 +249,29 @@ async fn a_half_close_after_a_plain_request_reaches_the_site_and_the_answer_stil
     assert_eq!(answer, OK);
 }
 
+async fn assert_close_reaches_the_site(pipelined_requests: usize, within: Duration) {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site, _) = ask(&client, "GET", "").await;
+    let request = format!("GET http://{}/ HTTP/1.1\r\n\r\n", world.origin);
+    application.write_all(request.repeat(pipelined_requests).as_bytes()).await.unwrap();
+    drop(application);
+    let end = timeout(within, site.read(&mut [0])).await;
+    assert_eq!(end.expect("the site was not told").unwrap(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_close_behind_a_pipelined_request_reaches_a_site_that_has_not_answered() {
+    assert_close_reaches_the_site(1, Duration::from_secs(30)).await;
+}
+
+// An open bug: journal/bug-n185-close-behind-a-pipelined-request.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the site was not told")]
+async fn a_close_behind_many_pipelined_requests_reaches_a_site_that_has_not_answered() {
+    assert_close_reaches_the_site(1000, Duration::from_secs(3)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_port_out_of_range_is_not_taken_for_port_80() {
     let world = World::new(&[true]).await;
