@@ -39,6 +39,8 @@ pub struct LocalNetwork {
     pub height: u64,
     /// The validators that the file itself names.
     pub original: Vec<Endpoint>,
+    /// The members of the saved list that an edit of the file has left out of `endpoints`.
+    pub overruled: Vec<Endpoint>,
     /// As in [`Contents`].
     pub seeds: Vec<String>,
     update_path: PathBuf,
@@ -75,17 +77,22 @@ impl LocalNetwork {
         let genesis = Some(Digest(network.genesis_hash().0));
         let of_this_log =
             updates.iter().filter(|update| update.genesis == genesis || is_current(update));
-        let height = of_this_log.map(|update| update.height).max().unwrap_or(0);
+        let highest = of_this_log.max_by_key(|update| update.height);
+        let height = highest.map_or(0, |update| update.height);
+        let edited = highest.filter(|update| !is_current(update));
+        let mut overruled = edited.map_or(Vec::new(), |update| update.endpoints.clone());
         let original = endpoints.clone();
         let newest = updates.into_iter().find(is_current);
         let (epoch, endpoints) =
             newest.map_or((Epoch(0), endpoints), |update| (update.epoch, update.endpoints));
+        overruled.retain(|member| endpoints.iter().all(|named| named.id != member.id));
         Ok(Self {
             network,
             endpoints,
             epoch,
             height,
             original,
+            overruled,
             seeds,
             update_path,
             fallback_path,
@@ -148,5 +155,27 @@ mod tests {
         contents.genesis.name.push('2');
         crate::save(&path, &contents).unwrap();
         assert_eq!(LocalNetwork::load(&path, None).unwrap().height, 0);
+    }
+
+    #[test]
+    fn an_edit_sets_aside_only_the_members_that_it_does_not_name_and_none_of_another_genesis() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("network.toml");
+        let load = || LocalNetwork::load(&path, None).unwrap();
+        let genesis = Authority::default().network().genesis().clone();
+        let mut contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
+        crate::save(&path, &contents).unwrap();
+        let later = validator("later:1");
+        let members = [contents.endpoints.clone(), later.clone()].concat();
+        load().save_endpoints(Epoch(1), 255, &members).unwrap();
+        assert_eq!(load().overruled, []);
+
+        contents.endpoints[0].api = "moved:1".into();
+        crate::save(&path, &contents).unwrap();
+        assert_eq!((load().endpoints, load().overruled), (contents.endpoints.clone(), later));
+
+        contents.genesis.name.push('2');
+        crate::save(&path, &contents).unwrap();
+        assert_eq!(load().overruled, []);
     }
 }

@@ -159,8 +159,14 @@ impl Config {
     }
 
     /// The list of validators guards against an old copy of `data`, so it is never kept there.
+    ///
+    /// The validator waits for that list's height even after an edit of the network file. Only the members that the
+    /// file does not name may have those blocks, so it keeps their addresses.
     fn local_network(&self) -> Result<LocalNetwork, FileError> {
-        LocalNetwork::load(&self.network, Some(&self.key.with_added_extension("validators.toml")))
+        let fallback = self.key.with_added_extension("validators.toml");
+        let mut file = LocalNetwork::load(&self.network, Some(&fallback))?;
+        file.endpoints.append(&mut file.overruled);
+        Ok(file)
     }
 
     fn genesis(&self, network: &Network) -> Result<InitialState, StartError> {

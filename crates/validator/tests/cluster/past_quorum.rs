@@ -114,12 +114,17 @@ async fn founders_with_old_disks_and_a_newer_list_wait_for_its_members() {
     assert_goes_on_from_the_last_state(rig, &channel).await;
 }
 
-/// Open: journal/bug-n129-height-of-the-saved-list.md.
+/// See journal/bug-n129-height-of-the-saved-list.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "they never caught up")]
 async fn founders_with_old_disks_that_move_still_find_the_members_of_their_list() {
     let (mut rig, channel) = rolled_back(true).await;
     rig.relocate(&[0, 1, 2]);
+    // Each start writes the list anew, and the newcomer must outlast that.
+    for founder in 0..3 {
+        rig.start(founder);
+        rig.follow_committee(founder).unwrap();
+        rig.stop(founder).await;
+    }
     [NEWCOMER, 0, 1, 2].into_iter().for_each(|validator| rig.start(validator));
     let answer = timeout(Duration::from_secs(40), rig.saved(0, &channel)).await;
     rig.finish().await;
