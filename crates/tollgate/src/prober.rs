@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tollgate_app::output::Output;
@@ -77,8 +78,15 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
             let page = prober.api().map(|api| format!("http://{api}/"));
             tracing::info!(prober = %prober.id(), page, "the prober is running");
-            stop.await;
             let wallet = prober.wallet().clone();
+            tokio::select! {
+                () = stop => {}
+                error = wallet.failed() => {
+                    // It can still disclose its probes.
+                    prober.stop().await.ok();
+                    return Err(error).context("the prober stopped because it cannot write its data");
+                }
+            }
             prober.stop().await?;
             sweep_notes(&wallet).await;
             Ok(wallet.stop().await?)

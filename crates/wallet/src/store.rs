@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use tokio::sync::SetOnce;
 use tollgate_platform::files::{self, FileError, Flag, FolderLock, Problem};
 use tollgate_protocol::{AccountId, Network, NetworkId};
 
@@ -17,6 +18,8 @@ pub(crate) struct Store {
     file: Arc<tokio::sync::Mutex<File>>,
     folder: PathBuf,
     vouched: parking_lot::Mutex<Option<Flag>>,
+    /// The first write that the disk failed.
+    failure: SetOnce<Arc<FileError>>,
 }
 
 struct File {
@@ -88,6 +91,7 @@ impl Store {
                 file: Arc::new(file.into()),
                 folder: folder.into(),
                 vouched: Default::default(),
+                failure: SetOnce::new(),
             },
             record,
         ))
@@ -162,7 +166,16 @@ impl Store {
         let written = write
             .await
             .unwrap_or_else(|lost| Err(FileError::at(&path)(std::io::Error::from(lost))));
-        Ok(written.inspect_err(|_| self.save_later()).map_err(Arc::new)?)
+        let Err(error) = written.map_err(Arc::new) else { return Ok(()) };
+        self.save_later();
+        if !error.is_out_of_files() {
+            self.failure.set(error.clone()).ok();
+        }
+        Err(error.into())
+    }
+
+    pub async fn failed(&self) -> WalletError {
+        self.failure.wait().await.clone().into()
     }
 
     /// Removes the file. Later saves write nothing.

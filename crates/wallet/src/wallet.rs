@@ -463,6 +463,11 @@ impl Wallet {
         self.core.park(ChangeTo::Account).await
     }
 
+    /// Resolves once the disk has failed a save. The wallet keeps trying, and opens no channel meanwhile.
+    pub async fn failed(&self) -> WalletError {
+        self.core.store.failed().await
+    }
+
     /// Ends the background task and saves the newest totals. Without it nothing is lost but time.
     pub async fn stop(&self) -> Result<(), WalletError> {
         self.core.stop.cancel();

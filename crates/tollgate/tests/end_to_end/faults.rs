@@ -147,6 +147,26 @@ fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_ba
 }
 
 #[test]
+fn a_prober_that_cannot_write_stops_with_the_reason_and_comes_back_right() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
+    let prober = net.all("prober").remove(0);
+    net.stop(&prober, Signal::KILL);
+    // Not even root can write a file in the place of a folder.
+    let draft = prober.data.join("wallet.draft");
+    fs::remove_file(&draft).ok();
+    fs::create_dir(&draft).unwrap();
+    let run = Command::new("timeout").arg("80").args(&prober.command).output().unwrap();
+    let log = String::from_utf8_lossy(&run.stderr);
+    assert_eq!(run.status.code(), Some(1), "{log}");
+    assert!(log.contains("the prober stopped because it cannot write its data"), "{log}");
+
+    fs::remove_dir(&draft).unwrap();
+    net.restart(&prober);
+    let is_bonded = || prober.get("/v1/status")?["account"]["bonds"].get(0).cloned();
+    assert_eq!(wait("the prober's bond", is_bonded)["role"], "prober");
+}
+
+#[test]
 fn every_node_can_be_restarted_in_turn_without_losing_a_byte() {
     let mut net = Devnet::start(ONE_RELAY);
     let origin = Origin::start();
