@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    BlindSignature, Certified, Endpoint, NoteRequest, Statement, ValidatorId, ValidatorList,
+    BlindSignature, Certified, Endpoint, NoteRequest, Statement, Timestamp, ValidatorId,
+    ValidatorList,
 };
 
 use crate::net::Topic;
@@ -131,6 +132,12 @@ impl Engine {
     /// validator does not begin to vote until it has got there.
     pub fn see_snapshot(&self, height: u64) {
         self.0.snapshot_seen.update(|seen| *seen = height.max(*seen));
+    }
+
+    /// Says that the application's own time has reached this, as in a log before this one. Blocks then go on
+    /// from there, though the clocks are behind it.
+    pub fn see_time(&self, time: Timestamp) {
+        self.0.clock.lock().floor = time;
     }
 
     /// Says that the application will never resume from below this height, so that older blocks

@@ -78,6 +78,7 @@ impl Validator {
         let (engine, log, inbox) = launch(adapter.clone(), resume)?;
 
         let tip = executor::tip_of(&ledger);
+        engine.see_time(tip.time);
         let awaited = ledger.awaited_beacon();
         let committee = log.engine_state().committee().clone();
         let admitted = committee.members().into();
