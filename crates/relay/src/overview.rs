@@ -93,12 +93,12 @@ impl Overview {
         relay.earnings.count_carried();
         let registration = relay.registration.borrow().clone();
         let status = *relay.status.borrow();
-        let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
+        let (statement, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
             let statement = accounts.statement(&sessions.claims);
-            let latest = accounts.epochs().back().cloned();
-            (statement, latest, accounts.carried_this_month(), sessions.claims.unsaved().len())
+            (statement, accounts.carried_this_month(), sessions.claims.unsaved().len())
         });
+        let latest = relay.earnings.latest();
         let bonds = registration.account.iter().flat_map(|account| &account.bonds);
         let mut overview = Self {
             id: relay.id,
@@ -133,6 +133,11 @@ impl Overview {
         if is_pay_at_risk(&relay.uplink) {
             let [what, advice] = PAY_AT_RISK;
             overview.add_notice(true, what, advice);
+        }
+        if relay.earnings.ahead.lock().is_some() {
+            let what = "The statement is behind: no validator can show one of its past epochs yet.";
+            let advice = "The relay is scored and paid meanwhile, and keeps asking.";
+            overview.add_notice(false, what, advice);
         }
         if let Some(reason) = status.drain_reason {
             overview.add_notice(

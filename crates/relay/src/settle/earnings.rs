@@ -7,10 +7,12 @@ use parking_lot::Mutex;
 use tollgate_protocol::ByteCount;
 use tollgate_uplink::Uplink;
 
-use super::Accounts;
+use super::{Accounts, EpochRecord};
 
 pub(crate) struct Earnings {
     pub accounts: Mutex<Accounts>,
+    /// The newest settled epoch, while the accounts wait for an older one that no validator shows.
+    pub ahead: Mutex<Option<EpochRecord>>,
     /// Bytes that streams have carried, and that the accounts do not have yet.
     pub carried: Arc<AtomicU64>,
     /// Likewise what was sent besides, which counts only against the quota.
@@ -23,11 +25,18 @@ impl Earnings {
     pub fn new(accounts: Accounts, uplink: Uplink) -> Self {
         Self {
             accounts: Mutex::new(accounts),
+            ahead: Mutex::default(),
             carried: Arc::default(),
             overhead: Arc::default(),
             is_archive_due: false.into(),
             uplink,
         }
+    }
+
+    /// The newest settled epoch that the relay has read.
+    pub fn latest(&self) -> Option<EpochRecord> {
+        let ahead = self.ahead.lock().clone();
+        ahead.or_else(|| self.accounts.lock().epochs().back().cloned())
     }
 
     /// Moves the bytes that streams have counted into the accounts, and returns their total.

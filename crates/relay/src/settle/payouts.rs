@@ -7,8 +7,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Epoch, EpochSummary, Params, Payout, Rate, RelayId, Timestamp,
-    Transaction,
+    ByteCount, ChannelId, Epoch, EpochSummary, Measurement, Params, Payout, Rate, RelayId,
+    Timestamp, Transaction,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -96,17 +96,7 @@ impl Payouts {
             if epoch.next() == ledger_time(&self.uplink).epoch {
                 sleep(polling.measurement_delay()).await;
             }
-            let measurement =
-                timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
-            let measurement = measurement.ok().and_then(Result::ok).map(|(row, _)| row);
-            if let Some(row) =
-                measurement.as_ref().filter(|row| !row.open_probe_channels.is_empty())
-            {
-                // If this fails, the next row lists them again.
-                timeout(Duration::from_secs(5), self.close_named(row.open_probe_channels.clone()))
-                    .await
-                    .ok();
-            }
+            let measurement = self.heed_measurement(&uplink, epoch).await;
             let end_ms = summary.map_or_else(|| self.likely_end(epoch), |summary| summary.end_ms);
             let record = EpochRecord { epoch, end_ms, payout, measurement };
             let unplaced = self.earnings.accounts.lock().unplaced_with(&record);
@@ -119,14 +109,44 @@ impl Payouts {
                 accounts.handle_settled(record, sessions.waiting_in_rows(epoch));
                 sessions.handle_unplaced(accounts.unplaced());
             });
+            self.earnings.ahead.lock().take_if(|ahead| ahead.epoch <= epoch);
             self.update_limits();
             self.earnings.archive_soon();
         }
     }
 
+    /// Reads how the relay was measured, and closes the probes' channels that the row lists as open.
+    async fn heed_measurement(&self, uplink: &Uplink, epoch: Epoch) -> Option<Measurement> {
+        let read = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
+        let (row, _) = read.ok()?.ok()?;
+        if !row.open_probe_channels.is_empty() {
+            // If this fails, the next row lists them again.
+            let open = row.open_probe_channels.clone();
+            timeout(Duration::from_secs(5), self.close_named(open)).await.ok();
+        }
+        Some(row)
+    }
+
+    /// Reads an epoch that the accounts cannot take yet. A relay that left probes' channels open meanwhile
+    /// would be barred.
+    async fn read_ahead(&self, uplink: &Uplink, epoch: Epoch) {
+        let measurement = self.heed_measurement(uplink, epoch).await;
+        let read = async {
+            match uplink.payout(epoch, self.id).await {
+                Err(error) if error == NO_ROW => Ok((None, uplink.epoch(epoch).await?)),
+                found => found.map(|(payout, summary)| (Some(payout), summary)),
+            }
+        };
+        if let Ok(Ok((payout, summary))) = timeout(Duration::from_secs(5), read).await {
+            let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
+            *self.earnings.ahead.lock() = Some(record);
+            self.update_limits();
+        }
+    }
+
     /// Tells the scheduler of the newest score.
     fn update_limits(&self) {
-        let row = self.earnings.accounts.lock().epochs().back().and_then(|record| record.payout);
+        let row = self.earnings.latest().and_then(|record| record.payout);
         let params = self.uplink.network().params();
         self.scheduler.change_limits(|limits| {
             limits.score = row.and_then(|row| row.capacity_bps);
@@ -204,6 +224,7 @@ impl Payouts {
         let mut denials = 0;
         let mut failures = 0;
         let mut halted = false;
+        let mut newest_read = epoch;
         loop {
             // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
             if std::mem::take(&mut halted) {
@@ -227,8 +248,8 @@ impl Payouts {
             // Its rows may have been pruned everywhere, and newer epochs must not wait for ever.
             failures += 1;
             let is_too_old = failures >= TRIES_FOR_OLD_ROWS && epoch < self.recent();
-            let is_superseded = uplink.latest().is_some_and(|tip| tip.settled > Some(epoch));
-            let may_be_pruned = is_superseded && failures > denials;
+            let settled = uplink.latest().and_then(|tip| tip.settled);
+            let may_be_pruned = settled > Some(epoch) && failures > denials;
             let request = Request::Payout(epoch, self.id);
             if is_too_old
                 || (may_be_pruned && uplink.is_denied(&request, &[RpcError::Pruned]).await)
@@ -239,6 +260,13 @@ impl Payouts {
                     tracing::warn!(%epoch, "the network has lost this epoch; going on without it");
                     return None;
                 }
+            }
+            // After a restart of the network, validators can wait for a row for as long as a member is away.
+            if failures >= TRIES_FOR_OLD_ROWS
+                && let Some(newest) = settled.filter(|&settled| settled > newest_read)
+            {
+                newest_read = newest;
+                self.read_ahead(uplink, newest).await;
             }
             // An outage's length must not decide how late the payout is noticed.
             if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {

@@ -26,8 +26,8 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
             page::badge(Tone::Good, if overview.exit { "relaying, as an exit" } else { "relaying" })
         }
     };
-    let measured =
-        epochs.iter().rev().find_map(|record| Some((record, record.measurement.as_ref()?)));
+    let mut newest_first = overview.latest.iter().chain(epochs.iter().rev());
+    let measured = newest_first.find_map(|record| Some((record, record.measurement.as_ref()?)));
     let body = html! {
         div {
             @for notice in &overview.notices {

@@ -7,7 +7,7 @@ use tollgate_relay::Relay;
 use crate::world::*;
 
 /// Bonds five probers, which are then every relay's committee, and runs on to their first draw.
-fn draw_committee(world: &World) -> (Vec<SecretKey>, Epoch) {
+pub fn draw_committee(world: &World) -> (Vec<SecretKey>, Epoch) {
     let network = world.network();
     let stake = network.params().prober_stake;
     let act = |signer: &SecretKey, nonce, action| {

@@ -12,13 +12,14 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    ByteCount, Claims, Descriptor, Epoch, Listing, Params, Query, Receipt, Signed, Timestamp,
-    Transaction,
+    ByteCount, Claims, Descriptor, Epoch, Listing, Params, ProbeChannel, ProbeDisclosure, Query,
+    Receipt, Reports, Signed, Timestamp, Transaction,
 };
 use tollgate_relay::{Config, Relay, RelayHooks};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
 
+use crate::priority::draw_committee;
 use crate::world::*;
 
 /// A validator that has lost its quorum. It logs nothing, and certifies no prefix that it had not before.
@@ -558,6 +559,28 @@ impl Route for HasLost {
     }
 }
 
+/// A validator that is looking for epoch 1 until the flag is set.
+struct IsFetching(Arc<Chain>, Arc<AtomicBool>);
+
+#[async_trait]
+impl Route for IsFetching {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Epoch(Epoch(1))
+            | Request::Payout(Epoch(1), _)
+            | Request::Measurement(Epoch(1), _)
+                if !self.1.load(Relaxed) =>
+            {
+                Err(RpcError::CatchingUp)
+            }
+            Request::Measurement(epoch, relay) => {
+                Ok(rpc::encode(&self.0.measurement(epoch, relay)).into())
+            }
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
 /// One of four validators. Until the flag is set, only the one that denies every row can be asked for rows.
 struct DeniesOrIsAway(Arc<Chain>, usize, Arc<AtomicBool>);
 
@@ -683,6 +706,49 @@ async fn a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest() {
 #[tokio::test]
 async fn a_relay_that_missed_a_lost_epoch_goes_on_to_the_newest() {
     goes_on_to_the_newest(|chain| Arc::new(HasLost(HasPruned(chain)))).await;
+}
+
+#[tokio::test]
+async fn a_relay_that_waits_for_an_old_epoch_closes_probes_channels_and_shows_the_newest_meanwhile()
+{
+    let world = World::new().await;
+    let network = world.network().id();
+    drop(world.relay().await);
+    let (probers, epoch) = draw_committee(&world);
+    let relay = world.relay().await;
+    until("the first row", || relay.overview().latest).await;
+    relay.stop().await.unwrap();
+
+    let probe = world.channel(key(0).id(), MB);
+    let disclosure = ProbeChannel {
+        receipt: *Receipt::sign(network, &probe.key, ByteCount(1_000)),
+        signature: probe.key.sign(network, &ProbeDisclosure { prober: probers[0].id(), epoch }),
+        delivery: None,
+    };
+    let reports = Reports { epoch, ticket: None, reports: Vec::new(), channels: vec![disclosure] };
+    world.chain.submit(Transaction::Reports(Signed::new(network, &probers[0], reports)));
+    world.chain.run_until(|checkpoint| checkpoint.settled == Some(Epoch(3)));
+    assert!(!world.on_ledger(&probe).closed);
+
+    let is_found = Arc::<AtomicBool>::default();
+    let start = || {
+        let validator =
+            |_| Arc::new(IsFetching(world.chain.clone(), is_found.clone())) as Arc<dyn Route>;
+        let uplink = Uplink::new(world.network().clone(), (0..4).map(validator).collect());
+        tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).ok()
+    };
+    let relay = until("the relay to start", start).await;
+    let is_behind = || {
+        let notices = relay.overview().notices;
+        notices.iter().any(|notice| notice.what.starts_with("The statement is behind"))
+    };
+    until("the notice", || is_behind().then_some(())).await;
+    assert_eq!(relay.overview().latest.unwrap().epoch, Epoch(3));
+    until("the channel to close", || world.on_ledger(&probe).closed.then_some(())).await;
+
+    is_found.store(true, Relaxed);
+    until("the statement to catch up", || (!is_behind()).then_some(())).await;
+    assert_eq!(relay.overview().statement.probe_bytes, ByteCount(1_000));
 }
 
 async fn goes_on_to_the_newest(route: fn(Arc<Chain>) -> Arc<dyn Route>) {

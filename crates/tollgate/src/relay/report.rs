@@ -72,8 +72,9 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
 
 pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> anyhow::Result<()> {
     let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
-    let wanted =
-        epochs.iter().rev().filter(|record| epoch.is_none_or(|epoch| record.epoch.0 == epoch));
+    let Overview { latest, .. } = ask(config, "/v1/status").await?;
+    let newest_first = latest.iter().chain(epochs.iter().rev());
+    let wanted = newest_first.filter(|record| epoch.is_none_or(|epoch| record.epoch.0 == epoch));
     let mut measured = wanted
         .filter_map(|record| Some((record.epoch, record.end_ms, record.measurement.as_ref()?)));
     let (epoch, end, measurement) = measured.next().context(
