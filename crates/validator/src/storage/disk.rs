@@ -38,6 +38,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `limit` bytes from `offset` on, unless the file is missing or unreadable.
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>>;
 
+    /// Whether there is such a file, even if it cannot be read.
+    fn exists(&self, name: &str) -> bool;
+
     /// The names on a directory, without the directory's own, in any order.
     fn list(&self, dir: &str) -> Vec<String>;
 
@@ -150,6 +153,10 @@ impl Disk for Folder {
         Some(bytes)
     }
 
+    fn exists(&self, name: &str) -> bool {
+        !fs::symlink_metadata(self.path(name)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+    }
+
     fn list(&self, dir: &str) -> Vec<String> {
         let entries = fs::read_dir(self.path(dir)).into_iter().flatten().flatten();
         entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
@@ -191,6 +198,10 @@ impl Disk for MemoryDisk {
         let files = self.0.lock();
         let rest = files.get(name)?.get(offset as usize..).unwrap_or_default();
         Some(rest[..rest.len().min(limit)].to_vec())
+    }
+
+    fn exists(&self, name: &str) -> bool {
+        self.0.lock().contains_key(name)
     }
 
     fn list(&self, dir: &str) -> Vec<String> {

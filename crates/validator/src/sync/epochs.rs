@@ -382,6 +382,12 @@ impl Archive {
     /// peer sends them, and all the other members say that they have none. Unless it `awaits_all`,
     /// [enough](Rowless::are_enough) of them will do.
     async fn repair(&self, epoch: Epoch, awaits_all: bool) {
+        // The read that failed may have been the only one, and no peer may have these rows.
+        let context = self.context.clone();
+        let read = move || read_sound(&context.network, &*context.disk, epoch, &name(epoch));
+        if let Some(file) = self.context.host.compute(read).await {
+            return self.repaired(epoch, file.len() as u64);
+        }
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
         let predecessor = self.context.network.genesis().predecessors.last();
         let is_inherited = predecessor.is_some_and(|earlier| epoch < earlier.unsettled);
@@ -440,7 +446,19 @@ impl Archive {
         let Some(file) = file.or(pruned_file.filter(|_| are_rows_gone)) else { return };
         let bytes = file.len() as u64;
         let disk = self.context.disk.clone();
-        self.context.host.compute(move || disk.write(&name(epoch), &file)).await;
+        let write = move || {
+            let aside = aside_name(epoch);
+            if Settled::is_pruned(&file) && disk.exists(&name(epoch)) && !disk.exists(&aside) {
+                tracing::warn!(%epoch, "a file that may have the only rows is kept as {aside}");
+                disk.rename(&name(epoch), &aside);
+            }
+            disk.write(&name(epoch), &file);
+        };
+        self.context.host.compute(write).await;
+        self.repaired(epoch, bytes);
+    }
+
+    fn repaired(&self, epoch: Epoch, bytes: u64) {
         self.update(|state| {
             state.missing.remove(&epoch);
             state.lost.remove(&epoch);
@@ -507,7 +525,10 @@ impl Archive {
                     continue;
                 }
                 let context = self.context.clone();
-                let scrub = move || scrub_file(&context.network, &*context.disk, epoch, keeps_rows);
+                let scrub = move || {
+                    put_back(&context.network, &*context.disk, epoch);
+                    scrub_file(&context.network, &*context.disk, epoch, keeps_rows)
+                };
                 let began = self.context.now();
                 match self.context.host.compute(scrub).await {
                     Some(bytes) => newer_bytes += bytes,
@@ -541,6 +562,27 @@ impl Archive {
                 .missing_epochs
                 .set((state.missing.len() + state.lost.len()) as i64);
         });
+    }
+}
+
+/// A file of an epoch, with its rows or pruned, if all of it is what the network certified.
+fn read_sound(network: &Network, disk: &dyn Disk, epoch: Epoch, name: &str) -> Option<Vec<u8>> {
+    disk.read(name, 0, Settled::MAX_BYTES).filter(|file| {
+        if Settled::is_pruned(file) {
+            return Settled::summary_of(network, epoch, file).is_some();
+        }
+        Settled::from_file(network, epoch, file).is_some()
+    })
+}
+
+/// Takes up a file that was set aside, if its fault has passed.
+fn put_back(network: &Network, disk: &dyn Disk, epoch: Epoch) {
+    let aside = aside_name(epoch);
+    match read_sound(network, disk, epoch, &aside) {
+        // The file in its place has as much, or more.
+        Some(file) if Settled::is_pruned(&file) => disk.remove(&aside),
+        Some(_) => disk.rename(&aside, &name(epoch)),
+        None => {}
     }
 }
 
@@ -601,4 +643,9 @@ pub fn lacking_file(
 
 fn name(epoch: Epoch) -> String {
     format!("{EPOCHS_DIR}/{epoch}")
+}
+
+/// Where a file that failed its check is kept, if only a summary could be fetched in its place.
+fn aside_name(epoch: Epoch) -> String {
+    format!("{EPOCHS_DIR}/{epoch}.damaged")
 }

@@ -1,14 +1,18 @@
 //! What a validator deletes. The engine's own files have their test in the engine.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
+use std::time::Duration;
 
 use tollgate_engine::simulation::Simulation;
-use tollgate_protocol::Query;
+use tollgate_protocol::rpc::{Request, RpcError};
+use tollgate_protocol::{Epoch, Query};
+use tollgate_validator::History;
 use tollgate_validator::wire::Batch;
 
 use crate::clients::Clients;
-use crate::cluster::Cluster;
-use crate::soon;
+use crate::cluster::{Cluster, Site};
+use crate::{IN_CALM, soon};
 
 #[test]
 fn old_batches_and_snapshots_leave_the_disk() {
@@ -50,5 +54,55 @@ fn old_batches_and_snapshots_leave_the_disk() {
         run_for_epochs(5).await;
         let left = files_in("");
         assert!(early.iter().all(|files| files.is_disjoint(&left)), "{early:?} of {left:?}");
+    });
+}
+
+/// Four validators, of which only the first has kept the rows of epoch 1. So many of its reads of them fail.
+async fn archive_with_failed_reads(simulation: &Simulation, failures: usize) -> Cluster {
+    let mut cluster = Cluster::new(simulation, 4);
+    cluster.add(0, false);
+    cluster.history = History { recent_epochs: NonZeroU64::MIN, max_bytes: 1 };
+    (1..4).for_each(|number| cluster.add(number, false));
+    simulation.wait(Duration::from_secs(60)).await;
+    for site in &cluster.hosts[1..] {
+        // It prunes as it starts.
+        reboot(simulation, site).await;
+        assert_eq!(rows(site).await, Err(RpcError::Pruned));
+    }
+    let archive = &cluster.hosts[0];
+    *archive.unreadable.lock() = ("epochs/1", failures);
+    assert_eq!(rows(archive).await, Err(RpcError::CatchingUp));
+    simulation.expect("the repair", IN_CALM, || !archive.status().backfilling).await;
+    cluster
+}
+
+async fn reboot(simulation: &Simulation, site: &Site) {
+    site.machine.kill();
+    site.machine.boot();
+    simulation.wait(Duration::from_secs(10)).await;
+}
+
+async fn rows(site: &Site) -> Result<(), RpcError> {
+    site.ask_together(vec![Request::Payouts(Epoch(1))]).await.unwrap().remove(0).map(drop)
+}
+
+#[test]
+fn one_failed_read_does_not_cost_the_only_rows_of_an_epoch() {
+    Simulation::run(0, async |simulation| {
+        let cluster = archive_with_failed_reads(&simulation, 1).await;
+        assert_eq!(rows(&cluster.hosts[0]).await, Ok(()));
+    });
+}
+
+#[test]
+fn the_only_rows_of_an_epoch_come_back_once_their_file_can_be_read_again() {
+    Simulation::run(0, async |simulation| {
+        let cluster = archive_with_failed_reads(&simulation, usize::MAX).await;
+        let archive = &cluster.hosts[0];
+        archive.unreadable.lock().1 = 0;
+        assert_eq!(rows(archive).await, Err(RpcError::Pruned));
+        reboot(&simulation, archive).await;
+        assert_eq!(rows(archive).await, Ok(()));
+        assert_eq!(archive.machine.disk().read("epochs/1.damaged"), None);
     });
 }
