@@ -114,6 +114,11 @@ impl Ledger {
         self.state.checkpoint
     }
 
+    /// The root of the last settled epoch.
+    pub fn root(&self) -> Option<Digest> {
+        self.state.root
+    }
+
     /// Whether an epoch has ended and not settled. Blocks should then follow each other quickly.
     pub fn in_grace(&self) -> bool {
         self.state.clock.in_grace()

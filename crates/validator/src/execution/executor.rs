@@ -118,7 +118,10 @@ impl Cursor<'_> {
     async fn run(mut self, uncertified: Vec<Uncertified>) -> Stop {
         let executor = self.executor;
         for settled in uncertified {
-            executor.archive.expect(settled.epoch().previous()).await;
+            executor
+                .archive
+                .expect(settled.epoch().previous(), Some(settled.summary.previous))
+                .await;
             let (settlement, draw) = settled.into_parts();
             executor.archive.add(settlement, draw);
         }
@@ -288,7 +291,7 @@ impl Cursor<'_> {
     async fn resume(&self) {
         let Executor { context, archive, .. } = self.executor;
         let ledger = context.ledger.read().await;
-        archive.expect(tip_of(&ledger).settled).await;
+        archive.expect(tip_of(&ledger).settled, ledger.root()).await;
         self.publish(&ledger);
     }
 

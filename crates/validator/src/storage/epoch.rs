@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Certified, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, RelayId, Row,
+    Certified, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, RelayId, Row,
     RowProof, codec,
 };
 
@@ -163,6 +163,12 @@ impl Settled {
         split(network, epoch, head).map(|(summary, _)| summary)
     }
 
+    /// The summary at the head of a file, if it has this root. That needs no certificate.
+    pub(crate) fn summary_with_root(root: Digest, head: &[u8]) -> Option<EpochSummary> {
+        let (_, _, summary) = Head::deserialize(&mut &*head).ok()?;
+        Some(summary.unverified().clone()).filter(|summary| summary.root() == root)
+    }
+
     pub(crate) fn is_whole(file: &[u8]) -> bool {
         let parts = file.split_first_chunk::<CHECKSUM_BYTES>();
         parts.is_some_and(|(checksum, content)| blake3::hash(content) == *checksum)
@@ -194,7 +200,7 @@ fn split<'a>(
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Digest, Supply, Timestamp, Version};
+    use tollgate_protocol::{Supply, Timestamp, Version};
 
     use super::*;
 

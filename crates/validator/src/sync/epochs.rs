@@ -4,6 +4,10 @@
 //! until the recent epochs before it are on this disk. A file that is missing or damaged is fetched from
 //! a peer. If it is recent, this validator does not count as caught up until then. Older ones are
 //! *backfilled* while it serves, and whoever asks for one meanwhile is told to ask another.
+//!
+//! A restarted network inherits its survivors' files, and one of them may have been on a fork, whose epochs are
+//! certified too. So there each file is *linked* to the ledger's last root, through the root that each summary gives for
+//! the one before. An inherited epoch is not shown until then, unless a later one is lost.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -16,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_engine::{Committee, Watch};
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, Network, ValidatorId};
+use tollgate_protocol::{Certified, Digest, DrawProof, Epoch, EpochSummary, Network, ValidatorId};
 
 use crate::context::Context;
 use crate::storage::disk::{Disk, EPOCHS_DIR};
@@ -85,6 +89,10 @@ struct State {
     /// From before a restart of the network, and no member has even its summary. Nothing waits for these.
     lost: BTreeSet<Epoch>,
     recent: BTreeMap<Epoch, Arc<Settled>>,
+    /// The epochs below this are from before a restart of the network.
+    inherited: Epoch,
+    /// The newest epoch that is still to be linked, and the root that it must have.
+    unlinked: Option<(Epoch, Digest)>,
     /// Since nothing was last missing.
     fetched_bytes: u64,
 }
@@ -94,7 +102,7 @@ enum Fetched {
     File(Vec<u8>),
     /// Its rows fail the check. This is its summary, as a pruned file.
     Damaged(Vec<u8>),
-    /// The peer is looking for it too, or its summary fails the check.
+    /// The peer is looking for it too, or its summary fails the check or is a fork's.
     Missing,
 }
 
@@ -130,7 +138,9 @@ impl Rowless {
 
 impl Archive {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>, history: History) -> Arc<Self> {
-        let state = Default::default();
+        let predecessor = context.network.genesis().predecessors.last();
+        let inherited = predecessor.map_or(Epoch(0), |earlier| earlier.unsettled);
+        let state = Watch::new(State { inherited, ..State::default() });
         let older = Default::default();
         let last_read = Default::default();
         let slow = Default::default();
@@ -138,11 +148,14 @@ impl Archive {
         archive.context.spawn(archive.clone().backfill());
         archive.context.spawn(archive.clone().retry_lost());
         archive.context.spawn(archive.clone().scrub());
+        if inherited > Epoch(0) {
+            archive.context.spawn(archive.clone().link());
+        }
         archive
     }
 
-    /// The ledger was restored to a state in which this epoch and all before it are settled.
-    pub async fn expect(&self, settled: Option<Epoch>) {
+    /// The ledger was restored to a state in which this epoch, with this root, and all before it are settled.
+    pub async fn expect(&self, settled: Option<Epoch>, root: Option<Digest>) {
         let disk = self.context.disk.clone();
         let names = self.context.host.compute(move || disk.list(EPOCHS_DIR)).await;
         let stored: BTreeSet<u64> = names.iter().flat_map(|name| name.parse()).collect();
@@ -151,6 +164,7 @@ impl Archive {
             let absent = (state.next.0..next.0).filter(|epoch| !stored.contains(epoch));
             state.missing.extend(absent.map(Epoch));
             state.next = next;
+            state.unlinked = settled.zip(root).filter(|_| state.inherited > Epoch(0));
         });
     }
 
@@ -197,8 +211,12 @@ impl Archive {
     /// The same with its rows, once it is this one or a later.
     pub async fn newest_from(&self, least: Epoch) -> Arc<Settled> {
         loop {
-            let newest =
-                self.state.find(|state| state.newest().filter(|newest| *newest >= least)).await;
+            let newest = |state: &State| {
+                state
+                    .newest()
+                    .filter(|&newest| newest >= least && state.awaited_link(newest).is_none())
+            };
+            let newest = self.state.find(newest).await;
             if let Ok(settled) = self.get(newest).await {
                 return settled;
             }
@@ -206,7 +224,7 @@ impl Archive {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.state.read(|state| state.missing.is_empty())
+        self.state.read(|state| state.missing.is_empty() && state.awaited_link(Epoch(0)).is_none())
     }
 
     /// [`RpcError::Pruned`] if no member has even the epoch's summary, so that nodes wait for it no longer.
@@ -320,9 +338,12 @@ impl Archive {
 
     /// Waits until the epoch is certified. `None` then means that it has to be read from disk.
     async fn cached(&self, epoch: Epoch) -> Result<Option<Arc<Settled>>, RpcError> {
-        let recent = self.state.find(|state| match state.lacks(epoch) {
-            true => Some(Err(RpcError::CatchingUp)),
-            false => state.can_show(epoch).then(|| Ok(state.recent.get(&epoch).cloned())),
+        let recent = self.state.find(|state| {
+            let link = state.awaited_link(epoch);
+            if state.lacks(epoch) || link.is_some_and(|link| state.lacks(link)) {
+                return Some(Err(RpcError::CatchingUp));
+            }
+            (link.is_none() && state.can_show(epoch)).then(|| Ok(state.recent.get(&epoch).cloned()))
         });
         let older =
             || self.last_read.lock().iter().find(|settled| settled.epoch() == epoch).cloned();
@@ -349,6 +370,28 @@ impl Archive {
         RpcError::CatchingUp
     }
 
+    /// Follows the chain of roots back from the ledger's, and has each file that is off it fetched again.
+    async fn link(self: Arc<Self>) {
+        let next = |state: &State| {
+            let (epoch, root) = state.unlinked.filter(|(epoch, _)| !state.lacks(*epoch))?;
+            Some((epoch, root, state.pending.get(&epoch).cloned()))
+        };
+        loop {
+            let (epoch, root, pending) = self.state.find(next).await;
+            let context = self.context.clone();
+            let read = move || {
+                pending.or_else(|| linked_summary(&context.network, &*context.disk, epoch, root))
+            };
+            let summary = self.context.host.compute(read).await;
+            self.update(|state| match summary {
+                // The ledger has jumped meanwhile.
+                _ if state.unlinked != Some((epoch, root)) => {}
+                Some(summary) => state.unlinked = epoch.previous().zip(Some(summary.previous)),
+                None => _ = state.missing.insert(epoch),
+            });
+        }
+    }
+
     /// Newest first.
     async fn backfill(self: Arc<Self>) {
         let newest = |state: &State| {
@@ -357,7 +400,7 @@ impl Archive {
         loop {
             self.state.until(|state| !state.missing.is_empty()).await;
             let began = self.context.now();
-            while !self.is_whole() {
+            while self.state.read(|state| !state.missing.is_empty()) {
                 let awaits_all = self.context.now() < began + AWAIT_ALL_PEERS;
                 stream::iter(self.state.read(newest))
                     .for_each_concurrent(REPAIRS_AT_ONCE, |epoch| self.repair(epoch, awaits_all))
@@ -389,8 +432,7 @@ impl Archive {
             return self.repaired(epoch, file.len() as u64);
         }
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
-        let predecessor = self.context.network.genesis().predecessors.last();
-        let is_inherited = predecessor.is_some_and(|earlier| epoch < earlier.unsettled);
+        let is_inherited = self.state.read(|state| epoch < state.inherited);
         let committee = self.context.committee();
         let mut rowless = Rowless::default();
         let mut pruned_file = None;
@@ -499,7 +541,11 @@ impl Archive {
             }
         }
         let network = self.context.network.clone();
+        let unlinked = self.state.read(|state| state.unlinked);
         let check = move || {
+            if let Some((_, root)) = unlinked.filter(|(unlinked, _)| *unlinked == epoch) {
+                Settled::summary_with_root(root, &file)?;
+            }
             let has_rows = wants_rows && !Settled::is_pruned(&file);
             if has_rows && let Some(settled) = Settled::from_file(&network, epoch, &file) {
                 return Some(Fetched::File(settled.to_file()));
@@ -575,6 +621,23 @@ fn read_sound(network: &Network, disk: &dyn Disk, epoch: Epoch, name: &str) -> O
     })
 }
 
+/// An epoch's summary, if its file has this root. A file that is certified with another is moved out of the way.
+fn linked_summary(
+    network: &Network,
+    disk: &dyn Disk,
+    epoch: Epoch,
+    root: Digest,
+) -> Option<EpochSummary> {
+    let head = disk.read(&name(epoch), 0, Settled::HEAD_BYTES)?;
+    let summary = Settled::summary_with_root(root, &head);
+    if summary.is_none() && Settled::summary_of(network, epoch, &head).is_some() {
+        let aside = format!("{}.forked", name(epoch));
+        tracing::warn!(%epoch, "an epoch's file is from a fork, and is moved to {aside}");
+        disk.rename(&name(epoch), &aside);
+    }
+    summary
+}
+
 /// Takes up a file that was set aside, if its fault has passed.
 fn put_back(network: &Network, disk: &dyn Disk, epoch: Epoch) {
     let aside = aside_name(epoch);
@@ -604,6 +667,12 @@ impl State {
 
     fn lacks(&self, epoch: Epoch) -> bool {
         self.missing.contains(&epoch) || self.lost.contains(&epoch)
+    }
+
+    /// The epoch that has to be linked next, before this one may be shown.
+    fn awaited_link(&self, epoch: Epoch) -> Option<Epoch> {
+        let (link, _) = self.unlinked?;
+        (epoch < self.inherited && epoch <= link && !self.lost.contains(&link)).then_some(link)
     }
 
     fn can_show(&self, epoch: Epoch) -> bool {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tollgate_engine::simulation::Simulation;
 use tollgate_ledger::{Block, Ledger};
-use tollgate_protocol::{Epoch, Network, Timestamp};
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{Digest, Epoch, Network, Predecessor, Timestamp};
 
 use crate::IN_CALM;
-use crate::cluster::{Cluster, key};
+use crate::cluster::{Cluster, Site, key};
 
 /// In the year 2109, far ahead of the simulation's clocks.
 const AHEAD: Timestamp = Timestamp(1 << 42);
@@ -49,5 +50,73 @@ fn a_ledger_that_is_ahead_of_its_new_founders_clocks_settles_epochs_and_every_fo
         }
         let passed_ms = status().time_ms.ms_since(before.time_ms);
         assert!((19_000..22_000).contains(&passed_ms), "{passed_ms} ms in 20 s");
+    });
+}
+
+const INHERITED: u64 = 4;
+
+/// Four validators that have run for a minute, and whose genesis calls their first epochs inherited.
+async fn with_inherited_epochs(simulation: &Simulation) -> Cluster {
+    let mut cluster = Cluster::new(simulation, 4);
+    let mut genesis = cluster.network.genesis().clone();
+    genesis.predecessors.push(Predecessor {
+        genesis: genesis.hash(),
+        key: genesis.key,
+        unsettled: Epoch(INHERITED),
+        undrawn: Epoch(INHERITED),
+        handover: Digest::ZERO,
+    });
+    genesis.snapshot = Some(Digest::ZERO);
+    cluster.network = Network::new(genesis).unwrap();
+    (0..4).for_each(|number| cluster.add(number, false));
+    simulation.wait(Duration::from_secs(60)).await;
+    cluster
+}
+
+/// The roots of the inherited epochs, as far as it shows them.
+async fn roots(site: &Site) -> Vec<Option<Digest>> {
+    let requests = (0..INHERITED).map(|epoch| Request::Epoch(Epoch(epoch))).collect();
+    let root = |reply| match reply {
+        Ok(Response::Epoch(summary)) => Some(summary.unverified().root()),
+        _ => None,
+    };
+    site.ask_together(requests).await.unwrap().into_iter().map(root).collect()
+}
+
+#[test]
+fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
+    let name = |epoch| format!("epochs/{epoch}");
+    let (fork, _) = Simulation::run(0, async |simulation| {
+        // The same keys settle epochs with other times.
+        simulation.wait(Duration::from_secs(1)).await;
+        let disk = with_inherited_epochs(&simulation).await.hosts[0].machine.disk();
+        Vec::from_iter((0..INHERITED).map(|epoch| disk.read(&name(epoch)).unwrap()))
+    });
+    Simulation::run(0, async |simulation| {
+        let cluster = with_inherited_epochs(&simulation).await;
+        let real = roots(&cluster.hosts[3]).await;
+        assert!(real.iter().all(Option::is_some));
+
+        // The first has the fork's files, the second all but the newest of them, and the third none.
+        for (site, forked) in cluster.hosts.iter().zip([INHERITED, INHERITED - 1, 0]) {
+            site.machine.kill();
+            let disk = site.machine.disk();
+            (0..INHERITED).for_each(|epoch| disk.remove(&name(epoch)));
+            (0..forked).zip(&fork).for_each(|(epoch, file)| disk.write(&name(epoch), file.clone()));
+            site.machine.boot();
+        }
+        for _ in 0..400 {
+            simulation.wait(Duration::from_millis(50)).await;
+            for site in &cluster.hosts {
+                let shown = roots(site).await;
+                let is_real = shown.iter().zip(&real).all(|(it, real)| it.is_none() || it == real);
+                assert!(is_real, "a fork's epoch was shown");
+            }
+        }
+        for site in &cluster.hosts {
+            assert_eq!(roots(site).await, real);
+            assert!(!site.status().backfilling);
+        }
+        assert_eq!(cluster.hosts[0].machine.disk().read("epochs/0.forked").as_ref(), fork.first());
     });
 }

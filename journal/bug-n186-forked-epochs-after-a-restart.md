@@ -1,0 +1,11 @@
+# N186: After a restart, one forked folder spreads the fork's epochs
+
+**Fixed.**
+
+- **Found by** a tester of the remedy for [N148](bug-n148-fork-adopted.md).
+- **How it showed.** Three of four validators forked as in [N81](bug-n81-founders-begin-a-second-log.md), and the network was restarted from the real log. One of the three kept its `data`. It served the fork's epochs, the emptied ones fetched a mixture, `tollgate verify` failed, and a real epoch was lost with the fourth's disk.
+- **Cause.** Any file was believed that was certified for its epoch's number, as a fork's are.
+- **Fix.** In a restarted network, a validator follows the chain of roots back from its ledger's. It moves aside a file that is off the chain, and takes from peers only the one that is on it. Until the chain has reached an inherited epoch, it does not show that one, and says that it is backfilling.
+- **Tests.** `a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own`. In the first case, run again, all four had the real epochs, before and after the fourth's disk was replaced, and `verify` passed.
+- **Cost.** There, each start reads the head of every epoch's file. While an epoch is being fetched, as when its rows are damaged and a founder is away, the inherited ones before it are not shown either.
+- **Tries at breaking it.** None yet by another. On reading: the epochs before one that is [lost](bug-n164-damaged-before-a-restart.md) cannot be linked, and are shown on their certificates alone. So are all of a network that was never restarted, where a validator could fetch a file from a peer while that is on N81's fork.
