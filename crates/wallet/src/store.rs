@@ -57,7 +57,9 @@ impl Store {
                 tracing::info!(
                     "the network was restarted; reading the wallet back from the ledger"
                 );
-                WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
+                // What a network that it goes back from said of its gifts may be false.
+                let gifts = if network.succeeds(old.owner.0) { old.gifts } else { Vec::new() };
+                WalletRecord { behind: true, gifts, ..WalletRecord::new(genesis, account) }
             }
             Ok(record) => record.unwrap_or_else(|| WalletRecord::new(genesis, account)),
             Err(error)

@@ -189,7 +189,8 @@ impl Wallet {
         folder: &Path,
         network: &Network,
     ) -> Result<Vec<(Timestamp, Amount, bool)>, WalletError> {
-        let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
+        let is_its_past = |genesis| genesis == network.genesis_hash() || network.succeeds(genesis);
+        let record = Store::read(folder)?.filter(|record| is_its_past(record.owner.0));
         let taken = |(_, stage)| match stage {
             GiftStage::Taken(time, amount) => Some((time, amount, true)),
             GiftStage::Unknown(time, amount) => Some((time, amount, false)),

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Wallet, WalletError};
+use tollgate_wallet::{Gift, Wallet, WalletError};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 use crate::chain::Fate;
@@ -199,4 +199,43 @@ async fn a_gift_that_arrived_just_before_a_long_absence_is_listed_and_not_blamed
         "{listed:?}"
     );
     assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::UnconfirmedGift)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that_wait() {
+    let world = World::new(Amount::ZERO).await;
+    let folder = world.folder.path();
+    let wallet = world.wallet().await;
+    wallet.redeem(world.gift).await.unwrap();
+    wallet.stop().await.unwrap();
+    drop(wallet);
+    let open_in_a_halt = async |network: &Network| {
+        world.wallet_in(folder, Uplink::new(network.clone(), Vec::new())).await
+    };
+    let old = world.chain.network();
+    let waiting = Gift::new(Amount(1));
+    let wallet = open_in_a_halt(old).await;
+    assert!(matches!(wallet.redeem(waiting).await, Err(WalletError::Ledger(_))));
+    wallet.stop().await.unwrap();
+    drop(wallet);
+    let listed = Wallet::saved_gifts(folder, old).unwrap();
+    assert_eq!(listed.len(), 1);
+
+    let predecessor = Predecessor {
+        genesis: old.genesis_hash(),
+        key: old.genesis().key,
+        unsettled: Epoch(0),
+        undrawn: Epoch(0),
+        handover: Digest::ZERO,
+    };
+    let new = Network::new(Genesis { predecessors: vec![predecessor], ..old.genesis().clone() });
+    let new = new.unwrap();
+    let before_its_start = Wallet::saved_gifts(folder, &new).unwrap();
+    let wallet = open_in_a_halt(&new).await;
+    wallet.stop().await.unwrap();
+    assert_eq!(Wallet::saved_gifts(folder, &new).unwrap(), listed);
+    assert!(wallet.knows(waiting) && before_its_start == listed);
+    drop(wallet);
+
+    assert!(!open_in_a_halt(old).await.knows(world.gift), "it believes a network that it has left");
 }
