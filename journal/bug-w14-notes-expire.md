@@ -18,3 +18,4 @@
 - **Tries at breaking it.** Read only: a stop during a withdrawal, a refusal or a recovery parks everything or warns. The argument holds. A note is unknown to
   the ledger from its withdrawal until it is spent, so any signed refund that is lodged with someone only shortens that window, as parking does.
   With no limit, a tester's killed wallet had its notes after 241 generations. Over 600, a validator's memory went from 119 to 138 MB, and its open files stayed level.
+  That growth is not the notes'. Heap profiles of two validators, after 378 and 1,099 epochs of 1 s, differed by 3.1 MB. Of that, 2.9 MB was in the engine's two caches of signatures, which stop at 16,384 and 65,536 entries.

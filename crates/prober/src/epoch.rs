@@ -193,6 +193,8 @@ impl ProberState {
                 }),
                 // The epoch had no draw, or nobody has kept it.
                 Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => None,
+                // In the last two epochs, all but a routine pull is better than nothing.
+                Err(_) if epoch.plus(Reports::LATE_EPOCHS - 1) <= now => None,
                 Err(_) => continue,
             };
             // The ledger hears a prober only under an epoch whose draw it was in. A channel that opened

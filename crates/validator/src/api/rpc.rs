@@ -235,7 +235,7 @@ impl Validator {
     async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {
         match self.draws.get(self.near(epoch)?).await {
             Some(draw) => Ok(draw),
-            None => self.archive.get(epoch).await?.draw.clone().ok_or(RpcError::NotFound),
+            None => self.settled(epoch).await?.draw.clone().ok_or(RpcError::NotFound),
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollgate_engine::simulation::Simulation;
 use tollgate_ledger::{Block, Ledger};
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{Digest, Epoch, Network, Predecessor, Timestamp};
 
 use crate::IN_CALM;
@@ -118,5 +118,20 @@ fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
             assert!(!site.status().backfilling);
         }
         assert_eq!(cluster.hosts[0].machine.disk().read("epochs/0.forked").as_ref(), fork.first());
+    });
+}
+
+#[test]
+fn the_draw_of_a_lost_epoch_is_said_to_be_pruned() {
+    Simulation::run(0, async |simulation| {
+        let cluster = with_inherited_epochs(&simulation).await;
+        for site in &cluster.hosts {
+            site.machine.kill();
+            site.machine.disk().remove("epochs/1");
+            site.machine.boot();
+        }
+        simulation.wait(Duration::from_secs(30)).await;
+        let asked = cluster.hosts[0].ask_together(vec![Request::Draw(Epoch(1))]).await;
+        assert_eq!(asked.unwrap().remove(0).err(), Some(RpcError::Pruned));
     });
 }
