@@ -80,7 +80,8 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let invite = invite.or(link.filter(|word| word != "run"));
     let mut invite = invite.map(|link| link.parse()).transpose()?;
     let is_given = invite.is_some();
-    if !is_given && home.config.is_none() {
+    // A file that is named by a flag is never written to, so a link in it may be the newer.
+    if !is_given && (home.config.is_none() || kept.invite.is_none()) {
         invite = Access::unfinished_join(&kept.clone().within(&folder).data);
     }
     let mut is_new = invite.is_some() || home.network.is_some();

@@ -78,7 +78,7 @@ impl Client {
     }
 
     /// Sets aside the key that a failed join left, so that a seed phrase can be given. It does nothing if
-    /// the client has ever joined, or unless the ledger shows that the key owns nothing.
+    /// the client has ever joined, or unless the ledger shows that the key owns nothing and awaits no gift.
     pub async fn set_unused_key_aside(config: &Config) -> Result<(), StartError> {
         let key = files::read_key(&config.key)?;
         if Access::has_joined(&config.data) {

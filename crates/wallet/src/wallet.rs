@@ -153,12 +153,20 @@ impl Wallet {
         Inspection { key, folder, uplink, is_new_key: false }.balance().await
     }
 
-    /// Whether the ledger shows that a key which was made lately, and its folder, hold nothing.
+    /// Whether the ledger shows that a key which was made lately, and its folder, hold nothing, and that no gift
+    /// is on its way to it.
     pub async fn is_unused(
         key: &SecretKey,
         folder: &Path,
         uplink: &Uplink,
     ) -> Result<bool, WalletError> {
+        // This comes first, since a transfer can run after the account is read and then expire.
+        let epoch = uplink.latest().map(|tip| tip.epoch).unwrap_or_default();
+        let mut gifts =
+            Store::read(folder).ok().flatten().into_iter().flat_map(|record| record.gifts);
+        if gifts.any(|(_, stage)| matches!(stage, GiftStage::Taking(Some(sent)) if sent.valid_through >= epoch)) {
+            return Ok(false);
+        }
         let balance = Inspection { key, folder, uplink, is_new_key: true }.balance().await?;
         Ok(balance == Some(Balance::default()))
     }

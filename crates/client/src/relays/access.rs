@@ -426,8 +426,15 @@ impl FallbackRoute {
             tokio::time::sleep(rank * HEAD_START).await;
             // If this call is given up, the next begins with others.
             self.unanswered.lock().insert(contact.relay, Instant::now());
-            let link = self.links.share(&contact).await;
-            let link = link.inspect_err(|_| self.roster.lock().handle_unreachable(&contact));
+            let link = if self.client_folder.is_some() {
+                // A command has no time to wait out one relay after another that is cut off from the validators.
+                self.links.share_if_forwarding(&contact).await
+            } else {
+                self.links.share(&contact).await
+            };
+            if link.as_ref().is_err_and(|error| *error != LinkCache::CUT_OFF) {
+                self.roster.lock().handle_unreachable(&contact);
+            }
             Some((contact.relay, link.ok()?))
         };
         let attempts: FuturesUnordered<_> = (0..).zip(contacts).map(connect).collect();

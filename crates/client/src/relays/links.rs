@@ -9,12 +9,15 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
+use tokio::time::timeout;
+use tollgate_protocol::rpc::{self, Request, RpcError};
 use tollgate_protocol::{Contact, RelayId};
 use tollgate_session::Liveness;
-use tollgate_transport::{RelayConnection, TunnelError};
+use tollgate_transport::{Denial, RelayConnection, TunnelError};
 
 use super::dial_log::DialLog;
 use super::exit_flags::ExitFlag;
@@ -27,9 +30,11 @@ pub(crate) struct LinkCache {
     cached: Arc<Mutex<BTreeMap<RelayId, CachedLink>>>,
 }
 
+type Connecting = BoxFuture<'static, Result<RelayConnection, TunnelError>>;
+
 struct CachedLink {
     contact: Contact,
-    link: Shared<BoxFuture<'static, Result<RelayConnection, TunnelError>>>,
+    link: Shared<Connecting>,
     /// A connection has room for one session.
     taken: bool,
 }
@@ -37,6 +42,8 @@ struct CachedLink {
 impl LinkCache {
     /// Long enough for a run of requests, and short enough that a liar is soon replaced.
     const KEPT_FOR: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
+    /// The relay is there, and its way to the validators is not.
+    pub const CUT_OFF: TunnelError = TunnelError::Denied(Denial::Refused);
 
     pub fn new(source: Option<IpAddr>, dial_log: DialLog) -> Self {
         Self { source, dial_log, cached: Arc::default() }
@@ -44,10 +51,25 @@ impl LinkCache {
 
     /// A connection for ledger requests, which others may be using too.
     pub async fn share(&self, contact: &Contact) -> Result<RelayConnection, TunnelError> {
-        let relay = contact.relay;
-        let link =
-            self.cached.lock().entry(relay).or_insert_with(|| self.call(contact)).link.clone();
-        link.await.inspect_err(|_| self.forget(relay))
+        self.share_or(contact, self.connect(contact)).await
+    }
+
+    /// The same, but a new one is not up until its relay has been asked for a checkpoint. It fails with
+    /// [`Self::CUT_OFF`] if that request reaches no validator.
+    pub async fn share_if_forwarding(
+        &self,
+        contact: &Contact,
+    ) -> Result<RelayConnection, TunnelError> {
+        let connect = self.connect(contact);
+        let checked = async {
+            let link = connect.await?;
+            let asked = timeout(2 * Self::KEPT_FOR, link.rpc(rpc::encode(&Request::Tip).into()));
+            let is_unreachable =
+                |reply: Bytes| matches!(rpc::decode_reply(&reply), Ok(Err(RpcError::Unreachable)));
+            let is_cut_off = asked.await.ok().is_none_or(|reply| reply.is_ok_and(is_unreachable));
+            if is_cut_off { Err(Self::CUT_OFF) } else { Ok(link) }
+        };
+        self.share_or(contact, checked).await
     }
 
     /// A connection for a session.
@@ -111,9 +133,20 @@ impl LinkCache {
         }
     }
 
-    fn call(&self, contact: &Contact) -> CachedLink {
+    async fn share_or(
+        &self,
+        contact: &Contact,
+        connect: impl Future<Output = Result<RelayConnection, TunnelError>> + Send + 'static,
+    ) -> Result<RelayConnection, TunnelError> {
+        let relay = contact.relay;
+        let call = || self.call(contact, connect.boxed());
+        let link = self.cached.lock().entry(relay).or_insert_with(call).link.clone();
+        link.await.inspect_err(|_| self.forget(relay))
+    }
+
+    fn call(&self, contact: &Contact, connect: Connecting) -> CachedLink {
         let cached = Arc::downgrade(&self.cached);
-        let link = self.connect(contact).boxed().shared();
+        let link = connect.shared();
         let own = link.clone();
         let relay = contact.relay;
         tokio::spawn(async move {

@@ -2,16 +2,18 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tollgate_client::{Access, Client, Config, Hooks, StartError};
 use tollgate_platform::files::{self, FolderLock};
-use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Contact, NetworkId, Params, RelayId, SecretKey};
+use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{Contact, NetworkId, Params, RelayId, SecretKey, Transaction};
 use tollgate_uplink::Route;
 use tollgate_wallet::{Gift, Introduction, Invitation, WalletError};
 
@@ -232,6 +234,38 @@ async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_cre
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_key_is_not_set_aside_while_its_gifts_transfer_may_still_run() {
+    struct Holding(Arc<dyn Route>, mpsc::UnboundedSender<Transaction>);
+    #[async_trait]
+    impl Route for Holding {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            match rpc::decode_request(&request).unwrap().transaction() {
+                Some(transfer @ Transaction::Account(_)) => _ = self.1.send(transfer.clone()),
+                _ => return self.0.exchange(request).await,
+            }
+            Err(RpcError::Unreachable)
+        }
+    }
+    let world = World::under(Params::for_epoch_ms(600_000), &[true]).await;
+    let config = Config { key: world.folder.path().join("wallet.key"), ..world.config() };
+    files::write_key(&config.key, &world.key).unwrap();
+    let (hold, mut held) = mpsc::unbounded_channel();
+    let route = move |route| Arc::new(Holding(route, hold.clone())) as Arc<dyn Route>;
+    let hooks = Hooks { route: Some(Arc::new(route)), ..Hooks::default() };
+    let transfer = tokio::select! {
+        biased;
+        transfer = held.recv() => transfer.unwrap(),
+        _ = Client::start_with(config.clone(), world.key.clone(), None, hooks) => panic!("it ended"),
+    };
+    until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
+    Client::set_unused_key_aside(&config).await.unwrap();
+
+    world.chain.uplink().submit(transfer).await.unwrap();
+    assert!(config.key.exists(), "the gift went to a key that was set aside");
+    world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger() {
     let world = World::new(&[true]).await;
     let config = Config { key: world.folder.path().join("wallet.key"), ..world.config() };
@@ -270,6 +304,19 @@ async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked() {
     let blocked = listen().await;
     let mut config = world.config();
     config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &blocked, 0..7));
+    let network = world.chain.network().clone();
+    let command = async || {
+        let access = Access::find(&config, Some((network.clone(), Vec::new())), None).await;
+        access.unwrap().uplink().tip().await
+    };
+    futures::future::try_join_all((0..12).map(|_| command())).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_cut_off_from_it() {
+    let world = World::new(&[true; 4]).await;
+    world.relays[1..].iter().for_each(|member| member.is_cut_off.store(true, Relaxed));
+    let config = world.config();
     let network = world.chain.network().clone();
     let command = async || {
         let access = Access::find(&config, Some((network.clone(), Vec::new())), None).await;

@@ -562,6 +562,25 @@ fn a_newcomer_who_is_killed_while_the_ledger_is_halted_keeps_the_invitation() {
 }
 
 #[test]
+fn a_newcomer_with_a_configuration_file_who_is_killed_while_joining_keeps_the_invitation() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let validators = net.all("validator");
+    validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    fs::create_dir(net.path("service")).unwrap();
+    let file = net.path("service/own.toml");
+    fs::write(&file, "key = \"own.key\"\ndata = \"data\"\n").unwrap();
+    let service = ["--config".into(), file.to_str().unwrap().into()];
+    let user = User::launch(&net, &service, &["--invite", link]);
+    wait("a key", || net.path("service/own.key").exists().then_some(()));
+    drop(user);
+
+    validators[..2].iter().for_each(|validator| net.restart(validator));
+    let first_line = User::launch(&net, &service, &[]).next_line();
+    assert!(first_line["socks"].is_string(), "{first_line}");
+}
+
+#[test]
 fn a_newcomer_whose_remembered_invitation_leads_nowhere_is_asked_for_another() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);

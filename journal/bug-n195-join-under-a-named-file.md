@@ -1,0 +1,11 @@
+# N195: A newcomer with `--config` who is killed while joining forgets the invitation
+
+**Fixed.**
+
+- **Found by** a tester of the clients, on reading.
+- **How it showed.** With the ledger halted, `client --config FILE --invite LINK` was killed while it waited for its gift. Started again without the link, it asked for an invitation.
+- **Cause.** [N99's fix](bug-n99-invitation-forgotten-in-a-halt.md) wrote `data/joining`, and did not read it under `--config`.
+- **Fix.** It is read then too, unless the file has an invitation of its own. The client never writes to that file, so a link in it may be the newer.
+- **Tests.** `a_newcomer_with_a_configuration_file_who_is_killed_while_joining_keeps_the_invitation`, which is that case on real programs.
+- **Cost.** None.
+- **Tries at breaking it.** None yet.
