@@ -1,6 +1,6 @@
 # N120: A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl
 
-**Partly fixed.** When a relay with 11 busy users suddenly falls from 30 Mbps to 300 kbps and loses 15% of its packets, a one-hop user who cancels her downloads can still wait up to a minute behind what was sent of them.
+**Partly fixed.** When a busy relay suddenly falls from 30 Mbps to 300 or 400 kbps and loses 5 to 15% of its packets, a one-hop user can still get nothing for up to a minute, mostly behind downloads that she has cancelled, and once did for 37 s while a second funded path stood idle.
 
 - **Found by** the check of the promises, seed 29201, in its trial `congested`.
 - **How it showed.** A funded one-hop user got no byte for 68 s, from 8 s after the link shrank until under a second after it was mended. It had been in the middle of a download. Its other relays were blocked.
@@ -13,3 +13,7 @@
   Expected to fail: `directed_cancelled_downloads_at_an_exit_that_falls_to_a_crawl_stall_no_user`, of whose 8 draws 7 stall, for up to 65 s. Users who also have a download that they do not cancel were served in 56 draws of 56.
 - **Cost.** A relay with 8 or more busy users writes up to 64 frames a second to each. Its CPU was not measured. A frame's 43 bytes are up to 2% of it, which a first hop is paid for.
 - **Tries at breaking it.** A tester's ten users, with no cancelling, waited at most 10 s, against 30 before.
+  The check of the promises, seed 33101, then stalled a one-hop user for 37 s, at 400 kbps and 5% loss. Her first 15 s came before any application gave up. From 6 s in she had a second funded path, as slow, and four new connections still went to the first and timed out. Why they did is not known.
+- **An attempt that was not kept.** Two rules had a new connection avoid a path if there was another: one if a pong was 15 s overdue, and one if a connection had waited 4 s for its first answer with no payload on that path.
+  They were simulated with 11 users of two exits that both crawl, the second blocked until 5 s after the fall: at two speeds, with and without cancelling, and with one site or several. No draw of 144 stalled for over 16 s, even with neither rule.
+  Neither changed the mean of the longest stalls by over 0.3 s. Both move a site from its exit, and nothing showed that they help, so they were left out. The next step is to trace that choice on real programs.
