@@ -24,3 +24,4 @@
   2. The smaller frames took a first hop's pay for 5 MB past 1% over the payload, in 4 runs of 8. Quanta now grow to 32 KiB as soon as a link with room takes them, and it is about 0.7%.
   3. The check of the promises later stalled a one-hop user for 68 s on such a link with 15% loss, before any download was cancelled. That is [N120](bug-n120-crawling-exit.md).
   4. One of 16 later draws of `crowded-hop` (seed 10) stalled for 31 s with nothing cancelled. Nothing came from the exit for 7 s, the redial through the same first hop took 5 s, and the replay 4 s more. That has no fix yet.
+- **A later sweep.** Of 600 draws of `slowed-hop`, 1 stalled. Its user had restarted on the shrunken hop, and took 7 s to reach that hop and 21 s more to shake hands with the exit through it. The median draw's longest stall was 18 s. 400 fresh random seeds were clean.
