@@ -9,5 +9,6 @@
   And where founders limit `redeem_generations`, a generation that became void in mid-search was searched neither as a good one nor as a void one, so its parked credit was missed: by a recovery, by a start's look ahead, and by `wallet balance`.
 - **Fix.** One function says what is void, and a later generation never is. What an answer means is judged by the newest certified generation once that answer has come.
 - **Tests.** The five in `wallet/tests/wallet/ages.rs` whose names end in `_meanwhile` or `_while_it_looks_ahead`. Each failed before its fix.
+  The first case now loses only its 3 MiB of fees, 4 times of 4.
 - **Cost.** A recovery asks about two more notes for each generation that begins during it. `wallet balance` asks about its next notes before it refuses a file that has missed a void generation.
 - **Tries at breaking it.** None yet.

@@ -615,7 +615,11 @@ async fn restore(config: &Config, data: Option<&Path>, output: Output) -> anyhow
         Err(WalletError::Ledger(error)) => Err(error),
         outcome => Ok(outcome),
     };
-    retry("Looking for notes, channels and change", catch_up).await??;
+    let progress = || wallet.recovery_progress();
+    let searched =
+        retry_while_advancing("Looking for notes, channels and change", catch_up, progress).await;
+    wallet.save().await?;
+    searched.context("the search was cut off; run this again to go on with it")??;
     // The client may not be started for a long time.
     crate::sweep::sweep_notes(&wallet).await;
     wallet.stop().await?;
@@ -677,8 +681,28 @@ where
     }
 }
 
+/// Repeats a long call for as long as each spell of [retries](retry) changes its `progress`.
+async fn retry_while_advancing<T, F>(
+    doing: &'static str,
+    call: impl Fn() -> F,
+    progress: impl Fn() -> usize,
+) -> Result<T, CallError>
+where
+    F: Future<Output = Result<T, CallError>>,
+{
+    loop {
+        let before = progress();
+        match retry(doing, &call).await {
+            Err(CallError::Unanswered(_) | CallError::Forged) if progress() != before => {}
+            outcome => return outcome,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     /// Retries a call that fails in this way for so many seconds.
@@ -693,5 +717,22 @@ mod tests {
         assert!(outlasts(RpcError::Busy, 300).await && !outlasts(RpcError::Busy, 700).await);
         assert!(outlasts(RpcError::Unreachable, 10).await);
         assert!(!outlasts(RpcError::Unreachable, 30).await);
+    }
+
+    /// A search of 5 steps, which is cut off after each, and cannot get beyond step `reachable`.
+    async fn finishes(reachable: usize) -> bool {
+        let done = Cell::new(0);
+        let search = async || {
+            sleep(Duration::from_secs(25)).await;
+            done.set(reachable.min(done.get() + 1));
+            if done.get() < 5 { Err(RpcError::Unreachable.into()) } else { Ok(()) }
+        };
+        retry_while_advancing("", search, || done.get()).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_that_is_cut_off_is_repeated_for_as_long_as_it_advances() {
+        assert!(finishes(5).await);
+        assert!(!finishes(3).await);
     }
 }

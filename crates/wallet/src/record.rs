@@ -348,10 +348,9 @@ impl WalletRecord {
         ordered.map(|(slot, _)| *slot)
     }
 
-    /// Has the record recovered from the network's beginning.
+    /// Has the record recovered from the network's beginning. What is already `searched` stays so.
     pub fn require_full_recovery(&mut self) {
         self.synced = Generation(0);
-        self.searched.clear();
         self.behind = true;
     }
 

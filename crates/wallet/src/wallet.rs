@@ -355,6 +355,11 @@ impl Wallet {
         self.core.catch_up().await
     }
 
+    /// How many key sequences an unfinished recovery has searched to their ends, and will not search again.
+    pub fn recovery_progress(&self) -> usize {
+        self.core.state.lock().record.searched.len()
+    }
+
     /// The balance, after asking the ledger about the account.
     pub async fn refresh(&self) -> Result<Balance, WalletError> {
         self.core.read_account(self.account()).await?;

@@ -80,6 +80,21 @@ async fn a_restore_that_is_cut_off_and_killed_again_and_again_finishes() {
     assert_eq!(found, FUNDS);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_cut_off_and_asked_for_again_goes_on_from_where_it_was() {
+    let world = old_world(Params::for_epoch_ms(10_000).redeem_generations).await;
+    for _ in 0..8 {
+        Wallet::restore_later(world.folder.path()).unwrap();
+        let uplink = limited(&world, 25, 100 * EPOCH, Fate::LoseRequest);
+        let wallet = world.wallet_in(world.folder.path(), uplink).await;
+        sleep(3 * EPOCH).await;
+        if wallet.balance().total() == FUNDS {
+            return;
+        }
+    }
+    panic!("it never finished");
+}
+
 /// Leaves some credit in a one-time account, as a clean stop does.
 async fn park(world: &World) {
     let wallet = world.wallet().await;
