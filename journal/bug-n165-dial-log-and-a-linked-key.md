@@ -1,6 +1,6 @@
 # N165: A command whose key is a symbolic link dials a two-hop client's exit
 
-**Partly fixed.** If a two-hop client's key is in a read-only folder, a second client of that key with another data folder, or a command in that folder, can dial the first one's exit, which then learns the user's address.
+**Partly fixed.** If a two-hop client's key is in a read-only folder, a second client of that key with another data folder, or a command in that folder or under `sudo`, can dial the first one's exit, which then learns the user's address.
 
 - **Found by** a tester of the fixes for [N126](bug-n126-running-command-dials-the-exit.md) and [N157](bug-n157-key-named-by-a-link.md).
 - **How it showed.** `wallet redeem` ran in a second folder, whose key was a link to a running client's. It dialled her exit, and 5 of her 5 later requests left by that exit.
@@ -10,4 +10,5 @@
 - **Cost.** A third copy, for a key that is a link. With a key in a read-only folder, a command needs a network file until a client has joined in its data folder.
 - **Tries at breaking it.** Found by a tester: with the target in a read-only folder, `wallet redeem` in a second folder only warned and dialled her exit, and 5 of her 5 later requests left by it. That was so with a link to her link (2 runs of 2) and with a second link to the target (1 of 1). With a writable target the exit was spared.
   Such a command is now refused: with real programs and either link it dialled nothing and said why, and it worked in the client's folder and with a network file.
+  A tester's command under `sudo` was not refused, since root can write where the client could not, and it dialled her exit in 3 runs of 3. The client then reads that dial, and leaves the exit within 1 s.
   Two clients' folders share nothing that can be written. To refuse them too would stop every client whose key is read-only.

@@ -8,4 +8,4 @@
 - **Fix.** The history, the gifts, the log of dials and their locks go to the key's owner. One that cannot be read still stops the client or the payment, and is named: without it a list could be paid twice, or an exit be one that was dialled.
 - **Tests.** `what_root_writes_beside_a_services_key_belongs_to_the_service`. In the reviewer's case the client starts and carries a download.
 - **Cost.** A file is root's for a moment after it is made, and stays so until root's next write if the command is killed just then.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's key was in a folder of a third user, who was given the files first and kept them. They now go on to the key's owner (`what_root_writes_beside_a_services_key_does_not_go_*`).

@@ -8,4 +8,5 @@
 - **Fix.** Its link is redeemed by the running client, and a phrase of another key is refused.
 - **Tests.** `a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored`. In the tester's case both gifts arrived, and the phrase was refused.
 - **Cost.** None.
-- **Tries at breaking it.** None yet. Before the fix, the tester once saw a form that cut off the remembered invitation's try fail with an error about the data folder. That did not come again in 4 such races.
+- **Tries at breaking it.** A tester sent the form twice with a spent gift, and the second answer was as on success, since the wallet knew that gift. That shortcut is gone, and the test has the case.
+  Before the fix, the tester once saw a form that cut off the remembered invitation's try fail with an error about the data folder. That did not come again in 4 such races.

@@ -27,7 +27,11 @@ pub fn inherit_owner(file: &File, path: &Path, model: &Path) -> io::Result<()> {
     // The folder's owner could have put a link to one of root's own files there.
     let is_link = (named.dev(), named.ino()) != (opened.dev(), opened.ino())
         || (opened.is_file() && opened.nlink() > 1);
-    if opened.uid() == 0 && model.uid() != 0 && !is_link {
+    // Root may have given it to the folder's owner a moment ago, before a key was the model.
+    let is_folders =
+        || fs::metadata(path.with_file_name(".")).is_ok_and(|folder| folder.uid() == opened.uid());
+    let is_due = opened.uid() == 0 || opened.uid() != model.uid() && is_folders();
+    if is_due && model.uid() != 0 && !is_link {
         // Some file systems have no owners, and in a container that user may not exist.
         fchown(file, Some(model.uid()), Some(model.gid())).ok();
     }

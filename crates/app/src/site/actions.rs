@@ -65,12 +65,12 @@ pub async fn join(
     Form(fields): Form<Fields>,
 ) -> Result<Redirect, Page> {
     let attempt = async {
-        let invitation: Invitation = fields.link.parse()?;
+        let invitation = fields.link.parse()?;
         let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
         let key = phrase.map(key_of).transpose()?;
         let (outcome, answer) = oneshot::channel();
         let account: Option<AccountId> = key.as_ref().map(SecretKey::id);
-        let _ = site.joins.send(Join { invitation: invitation.clone(), key, outcome }).await;
+        let _ = site.joins.send(Join { invitation, key, outcome }).await;
         if let Ok(outcome) = answer.await {
             return outcome;
         }
@@ -78,9 +78,6 @@ pub async fn join(
         let client = site.client.get().context("the client is stopping")?;
         let is_same_wallet = account.is_none_or(|account| account == client.wallet().account());
         ensure!(is_same_wallet, wallet::OtherWallet(site.wallet_key.clone()));
-        if invitation.gift.is_some_and(|gift| client.wallet().knows(gift)) {
-            return Ok(client.introduce(&invitation)?);
-        }
         finish(take(client.clone(), fields.link.clone())).await
     };
     match attempt.await {

@@ -364,6 +364,13 @@ fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
         assert!(accepted.starts_with("HTTP/1.0 303"), "{accepted}");
     }
     assert!(failure(&["wallet", "redeem", &second, &friend[0], &friend[1]]).contains("spent gift"));
+
+    let spent = text(&wallet(&friend, &["gift", "1GB", "--invite"])["link"]);
+    wallet(&friend, &["redeem", &spent]);
+    for _click in 0..2 {
+        let refused = post_link(&node, "/", &spent);
+        assert!(refused.contains("already taken"), "{refused}");
+    }
 }
 
 #[test]
@@ -662,6 +669,15 @@ fn home_with_a_linked_key(net: &Devnet) -> (Home, PathBuf) {
 
 #[test]
 fn what_root_writes_beside_a_services_key_belongs_to_the_service() {
+    assert_files_go_to_the_keys_owner_in_a_folder_of(0);
+}
+
+#[test]
+fn what_root_writes_beside_a_services_key_does_not_go_to_a_third_user_who_owns_the_folder() {
+    assert_files_go_to_the_keys_owner_in_a_folder_of(1000);
+}
+
+fn assert_files_go_to_the_keys_owner_in_a_folder_of(user: u32) {
     use std::os::unix::fs::{MetadataExt, chown};
 
     const SERVICE: u32 = 65534;
@@ -669,6 +685,7 @@ fn what_root_writes_beside_a_services_key_belongs_to_the_service() {
     let (friend, target) = home_with_a_linked_key(&net);
     let link = &text(&wallet(&friend, &["gift", "1GB", "--invite"])["link"]);
     chown(&target, Some(SERVICE), Some(SERVICE)).expect("this test needs root");
+    chown(target.with_file_name(""), Some(user), Some(user)).unwrap();
     wallet(&home(&net, "other"), &["redeem", link, "--key", target.to_str().unwrap()]);
     for extension in ["history", "lock", "dialled", "dialled.lock"] {
         let owner = fs::metadata(target.with_extension(extension)).unwrap().uid();
