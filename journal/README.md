@@ -333,7 +333,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N126](bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
 | [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
 | [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
-| [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | **Partly fixed** |
+| [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
 | [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
 | [N131](bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
 | [N137](bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
@@ -352,7 +352,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N163](bug-n163-lock-left-by-root.md) | A wallet command that is run as root stops a service's page from giving credit | Fixed |
 | [N133](bug-n133-end-of-an-upload-dies-with-its-first-hop.md) | The end of an upload is cut when its first hop dies | Fixed |
 | [N134](bug-n134-streams-that-only-sites-keep-open.md) | Sites that never close use up a client's streams for good | Fixed |
-| [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | **Partly fixed** |
+| [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | Fixed |
 | [N149](bug-n149-slow-sites-taken-for-deaf.md) | An exit resets uploads to a site that reads slowly but never stops | Fixed |
 | [N132](bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
 | [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
@@ -377,9 +377,30 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N169](bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
 | [N173](bug-n173-relays-wait-for-a-lost-epoch.md) | Relays waited for ever for an epoch that a restart had lost | Fixed |
-| [N171](bug-n171-uploads-to-sites-that-have-gone.md) | Uploads to sites that have gone freeze every connection on the path | **Partly fixed** |
+| [N171](bug-n171-uploads-to-sites-that-have-gone.md) | Uploads to sites that have gone freeze every connection on the path | Fixed |
 | [N172](bug-n172-close-dies-with-its-first-hop.md) | The close of an upload dies with its first hop | Fixed |
 | [N179](bug-n179-former-validators-crowd-out-an-honest-deal.md) | Former validators' answers crowd an honest one out of a newcomer's deal | Fixed |
+| [N175](bug-n175-abandoned-connections-use-up-files.md) | A hung site uses up a client's open files for good | Fixed |
+| [N176](bug-n176-prober-with-a-full-disk.md) | A prober with a full disk stays up | Fixed |
+| [N177](bug-n177-restart-of-a-log-that-is-ahead.md) | After a restart, a ledger that is ahead of the clocks settles no epoch | Fixed |
+| [N178](bug-n178-relay-behind-an-epoch-in-doubt.md) | A relay that waits for one past epoch is barred, and shows an old score | Fixed |
+| [N180](bug-n180-failed-read-of-an-epoch.md) | One failed read costs the only rows of an epoch | Fixed |
+| [N181](bug-n181-joined-client-with-a-spent-gift.md) | A client that joined in a halt never starts again, if its gift is then taken | Fixed |
+| [N182](bug-n182-no-link-to-the-page.md) | A client that cannot connect never prints the link to its page | Fixed |
+| [N183](bug-n183-root-beside-a-linked-key.md) | One command under `sudo` locks a service out, if its key is in a folder of root's | Fixed |
+| [N184](bug-n184-gifts-of-a-linked-key.md) | For a key with a link, `wallet history` names a file of gifts that is not there | Fixed |
+| [N185](bug-n185-close-behind-a-pipelined-request.md) | The HTTP proxy does not pass on a close that follows a pipelined request | **Partly fixed** |
+| [N186](bug-n186-forked-epochs-after-a-restart.md) | After a restart, one forked folder spreads the fork's epochs | Fixed |
+| [N187](bug-n187-recovery-across-generations.md) | A recovery that runs into a new generation throws away live notes | Fixed |
+| [N188](bug-n188-late-join-form.md) | The join form is ignored if the client has joined meanwhile | Fixed |
+| [N189](bug-n189-page-key-file.md) | The key in `data/page.key` does not open the page | Fixed |
+| [N190](bug-n190-failure-not-saved-at-a-stop.md) | A stop can save a relay that has just failed as untried | Fixed |
+| [N191](bug-n191-draw-of-a-lost-epoch.md) | Probers waited for a lost epoch's draw, and never disclosed its probes | Fixed |
+| [N192](bug-n192-restore-begins-again.md) | `wallet restore` ends at one lost connection, and its next run begins again | Fixed |
+| [N193](bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | **Open** |
+| [N194](bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
+| [N195](bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
+| [N196](bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
 
 ## Old words
 

@@ -10,6 +10,7 @@
 - **Tests.** `one_lying_validator_cannot_deal_a_newcomer_only_its_friend`, which is the first case, and `a_relay_that_forwards_to_a_liar_cannot_choose_its_users_other_relays`. Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others`.
 - **Cost.** Each new pass is shown up to 2f + 1 more times by each route. Through a relay, a pass with new relays takes f more round trips, and a pairing for each answer's list. The protocol has a new request.
 - **Tries at breaking it.** A reviewer ran a newcomer all of whose routes end at the liar. She knew 1 relay of 3, which is what is left. The signatures have had no tries but their test's.
+  A later tester's walled-in newcomer learned all four relays from a committee of seven, with two down and one wiped, and no liar. Another read the signatures' code, and found [N179](bug-n179-former-validators-crowd-out-an-honest-deal.md).
 - **What is left, and why.** No client can pass that test. All that she hears comes from the liar and its friend, and relays' addresses are secrets, so they need only keep silent about the others. An invitation names 3 relays, and one honest one among them is enough.
   A liar can also add its friends to an honest deal. Taking only relays that f + 1 validators list would stop that, but would hide every relay that has reached fewer, as after a validator is wiped. That was not built.
   A client takes 8 relays of a merged answer, in turns. So, by reading, two liars leave an honest validator 2 of its 4, and from 8 liars, which takes 25 validators, none. Taking more would let liars flush the client's 32 contacts.

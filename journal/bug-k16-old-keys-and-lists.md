@@ -18,3 +18,4 @@
 - **Tries at breaking it.** A reviewer kept a node from its file's validators by giving out old lists one by one, and had a client that had lost its list of relays seal to an old key. Former validators that repeated a stale list then made up the liar's f + 1.
   All three are fixed. f + 1 former validators that all give out old lists in step can still delay a node until their lists run out. The check of the clock has not been attacked.
   A tester ran clocks a year off each way, and a halt of 9 epochs, and users were served. Replays were only read.
+  With three founders evicted but still running, a later tester's returning client was served with its clock up to three days behind. No replays were tried.

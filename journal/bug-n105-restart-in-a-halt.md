@@ -18,3 +18,4 @@
 - **Tries at breaking it.** With a restarted, wiped or returning validator in a halt beside one that ran on, a tester's moved exit served in 7 to 11 s. The second fix has had none yet.
   A reviewer saw that an old disk judged a pass's age by its old ledger alone. The third test showed it, and the clock is now asked too.
   With both remaining validators restarted, on current or old disks, a tester's two moved relays were served within 4 s.
+  In a later tester's halt, with both remaining validators restarted, a wiped and moved relay served in 16 s.

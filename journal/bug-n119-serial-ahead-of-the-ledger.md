@@ -9,4 +9,4 @@
   A lapsed descriptor outranks too. Otherwise a restore would take the secret of the older one, and clients that know its serial would ignore the new.
 - **Tests.** `a_relay_whose_serial_ran_ahead_of_the_ledger_is_heard_after_it_loses_its_disk`, and `a_relay_with_an_empty_disk_goes_on_from_its_own_serial_however_far_ahead_and_no_liars`, in which the one validator that knows is away at first and another lies.
 - **Cost.** A new error in the protocol. A liar can make a relay send one more request with each announcement.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A later tester's wiped and moved relay served within 9 s, after the validators' clocks had been an hour ahead, or its own a year.

@@ -11,3 +11,4 @@
 - **Cost.** A two-hop client reads two small files a second, and makes two for each session with an exit, in `data/dialled.exits` and `wallet.dialled.exits`. A command or second client whose only way in is that exit fails while it is in use.
   While its data folder takes no new file, a two-hop client begins no session with an exit. As with the log itself, processes with different data folders share only what can be written beside the key.
 - **Tries at breaking it.** A tester's commands did not dial the exit, in 4 runs. Another found that a linked key did: [N165](bug-n165-dial-log-and-a-linked-key.md).
+  A later tester ran 154 commands beside a two-hop client under changing blocks, and the kernel saw no dial of an exit in use.

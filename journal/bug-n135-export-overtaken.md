@@ -11,3 +11,4 @@
 - **Cost.** A survivor that is started after its export must export again, even if it got no block. The check is each survivor's own, so founders who are a quorum without any survivor can still begin.
 - **Tries at breaking it.** The tester's case now ends with `found` refusing the old handover.
   A tester's survivors were rebooted into the old network, twice, and lost none of 159 transfers. But a note that the service could not read was taken for none, which brought the loss back, and one that it could not write stopped the new network at block 1. The first now stops a start, and the second is a warning on the new network (`a_note_of_an_export_that_cannot_be_read_*`, `an_export_that_cannot_be_voided_*`). Both of the tester's cases were run again.
+  A later tester's survivors, whose old log had gone on, refused the new network, and a second ceremony kept all 53 GB.

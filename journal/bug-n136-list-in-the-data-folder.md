@@ -10,3 +10,4 @@
 - **Cost.** A validator whose only writable folder is `data` no longer runs.
 - **Tries at breaking it.** In the tester's case the three now wait, and give 96 GB once the fourth is back.
   With read-only network files, a tester's three old disks waited, and then gave the right balance.
+  A later tester's three old disks waited with read-only network folders, and again once those were writable.

@@ -9,6 +9,7 @@
 - **Tests.** `a_request_does_not_wait_behind_many_uploads_when_the_uplink_falls`.
 - **Cost.** Many uploads at once go in smaller frames: 1.3 kB each for 100. Their speed on a fast link was not measured.
 - **Tries at breaking it.** Found by a tester: on the fallen uplink a new connection took about 10 s. Once the leg was reset, they failed at about 40 s in 3 runs of 5, and took 24 to 34 s in the others. With no reset, one run of 5 had four failures in a row over 160 s, perhaps after a resumption that the client began itself. Uploads stayed whole, and two hops took 6 s (1 run).
+  After the last fix, a tester's new connections took 13 to 24 s beside 100 uploads at 400 kbps with repeated resets, where they had failed at 40 s. They still failed in two runs in which another flow starved the leg to 1 kB/s.
 - **Second cause.** On a new leg the client asks the relay where to go on, and sends nothing for that round trip. Its replay buffer took every write meanwhile, so the leg never looked full, and megabytes queued there.
 - **Second fix.** The leg counts as full until the relay has answered (`resume.rs`). So uploads get at most one round ahead in that time.
 - **Its tests.** `uploads_wait_until_the_relay_has_said_where_a_new_leg_goes_on`, and `a_request_does_not_wait_behind_many_uploads_after_a_resumption_on_a_fallen_uplink`, where a request waited behind 3.6 MB without the fix and 0.2 to 0.5 MB with it.

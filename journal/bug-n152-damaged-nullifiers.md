@@ -12,3 +12,4 @@
 - **Tries at breaking it.** The tester's script again: the damaged validator repaired its file, the other caught up from it, both exported the same state, and the restarted network confirmed a transfer after its users came back.
   A tester's exports repaired a damaged page, parity page, index and a cut file, and refused damage to both a page and its parity. Four damaged validators repaired themselves.
   Another's nine kinds of repairable damage exported the same digest, and spent notes stayed spent after a restart on damaged files. Only files of one page were tried.
+  A later tester lost each page of a file of three, its parity, and a page with the index. Each was repaired to the same digest, and double damage was refused.

@@ -10,3 +10,4 @@
 - **Cost.** A second write, for a key that is a link.
 - **Tries at breaking it.** The first fix kept them beside the target alone. A tester moved a key and left a link in its place, and the list was paid twice.
   With the second, another tester made the target's folder read-only after an unreported payment. Its stale line then overruled the link's, and every equal `send` said "Sent" and paid nothing. The line that has come furthest now counts (`a_stale_line_beside_a_links_target_*`). Nine lists at once by three names paid once. A key that is moved without its history, and named by its new path, has none.
+  A later tester ran six lists at once, by chained, folder and sibling links, and each line was paid once. Another found [N183](bug-n183-root-beside-a-linked-key.md) and [N184](bug-n184-gifts-of-a-linked-key.md).

@@ -9,3 +9,4 @@
 - **Tests.** `a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_no_lost_file`, `damaged_rows_are_not_given_up_while_a_member_is_unheard`. Expected to fail: `verify_accepts_a_restart_whose_only_survivor_has_lost_an_epoch`.
 - **Cost.** The survivor's damaged file is replaced by its summary, and since [N180](bug-n180-failed-read-of-an-epoch.md) is kept beside it. A member that is away delays both verdicts until it returns or is evicted.
 - **Tries at breaking it.** A tester found that the first fix caused a loss. It took damaged rows for pruned under the rules of [N145](bug-n145-pruned-before-a-restart.md), so when the survivor with the sound copy started 75 s late, the others had given the rows up for good, and they went with that survivor's disk. Now they wait for it, and that case, run again, lost no row. Another tester found [N173](bug-n173-relays-wait-for-a-lost-epoch.md).
+  A later tester damaged or removed seven epochs across two survivors, one of them 70 s late, and no sound row was given up. But the wait for an absent member caused [N178](bug-n178-relay-behind-an-epoch-in-doubt.md).

@@ -11,3 +11,4 @@
 - **Cost.** The wallet's file has a new format, and an older one is read back from the ledger. A restore's time still grows with the network's age, and whatever needs its result waits for it.
   Where founders limit `redeem_generations`, the search of void generations waits out rate limits too, but begins again after an outage.
 - **Tries at breaking it.** Testers found that a long search can lose notes ([N187](bug-n187-recovery-across-generations.md)), and that the command began again ([N192](bug-n192-restore-begins-again.md)).
+  Testers ran over 30 restores and recoveries on networks up to 380 generations old, many cut by kills and halts. They found [N187](bug-n187-recovery-across-generations.md), and that `wallet restore` gave up at one lost connection.

@@ -9,3 +9,4 @@
 - **Tests.** `a_gift_that_arrived_just_before_a_long_absence_is_listed_and_not_blamed_on_another`. In the first case, all 4 gifts are now listed, 2 of them in this way.
 - **Cost.** A gift that someone else did take during such an absence is listed as not confirmed too.
 - **Tries at breaking it.** A tester killed `wallet redeem` in the same way, and a later one still said `spent gift`. It now says what the page does (`a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another`), and did so with real programs.
+  A tester's 30 gifts under kills and pauses were each credited and listed once.

@@ -10,4 +10,4 @@
   The test's first form failed with the fix too, and was itself wrong. Its unread answers used up the credit, and the exit said so, but its bare tunnel never added a channel as a client does. With one added, it passed.
   Now 100 sites answer 1 byte each, so that only uploads can hold the echo up. The echo and its limit are the same.
 - **Cost.** That of N149, until those streams end.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** Beside 4, 12 and 40 such streams, a tester's echo of 4 MiB took at most 1 s. Another found the new test as strict as the old, and saw it fail without the fix.

@@ -10,3 +10,4 @@
 - **Cost.** A close brings a ping about a second later, as a write does, and the session is kept until the pong.
 - **Tries at breaking it.** On reading: a ping can overtake an upload that waits for its window, so a first hop that died exactly between the frame with the last bytes and the one with the end could still lose that end.
   `a_ping_that_overtakes_an_upload_does_not_confirm_its_end` showed the early confirmation; the loss was not tried on real programs. An end that had a backlog before it now needs a ping that follows the backlog's last acknowledgement.
+  A tester ran 1,512 flows while first hops were cut off or reset, and another 78 uploads that were closed around such a cut, after the last change. All ended whole.

@@ -8,4 +8,5 @@
 - **Fix.** Validators answer nodes `Pruned` for a lost epoch's rows and summary. Once `f + 1` do, a relay goes on without both, and its recount postpones the row like any pruned one.
 - **Tests.** `a_relay_that_missed_a_lost_epoch_goes_on_to_the_newest`; the validators' answer in `a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_no_lost_file`.
 - **Cost.** As with pruned rows, that epoch's bytes are missing from a recount. The time at which the relay's page says that it ended is an estimate.
-- **Tries at breaking it.** None by others yet. In the first case, run again, both relays were up to date within seconds, and the recount had 14.6 MB of 15.1.
+- **Tries at breaking it.** In the first case, run again, both relays were up to date within seconds, and the recount had 14.6 MB of 15.1.
+  A tester's relays, with old and empty disks, passed two lost epochs in a row once all members were up, and not before ([N178](bug-n178-relay-behind-an-epoch-in-doubt.md)). Probers did not, until they too were told.

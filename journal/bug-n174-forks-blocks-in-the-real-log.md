@@ -8,4 +8,5 @@
 - **Fix.** A replay ends before such a block, with a warning, as it does at a missing one. The validator still refuses to run on that disk, and the network is restarted from its export.
 - **Tests.** `a_replay_ends_before_the_blocks_of_a_fork`.
 - **Cost.** None.
-- **Tries at breaking it.** In the tester's case the export now succeeds, and the restarted network gives 96 GB. Nobody has tried others.
+- **Tries at breaking it.** In the tester's case the export now succeeds, and the restarted network gives 96 GB.
+  Against forks from 40 blocks behind to 250 ahead, with repeated starts, all 8 of a later tester's exports had the true digest.

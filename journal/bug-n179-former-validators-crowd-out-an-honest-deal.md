@@ -8,4 +8,5 @@
 - **Fix.** They are used only if too few recent members answer, and then only for relays that the client knows (`uplink/src/oblivious.rs`).
 - **Tests.** `the_answers_of_an_old_lists_members_crowd_out_no_honest_one`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet by another. Sitting liars still share the 8 places with the honest validator, which is part of what is left of K15.
+- **Tries at breaking it.** Sitting liars still share the 8 places with the honest validator, which is part of what is left of K15.
+  A tester's 8 joins, with validators healthy, paused, killed or restarting, went as before. No liars were tried.

@@ -9,4 +9,4 @@
 - **Tests.** `a_close_behind_a_pipelined_request_reaches_a_site_that_has_not_answered`. Expected to fail: `a_close_behind_many_pipelined_requests_reaches_a_site_that_has_not_answered`.
   In the first case, run again, the site saw all 240 ends, and the healthy site answered at once after 65 s. A minute later the path was full again, probably of the second requests, and it answered in 5 s.
 - **Cost.** If an application pipelines and half-closes, each request's site hears of that, and some sites take it for a hang-up.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester's 2,077 pipelined requests with half-closes were all answered intact. A site that takes a half-close for a hang-up now fails the first request too, with a 502.

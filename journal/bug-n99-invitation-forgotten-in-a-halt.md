@@ -13,3 +13,4 @@
   A tester of the second fix found that a remembered invitation whose relays were blocked kept the page from asking for another, and that a halt of over a minute still forgot it. Both are mended: `a_newcomer_whose_remembered_invitation_leads_nowhere_*`, and an assertion in `a_key_whose_gift_got_no_answer_*`.
   A tester's link survived SIGKILL and SIGHUP. A halt of over 60 s erased it, and blocked relays then left no form to paste another into, which led to the last change.
   Another tester had the remembered gift taken meanwhile, and every start then failed. The page now asks for another (`a_newcomer_whose_remembered_gift_has_been_taken_*`).
+  Of a later tester's 24 joins that were killed at random, the 22 that had made a key resumed with their credit. That tester also found [N181](bug-n181-joined-client-with-a-spent-gift.md) and [N188](bug-n188-late-join-form.md).
