@@ -7,5 +7,7 @@
 - **Cause.** Any file was believed that was certified for its epoch's number, as a fork's are.
 - **Fix.** In a restarted network, a validator follows the chain of roots back from its ledger's. It moves aside a file that is off the chain, and takes from peers only the one that is on it. Until the chain has reached an inherited epoch, it does not show that one, and says that it is backfilling.
 - **Tests.** `a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own`. In the first case, run again, all four had the real epochs, before and after the fourth's disk was replaced, and `verify` passed.
-- **Cost.** There, each start reads the head of every epoch's file. While an epoch is being fetched, as when its rows are damaged and a founder is away, the inherited ones before it are not shown either.
-- **Tries at breaking it.** None yet by another. On reading: the epochs before one that is [lost](bug-n164-damaged-before-a-restart.md) cannot be linked, and are shown on their certificates alone. So are all of a network that was never restarted, where a validator could fetch a file from a peer while that is on N81's fork.
+- **Cost.** There, each start reads the head of every epoch's file, and a root of each inherited epoch stays in memory. While an epoch is being fetched, as when its rows are damaged and a founder is away, the inherited ones before it are not shown either.
+- **Tries at breaking it.** A tester damaged the rows of the real survivor's file. Its repair came after the chain had passed, took the fork's file, and wrote it over the only true summary.
+  Now the linked roots are kept, and a damaged file waits for its root before it is replaced: `an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork`. In that case, run again, no fork's epoch was shown and `verify` passed, though the survivor still answered 503 for that epoch at the first look.
+  On reading: the epochs before one that is [lost](bug-n164-damaged-before-a-restart.md) cannot be linked, and are shown on their certificates alone. So are all of a network that was never restarted, where a validator could fetch a file from a peer while that is on N81's fork.

@@ -93,6 +93,8 @@ struct State {
     inherited: Epoch,
     /// The newest epoch that is still to be linked, and the root that it must have.
     unlinked: Option<(Epoch, Digest)>,
+    /// The roots of the inherited epochs that have been linked, since their files may yet need repair.
+    linked: BTreeMap<Epoch, Digest>,
     /// Since nothing was last missing.
     fetched_bytes: u64,
 }
@@ -386,7 +388,10 @@ impl Archive {
             self.update(|state| match summary {
                 // The ledger has jumped meanwhile.
                 _ if state.unlinked != Some((epoch, root)) => {}
-                Some(summary) => state.unlinked = epoch.previous().zip(Some(summary.previous)),
+                Some(summary) => {
+                    state.linked.extend((epoch < state.inherited).then_some((epoch, root)));
+                    state.unlinked = epoch.previous().zip(Some(summary.previous));
+                }
                 None => _ = state.missing.insert(epoch),
             });
         }
@@ -430,6 +435,13 @@ impl Archive {
         let read = move || read_sound(&context.network, &*context.disk, epoch, &name(epoch));
         if let Some(file) = self.context.host.compute(read).await {
             return self.repaired(epoch, file.len() as u64);
+        }
+        // A damaged file may have the only true summary, and a fork's cannot be told from that yet.
+        if self.state.read(|state| state.awaited_link(epoch).is_some_and(|link| link > epoch)) {
+            let disk = self.context.disk.clone();
+            if self.context.host.compute(move || disk.exists(&name(epoch))).await {
+                return;
+            }
         }
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
         let is_inherited = self.state.read(|state| epoch < state.inherited);
@@ -541,9 +553,9 @@ impl Archive {
             }
         }
         let network = self.context.network.clone();
-        let unlinked = self.state.read(|state| state.unlinked);
+        let root = self.state.read(|state| state.root(epoch));
         let check = move || {
-            if let Some((_, root)) = unlinked.filter(|(unlinked, _)| *unlinked == epoch) {
+            if let Some(root) = root {
                 Settled::summary_with_root(root, &file)?;
             }
             let has_rows = wants_rows && !Settled::is_pruned(&file);
@@ -667,6 +679,12 @@ impl State {
 
     fn lacks(&self, epoch: Epoch) -> bool {
         self.missing.contains(&epoch) || self.lost.contains(&epoch)
+    }
+
+    /// The root that an epoch must have, if the chain has given it.
+    fn root(&self, epoch: Epoch) -> Option<Digest> {
+        let next = self.unlinked.filter(|(link, _)| *link == epoch).map(|(_, root)| root);
+        next.or_else(|| self.linked.get(&epoch).copied())
     }
 
     /// The epoch that has to be linked next, before this one may be shown.

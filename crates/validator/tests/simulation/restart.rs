@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tollgate_engine::simulation::Simulation;
+use bytes::Bytes;
+use tollgate_engine::simulation::{Disk, Simulation};
 use tollgate_ledger::{Block, Ledger};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{Digest, Epoch, Network, Predecessor, Timestamp};
@@ -83,9 +84,12 @@ async fn roots(site: &Site) -> Vec<Option<Digest>> {
     site.ask_together(requests).await.unwrap().into_iter().map(root).collect()
 }
 
-#[test]
-fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
-    let name = |epoch| format!("epochs/{epoch}");
+fn name(epoch: u64) -> String {
+    format!("epochs/{epoch}")
+}
+
+/// Reboots the validators, the first with a fork's files, and the rest after `harm`, which is given their places.
+fn shows_only_real_epochs(harm: fn(usize, &Disk, &[Bytes])) {
     let (fork, _) = Simulation::run(0, async |simulation| {
         // The same keys settle epochs with other times.
         simulation.wait(Duration::from_secs(1)).await;
@@ -97,15 +101,15 @@ fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
         let real = roots(&cluster.hosts[3]).await;
         assert!(real.iter().all(Option::is_some));
 
-        // The first has the fork's files, the second all but the newest of them, and the third none.
-        for (site, forked) in cluster.hosts.iter().zip([INHERITED, INHERITED - 1, 0]) {
+        for (place, site) in cluster.hosts.iter().enumerate() {
             site.machine.kill();
-            let disk = site.machine.disk();
-            (0..INHERITED).for_each(|epoch| disk.remove(&name(epoch)));
-            (0..forked).zip(&fork).for_each(|(epoch, file)| disk.write(&name(epoch), file.clone()));
+            match place {
+                0 => replace_files(&site.machine.disk(), &fork),
+                _ => harm(place, &site.machine.disk(), &fork),
+            }
             site.machine.boot();
         }
-        for _ in 0..400 {
+        for _ in 0..600 {
             simulation.wait(Duration::from_millis(50)).await;
             for site in &cluster.hosts {
                 let shown = roots(site).await;
@@ -118,6 +122,33 @@ fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
             assert!(!site.status().backfilling);
         }
         assert_eq!(cluster.hosts[0].machine.disk().read("epochs/0.forked").as_ref(), fork.first());
+    });
+}
+
+fn replace_files(disk: &Disk, files: &[Bytes]) {
+    (0..INHERITED).for_each(|epoch| disk.remove(&name(epoch)));
+    (0..).zip(files).for_each(|(epoch, file)| disk.write(&name(epoch), file.clone()));
+}
+
+#[test]
+fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
+    shows_only_real_epochs(|place, disk, fork| match place {
+        1 => replace_files(disk, &fork[..fork.len() - 1]),
+        2 => replace_files(disk, &[]),
+        _ => {}
+    });
+}
+
+#[test]
+fn an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork() {
+    shows_only_real_epochs(|place, disk, _| {
+        let mut file = disk.read(&name(0)).unwrap().to_vec();
+        *file.last_mut().unwrap() ^= 1;
+        disk.write(&name(0), file.into());
+        // This one finds the damage before the chain has got there.
+        if place == 1 {
+            disk.remove(&name(1));
+        }
     });
 }
 
