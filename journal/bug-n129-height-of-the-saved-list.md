@@ -14,3 +14,4 @@
 - **Tries at breaking it.** A tester put the network file in a read-only folder, and found [N136](bug-n136-list-in-the-data-folder.md).
   A tester ran the first case again, with paused and late variants and nine kills under load, and nothing was lost. The second case no longer forks, but was still halted after 85 s unless the later members' addresses were added. A read-only folder broke the fix: [N136](bug-n136-list-in-the-data-folder.md).
   With three of seven moved and a fourth dead, the log still waits for the dead one, as the amnesia guard has it for more than `f` lost disks. Nobody else has tried the fix for the addresses yet.
+  After the last fix, a tester let a fifth join, moved the founders, one with old data, and swapped two addresses. Balances were right, and `verify` passed.

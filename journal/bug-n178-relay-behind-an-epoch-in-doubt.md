@@ -8,4 +8,4 @@
 - **Fix.** After 8 failed tries at an epoch that is not the newest, it also reads the newest, once in each epoch. It closes the channels that this lists, shows its score, and says that its statement is behind.
 - **Tests.** `a_relay_that_waits_for_an_old_epoch_closes_probes_channels_and_shows_the_newest_meanwhile`. In the first case, run again, the relay was scored at every look, and its statement had caught up 15 s after the founder's return.
 - **Cost.** Two more questions in each epoch from such a relay. Its statement and a quota's recount still wait for the founder, and meanwhile show later bytes as settling.
-- **Tries at breaking it.** None yet by another.
+- **Tries at breaking it.** A tester's loaded relay, waiting on two damaged epochs, was killed once and stayed scored. Its last statement matched the ledger's rows.

@@ -8,4 +8,4 @@
 - **Fix.** A client that has joined starts whatever became of its invitation's gift. One that has not joined also asks for another invitation if its gift is [not confirmed](bug-n170-gift-just-before-a-kill.md).
 - **Tests.** `a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_*`. In the tester's case all 6 later starts stayed up. No test has the gift that is not confirmed.
 - **Cost.** A client that has joined, and is given a spent invitation, warns where it failed.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** For a tester, a spent invitation stopped a newcomer, and only warned a client that had joined.

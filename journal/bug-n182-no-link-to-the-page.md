@@ -8,4 +8,4 @@
 - **Fix.** It is also printed when the first wait for a path fails. With `--json` the output is as it was. The user's guide says how much a first connection takes; the giver of a smaller invitation is not warned.
 - **Tests.** `a_client_with_too_little_credit_to_connect_says_where_its_page_is`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's client with 5 MB printed its link.

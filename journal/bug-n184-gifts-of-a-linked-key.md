@@ -8,4 +8,4 @@
 - **Fix.** Gifts are kept as the history is, and messages name the files that exist.
 - **Tests.** `a_gifts_link_is_where_the_history_says_by_either_name_of_a_linked_key`, which runs the programs.
 - **Cost.** A second write, for a key that is a link.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester read the change, and found nothing.

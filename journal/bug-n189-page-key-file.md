@@ -8,4 +8,4 @@
 - **Fix.** The file has the key.
 - **Tests.** `a_key_that_was_overheard_while_the_client_was_off_*` requires that they are equal, and the tests that post the page's forms use the whole file.
 - **Cost.** None. A script that takes the first 32 digits still works.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's script redeemed a gift with `page.key`.

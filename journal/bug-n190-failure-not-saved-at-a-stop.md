@@ -7,4 +7,4 @@
 - **Fix.** A failure counts when the list is saved, and writes of the list take turns.
 - **Tests.** `a_failure_is_saved_though_no_plan_has_followed_it`. None forces two writes to overlap. The test of N141 is unchanged; its fixer could not make it fail before the fix, in 100 runs.
 - **Cost.** A stop waits for a write that is under way.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's 33 stops at random moments gave no warning and no failed start.

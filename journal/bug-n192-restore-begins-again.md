@@ -9,4 +9,4 @@
 - **Tests.** `a_search_that_is_cut_off_is_repeated_for_as_long_as_it_advances`, `a_restore_that_is_cut_off_and_asked_for_again_goes_on_from_where_it_was`.
   The first case, with a reset at 25 or 30 s, now finishes in one run of 51 to 62 s, 3 times of 3. With every relay paused at 45 s it failed, and the next run took 16 s.
 - **Cost.** An outage in mid-search takes longer to end the command: 66 s in that run. Only the search for notes counts as progress, so the tracing of channels after it still begins again.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's four restores were exact, through kills, an outage and a copy that was spending. Its resets of connections may not have worked.

@@ -8,4 +8,4 @@
 - **Fix.** Nor is it unused while the wallet's record has a gift's transfer that has not expired. The page then refuses the phrase, as for any other wallet that is in the way.
 - **Tests.** `a_key_is_not_set_aside_while_its_gifts_transfer_may_still_run`. It was not tried with each node as a process.
 - **Cost.** If that transfer was lost, a phrase needs another folder for up to 7 epochs.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** In a tester's 10 kills during a join, no gift went to a key that had been set aside.

@@ -8,4 +8,4 @@
 - **Fix.** The gifts move to the new record. They do not go back to a genesis that the folder has left, since the later network may have been false.
 - **Tests.** `a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that_wait`. In the tester's case the second gift arrived by itself, and both were listed.
 - **Cost.** If a restart from too few survivors lacks a gift's transfer, the client still counts that gift as taken, and only `wallet redeem` takes it again.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's six clients kept and listed both gifts across a restart of the network.

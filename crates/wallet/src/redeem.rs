@@ -27,8 +27,9 @@ impl Core {
                 Some(GiftStage::Gone) | None => record.set_stage(gift, GiftStage::Taking(None)),
             }
         }
-        self.save_later();
         self.wake_maintenance.notify_one();
+        // The caller may give up waiting, and forget the link.
+        self.save().await?;
         let arrived = self.take(gift).await?;
         let _account = self.account_lock.lock().await;
         if self.state.lock().withdrawn() == Amount::ZERO {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_client::Client;
 use tollgate_platform::files;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{Balance, Gift, Invitation, Link, key_of, phrase_of};
+use tollgate_wallet::{Balance, Gift, Invitation, Link, WalletError, key_of, phrase_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
@@ -78,7 +78,13 @@ pub async fn join(
         let client = site.client.get().context("the client is stopping")?;
         let is_same_wallet = account.is_none_or(|account| account == client.wallet().account());
         ensure!(is_same_wallet, wallet::OtherWallet(site.wallet_key.clone()));
-        finish(take(client.clone(), fields.link.clone())).await
+        // A restore needs only the invitation's relays, and its gift has usually been taken long ago.
+        let is_empty_gift =
+            |error: &anyhow::Error| error.downcast_ref().is_some_and(WalletError::is_empty_gift);
+        match finish(take(client.clone(), fields.link.clone())).await {
+            Err(error) if account.is_some() && is_empty_gift(&error) => Ok(()),
+            taken => taken,
+        }
     };
     match attempt.await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/"))),

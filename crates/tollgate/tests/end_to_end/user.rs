@@ -371,6 +371,11 @@ fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
         let refused = post_link(&node, "/", &spent);
         assert!(refused.contains("already taken"), "{refused}");
     }
+
+    // The second click on a restore, which usually comes with an old invitation.
+    let phrase = text(&wallet(&phone, &["backup"])["phrase"]).replace(' ', "+");
+    let restored = post_link(&node, "/", &format!("{spent}&phrase={phrase}"));
+    assert!(restored.starts_with("HTTP/1.0 303"), "{restored}");
 }
 
 #[test]

@@ -217,6 +217,22 @@ async fn a_gift_that_arrived_just_before_a_long_absence_is_listed_and_not_blamed
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gift_that_waits_for_the_ledger_outlasts_a_kill_at_once() {
+    let world = World::new(Amount::ZERO).await;
+    let halted = Uplink::new(world.chain.network().clone(), Vec::new());
+    let wallet = world.wallet_in(world.folder.path(), halted).await;
+    let redeemed =
+        tokio::time::timeout(std::time::Duration::from_secs(1), wallet.redeem(world.gift));
+    assert!(!matches!(redeemed.await, Ok(Ok(_))));
+    drop(wallet);
+    sleep(EPOCH).await;
+
+    let wallet = world.wallet().await;
+    sleep(EPOCH).await;
+    assert_eq!(wallet.balance().total(), world.gift.amount());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that_wait() {
     let world = World::new(Amount::ZERO).await;
     let folder = world.folder.path();
