@@ -185,7 +185,13 @@ impl Archive {
         self.context.spawn(async move {
             let context = &this.context;
             let host = &this.context.host;
-            let summary = match host.compute(this.summary_reader(epoch)).await {
+            let mut stored = host.compute(this.summary_reader(epoch)).await;
+            let is_inherited = this.state.read(|state| epoch < state.inherited);
+            if stored.take_if(|stored| is_inherited && *stored.unverified() != summary).is_some() {
+                let disk = context.disk.clone();
+                host.compute(move || set_fork_aside(&*disk, epoch)).await;
+            }
+            let summary = match stored {
                 Some(stored) => {
                     assert_eq!(*stored.unverified(), summary, "a settled epoch changed");
                     stored
@@ -643,11 +649,15 @@ fn linked_summary(
     let head = disk.read(&name(epoch), 0, Settled::HEAD_BYTES)?;
     let summary = Settled::summary_with_root(root, &head);
     if summary.is_none() && Settled::summary_of(network, epoch, &head).is_some() {
-        let aside = format!("{}.forked", name(epoch));
-        tracing::warn!(%epoch, "an epoch's file is from a fork, and is moved to {aside}");
-        disk.rename(&name(epoch), &aside);
+        set_fork_aside(disk, epoch);
     }
     summary
+}
+
+fn set_fork_aside(disk: &dyn Disk, epoch: Epoch) {
+    let aside = format!("{}.forked", name(epoch));
+    tracing::warn!(%epoch, "an epoch's file is from a fork, and is moved to {aside}");
+    disk.rename(&name(epoch), &aside);
 }
 
 /// Takes up a file that was set aside, if its fault has passed.

@@ -56,8 +56,8 @@ fn a_ledger_that_is_ahead_of_its_new_founders_clocks_settles_epochs_and_every_fo
 
 const INHERITED: u64 = 4;
 
-/// Four validators that have run for a minute, and whose genesis calls their first epochs inherited.
-async fn with_inherited_epochs(simulation: &Simulation) -> Cluster {
+/// Four validators whose genesis calls their first epochs inherited.
+fn inheriting(simulation: &Simulation) -> Cluster {
     let mut cluster = Cluster::new(simulation, 4);
     let mut genesis = cluster.network.genesis().clone();
     genesis.predecessors.push(Predecessor {
@@ -70,6 +70,12 @@ async fn with_inherited_epochs(simulation: &Simulation) -> Cluster {
     genesis.snapshot = Some(Digest::ZERO);
     cluster.network = Network::new(genesis).unwrap();
     (0..4).for_each(|number| cluster.add(number, false));
+    cluster
+}
+
+/// The same, once they have run for a minute.
+async fn with_inherited_epochs(simulation: &Simulation) -> Cluster {
+    let cluster = inheriting(simulation);
     simulation.wait(Duration::from_secs(60)).await;
     cluster
 }
@@ -88,14 +94,19 @@ fn name(epoch: u64) -> String {
     format!("epochs/{epoch}")
 }
 
-/// Reboots the validators, the first with a fork's files, and the rest after `harm`, which is given their places.
-fn shows_only_real_epochs(harm: fn(usize, &Disk, &[Bytes])) {
+fn files_of_a_fork() -> Vec<Bytes> {
     let (fork, _) = Simulation::run(0, async |simulation| {
         // The same keys settle epochs with other times.
         simulation.wait(Duration::from_secs(1)).await;
         let disk = with_inherited_epochs(&simulation).await.hosts[0].machine.disk();
         Vec::from_iter((0..INHERITED).map(|epoch| disk.read(&name(epoch)).unwrap()))
     });
+    fork
+}
+
+/// Reboots the validators, the first with a fork's files, and the rest after `harm`, which is given their places.
+fn shows_only_real_epochs(harm: fn(usize, &Disk, &[Bytes])) {
+    let fork = files_of_a_fork();
     Simulation::run(0, async |simulation| {
         let cluster = with_inherited_epochs(&simulation).await;
         let real = roots(&cluster.hosts[3]).await;
@@ -149,6 +160,25 @@ fn an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork() {
         if place == 1 {
             disk.remove(&name(1));
         }
+    });
+}
+
+/// It has no snapshot yet, so it settles epoch 0 again, as a founder does an epoch that the handover carries.
+#[test]
+fn a_forks_file_gives_way_to_an_inherited_epoch_that_is_settled_again() {
+    let fork = files_of_a_fork();
+    Simulation::run(0, async |simulation| {
+        let cluster = inheriting(&simulation);
+        let machine = &cluster.hosts[0].machine;
+        simulation.expect("a file", IN_CALM, || machine.disk().read(&name(0)).is_some()).await;
+        machine.kill();
+        replace_files(&machine.disk(), &fork[..1]);
+        machine.boot();
+        simulation.wait(Duration::from_secs(60)).await;
+        let real = roots(&cluster.hosts[3]).await;
+        assert!(real.iter().all(Option::is_some));
+        assert_eq!(roots(&cluster.hosts[0]).await, real);
+        assert_eq!(machine.disk().read("epochs/0.forked").as_ref(), fork.first());
     });
 }
 
