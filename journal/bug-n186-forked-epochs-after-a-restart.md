@@ -11,3 +11,6 @@
 - **Tries at breaking it.** A tester damaged the rows of the real survivor's file. Its repair came after the chain had passed, took the fork's file, and wrote it over the only true summary.
   Now the linked roots are kept, and a damaged file waits for its root before it is replaced: `an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork`. In that case, run again, no fork's epoch was shown and `verify` passed, though the survivor still answered 503 for that epoch at the first look.
   On reading: the epochs before one that is [lost](bug-n164-damaged-before-a-restart.md) cannot be linked, and are shown on their certificates alone. So are all of a network that was never restarted, where a validator could fetch a file from a peer while that is on N81's fork.
+  The tester then kept three forked folders and damaged a late epoch, which the handover therefore carried. All three panicked at every start. That file is now moved aside too: `a_forks_file_gives_way_to_an_inherited_epoch_that_is_settled_again`.
+  Run again, that case showed one more hole. While the survivor took a later damaged epoch for lost, it repaired an earlier one from a fork, and the only true summary was gone. Now only the chain can overrule a summary that is still sound: `the_only_true_summary_is_not_overwritten_while_a_later_epoch_is_in_doubt`.
+  The tester also read that a `.damaged` file is put back without a look at its root, which would take a fork's file that could not be read at a start. That was not shown, and not changed.

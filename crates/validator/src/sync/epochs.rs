@@ -449,6 +449,9 @@ impl Archive {
                 return;
             }
         }
+        // Only the chain can overrule a summary that is still sound here.
+        let own = self.context.host.compute(self.summary_reader(epoch)).await;
+        let own_root = own.map(|own| own.unverified().root());
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
         let is_inherited = self.state.read(|state| epoch < state.inherited);
         let committee = self.context.committee();
@@ -467,7 +470,7 @@ impl Archive {
                 }
                 attempt.ends = now + RARE_ROWS_WITHIN;
             }
-            match self.fetch(attempt, epoch, wants_rows).await {
+            match self.fetch(attempt, epoch, own_root, wants_rows).await {
                 Some(Fetched::File(fetched)) if wants_rows && Settled::is_pruned(&fetched) => {
                     rowless.pruned.insert(peer);
                     pruned_file = Some(fetched);
@@ -534,7 +537,8 @@ impl Archive {
         loop {
             self.context.host.sleep(CERTIFIED_WITHIN).await;
             for attempt in self.peers.attempts(FETCH_WITHIN) {
-                let Some(Fetched::File(file)) = self.fetch(attempt, epoch, false).await else {
+                let Some(Fetched::File(file)) = self.fetch(attempt, epoch, None, false).await
+                else {
                     continue;
                 };
                 let network = self.context.network.clone();
@@ -548,8 +552,14 @@ impl Archive {
         }
     }
 
-    /// What a peer has of an epoch, unless it is too slow.
-    async fn fetch(&self, attempt: Attempt, epoch: Epoch, wants_rows: bool) -> Option<Fetched> {
+    /// What a peer has of an epoch, unless it is too slow. It must have the chain's root, or else `own_root`.
+    async fn fetch(
+        &self,
+        attempt: Attempt,
+        epoch: Epoch,
+        own_root: Option<Digest>,
+        wants_rows: bool,
+    ) -> Option<Fetched> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
             let piece = self.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
@@ -559,7 +569,7 @@ impl Archive {
             }
         }
         let network = self.context.network.clone();
-        let root = self.state.read(|state| state.root(epoch));
+        let root = self.state.read(|state| state.root(epoch)).or(own_root);
         let check = move || {
             if let Some(root) = root {
                 Settled::summary_with_root(root, &file)?;

@@ -163,6 +163,22 @@ fn an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork() {
     });
 }
 
+#[test]
+fn the_only_true_summary_is_not_overwritten_while_a_later_epoch_is_in_doubt() {
+    shows_only_real_epochs(|place, disk, fork| {
+        if place < 3 {
+            return replace_files(disk, fork);
+        }
+        // It finds the damage before the chain has got there.
+        disk.remove(&name(INHERITED + 1));
+        for epoch in [0, 1] {
+            let mut file = disk.read(&name(epoch)).unwrap().to_vec();
+            *file.last_mut().unwrap() ^= 1;
+            disk.write(&name(epoch), file.into());
+        }
+    });
+}
+
 /// It has no snapshot yet, so it settles epoch 0 again, as a founder does an epoch that the handover carries.
 #[test]
 fn a_forks_file_gives_way_to_an_inherited_epoch_that_is_settled_again() {
