@@ -10,4 +10,5 @@
 - **Cost.** One more round trip before a snapshot, and none is taken until a peer that has it can show that epoch. A fork that began after that epoch's end is not told by this, and belongs to what is left of N81.
 - **Tries at breaking it.** In that test the real log did not go on by itself: the fourth showed the three their votes on the fork, of later terms, and they waited. It then takes a restart of the network from the real log.
   A tester's fork 900 blocks ahead was refused, and a restart from the real log was right. A nearer fork led to [N174](bug-n174-forks-blocks-in-the-real-log.md). And one damaged epoch at the only holder of a snapshot kept three old disks waiting; a validator now checks the summary that it serves, at one pairing each, and repairs it (`old_disks_take_the_snapshot_of_a_member_whose_older_epochs_have_been_damaged`). The tester's case then recovered.
+  A damaged epoch at the validator itself got past the check: [N197](bug-n197-fork-beside-a-damaged-epoch.md).
   A later tester started the real validator eight times beside a fork that was 1,400 blocks ahead. It kept its log, and exported the same digest. The restart then led to [N186](bug-n186-forked-epochs-after-a-restart.md).

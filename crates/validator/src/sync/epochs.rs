@@ -83,6 +83,8 @@ pub struct Archive {
 #[derive(Default)]
 struct State {
     next: Epoch,
+    /// The ledger's last settled epoch and its root, whatever has become of the file.
+    last: Option<(Epoch, Digest)>,
     /// Executed here, and not yet both certified and on disk.
     pending: BTreeMap<Epoch, EpochSummary>,
     missing: BTreeSet<Epoch>,
@@ -166,7 +168,8 @@ impl Archive {
             let absent = (state.next.0..next.0).filter(|epoch| !stored.contains(epoch));
             state.missing.extend(absent.map(Epoch));
             state.next = next;
-            state.unlinked = settled.zip(root).filter(|_| state.inherited > Epoch(0));
+            state.last = settled.zip(root);
+            state.unlinked = state.last.filter(|_| state.inherited > Epoch(0));
         });
     }
 
@@ -181,6 +184,7 @@ impl Archive {
         self.state.update(|state| {
             state.pending.insert(epoch, summary.clone());
             state.next = epoch.next();
+            state.last = Some((epoch, summary.root()));
         });
         self.context.spawn(async move {
             let context = &this.context;
@@ -305,8 +309,9 @@ impl Archive {
     /// Whether these peers' log has the newest epoch that is settled here, as the first to show it says. Each
     /// summary names the one before, so this tells a fork that began before that epoch's end.
     pub async fn is_shared_with(&self, peers: impl Iterator<Item = ValidatorId>) -> bool {
-        let Some(epoch) = self.newest() else { return true };
-        let Ok(own) = self.summary(epoch).await else { return true };
+        // Every log of a restarted network has the epochs that it inherited.
+        let last = self.state.read(|state| state.last.filter(|last| last.0 >= state.inherited));
+        let Some((epoch, root)) = last else { return true };
         let ask = async |peer| {
             let file = self.peers.ask(peer, Fetch::Epoch { epoch, chunk: 0 }).await?;
             let network = self.context.network.clone();
@@ -315,7 +320,7 @@ impl Archive {
         let mut asked: stream::FuturesUnordered<_> = peers.map(ask).collect();
         while let Some(answer) = asked.next().await {
             let Some(theirs) = answer else { continue };
-            let is_same = theirs.unverified() == own.unverified();
+            let is_same = theirs.unverified().root() == root;
             if !is_same {
                 tracing::error!(%epoch, "the log has forked: peers have settled this epoch differently, so keep this data folder");
                 self.context.host.sleep(FORK_RETRY).await;

@@ -89,6 +89,27 @@ fn the_real_log_goes_on_once_the_members_that_forked_are_emptied() {
     undo_a_fork(Some(10));
 }
 
+/// Three members are cut off with old disks, and overtake the fourth. Returns the height of its log.
+async fn fork(simulation: &Simulation, cluster: &Cluster) -> u64 {
+    let machines = simulation.machines();
+    let (restored, _) = machines.split_at(3);
+    let current = &cluster.hosts[3];
+    simulation.wait(Duration::from_secs(10)).await;
+    let images = Vec::from_iter(restored.iter().map(|machine| machine.image()));
+    simulation.wait(Duration::from_secs(30)).await;
+
+    simulation.partition(restored, &machines[3..]);
+    for (machine, image) in restored.iter().zip(images) {
+        simulation.excuse(machine.id());
+        machine.restore(image);
+        machine.boot();
+    }
+    simulation.wait(Duration::from_secs(100)).await;
+    let height = current.status().height;
+    assert!(cluster.hosts[0].status().height > height + 100, "there is no fork to test with");
+    height
+}
+
 /// Three members fork and are then emptied. They fetch the real log, and add so many blocks to it.
 fn undo_a_fork(new_blocks: Option<u64>) {
     Simulation::run(0, async |simulation| {
@@ -97,19 +118,7 @@ fn undo_a_fork(new_blocks: Option<u64>) {
         let machines = simulation.machines();
         let (restored, _) = machines.split_at(3);
         let current = &cluster.hosts[3];
-        simulation.wait(Duration::from_secs(10)).await;
-        let images = Vec::from_iter(restored.iter().map(|machine| machine.image()));
-        simulation.wait(Duration::from_secs(30)).await;
-
-        simulation.partition(restored, &machines[3..]);
-        for (machine, image) in restored.iter().zip(images) {
-            simulation.excuse(machine.id());
-            machine.restore(image);
-            machine.boot();
-        }
-        simulation.wait(Duration::from_secs(100)).await;
-        let height = current.status().height;
-        assert!(cluster.hosts[0].status().height > height + 100, "there is no fork to test with");
+        let height = fork(&simulation, &cluster).await;
         simulation.heal();
         simulation.wait(Duration::from_secs(30)).await;
         assert_eq!(current.status().height, height, "it has taken the fork's state");
@@ -122,6 +131,28 @@ fn undo_a_fork(new_blocks: Option<u64>) {
             let is_on = || current.status().height > height + blocks;
             simulation.expect("the real log to go on", IN_CALM, is_on).await;
         }
+    });
+}
+
+/// See journal/bug-n197-fork-beside-a-damaged-epoch.md.
+#[test]
+fn the_one_member_with_the_real_log_keeps_it_though_its_epochs_are_damaged() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        (0..4).for_each(|number| cluster.add(number, false));
+        let height = fork(&simulation, &cluster).await;
+        let current = &cluster.hosts[3];
+        current.machine.kill();
+        let disk = current.machine.disk();
+        for name in disk.list().iter().filter(|name| name.starts_with("epochs/")) {
+            let mut content = disk.read(name).unwrap().to_vec();
+            content[40] ^= 1;
+            disk.write(name, content.into());
+        }
+        current.machine.boot();
+        simulation.heal();
+        simulation.wait(Duration::from_secs(60)).await;
+        assert_eq!(current.status().height, height, "it has taken the fork's state");
     });
 }
 
