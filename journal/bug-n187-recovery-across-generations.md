@@ -11,6 +11,5 @@
 - **Tests.** The five in `wallet/tests/wallet/ages.rs` whose names end in `_meanwhile` or `_while_it_looks_ahead`. Each failed before its fix.
   The first case now loses only its 3 MiB of fees, 4 times of 4.
 - **Cost.** A recovery asks about two more notes for each generation that begins during it. `wallet balance` asks about its next notes before it refuses a file that has missed a void generation.
-- **Tries at breaking it.** A tester's 28 recoveries, with generations of 8 s and `redeem_generations = 2`, were exact. Once that network was about 22 generations old, a search through relays outlasted a note's life, and so called for another, again and again.
-  No credit was lost, but no balance was shown. It was so before this fix too, and with generations of a week it would take a search of weeks.
+- **Tries at breaking it.** A tester's 28 recoveries, with generations of 8 s and `redeem_generations = 2`, were exact. Once that network was about 22 generations old, a search through relays outlasted a note's life, and so called for another: [N198](bug-n198-recovery-begins-again.md).
   A tester's 16 recoveries across generations, with downloads, kills and pauses, matched a fresh restore. With `redeem_generations = 2`, 27 more lost only usage and fees.

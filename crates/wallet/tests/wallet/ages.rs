@@ -270,3 +270,33 @@ async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that
 
     assert!(!open_in_a_halt(old).await.knows(world.gift), "it believes a network that it has left");
 }
+
+/// Open: journal/bug-n198-recovery-begins-again.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the balance does not stay known")]
+async fn a_recovery_that_is_slower_than_generations_pass_finishes() {
+    let params = Params {
+        generation_epochs: 4,
+        channel_epochs: 2,
+        claim_epochs: 1,
+        closed_epochs: 1,
+        redeem_generations: 2,
+        ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
+    };
+    let world = World::under(params, FUNDS).await;
+    sleep(20 * EPOCH).await;
+    Wallet::restore_later(world.folder.path()).unwrap();
+    // With a quarter of this latency, it settles after about 100 epochs.
+    *world.chain.latency.lock() = 2 * EPOCH;
+    let wallet = world.wallet_in(world.folder.path(), world.chain.uplink()).await;
+    let mut known_epochs = 0;
+    for _ in 0..400 {
+        sleep(EPOCH).await;
+        // It may be known for a moment between two searches.
+        known_epochs = if wallet.known_balance().is_some() { known_epochs + 1 } else { 0 };
+        if known_epochs == 10 {
+            return;
+        }
+    }
+    panic!("the balance does not stay known");
+}

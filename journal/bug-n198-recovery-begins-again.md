@@ -1,0 +1,12 @@
+# N198: A recovery that is slower than generations pass begins again for ever
+
+**Open.** Where founders limit `redeem_generations` and make generations only seconds long, a wallet whose recovery outlasts a note's life can go on searching, and show no balance; no credit was lost.
+
+- **Found by** a tester of the fix for [N187](bug-n187-recovery-across-generations.md). It was so before that fix too.
+- **How it showed.** With generations of 8 s and `redeem_generations = 2`, on a network about 22 generations old, eight clients searched through relays again and again, at intervals of 25, 35 and 50 s. None showed a balance.
+- **Cause.** A search vouches only for the generation in which it began. If that is void by its end, another must cover those that have passed.
+  These searches shrink and end if one generation is searched in less time than it lasts, and grow if not. With generations of a week, it would take a week to ask a few questions.
+- **Why it is not fixed.** No fix was tried. To vouch for the generation in which a search ends would miss what a copy did meanwhile, which is N187. Searching void generations side by side would help with latency, but not under a relay's rate limit.
+- **Tests.** Expected to fail: `a_recovery_that_is_slower_than_generations_pass_finishes`, with generations of 40 s and 20 s for each question. With 5 s it settles.
+  With generations of 400 s, and networks 24 and 48 generations old, the balance was known after 6 to 14 generations.
+- **Cost.** None.
