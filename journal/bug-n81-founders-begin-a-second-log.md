@@ -10,7 +10,7 @@
   - The certified list of validators has a height, and the one beside the network file counts. Members keep a list on disk, and show it on the public port of any member that is silent or behind, which then lets the list's members in.
   - So does the height of a certified snapshot that any peer offers. A peer that only says that it is ahead holds the vote back for 10 s. Without that limit, one liar could stop the log for good after a power cut.
 - **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`, those of `past_quorum.rs` and `old_disks.rs`, `one_validator_that_claims_a_long_pruned_log_only_delays_the_rest_after_a_power_cut`, `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`, `a_note_begins_only_the_log_of_its_own_ceremony`, `a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder`.
-  Expected to fail: `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it`.
+  Expected to fail: `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it` and `a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else_can_reach_it`.
 - **Cost.** After all validators restart at once, the log waits 3 s, and up to 10 s more for each liar. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
@@ -24,6 +24,9 @@
 Take two histories. In one, the power fails just after the copies are made, and every other member is dead for good. In the other, the log goes on, and the copies are restored behind a partition.
 The restored quorum has the same files and gets the same messages in both, and a clock cannot tell a long outage from either. It must go on in the first, since losing `f` members may halt nothing. So it goes on in the second.
 Waiting for every old member would give that promise up, and still fail when all of them are restored. Only state that no copy rolls back, such as a hardware counter, tells the two apart.
+
+A list that cannot be read counts as none, and is written anew. The validator used to say nothing of that, and now warns (`a_damaged_list_is_ignored_and_named`).
+The same two histories apply, with the lists damaged in both. To wait or to refuse to start would let one damaged file and one dead member halt the log after a power cut, so neither was built.
 
 The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
   After the two leads were fixed, a tester's three old disks beside a current one caught up within 25 s, and nine kills of three or four validators lost none of 701 transfers.

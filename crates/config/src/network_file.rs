@@ -43,6 +43,8 @@ pub struct LocalNetwork {
     pub overruled: Vec<Endpoint>,
     /// As in [`Contents`].
     pub seeds: Vec<String>,
+    /// The saved lists that were ignored because they cannot be read.
+    pub unreadable: Vec<PathBuf>,
     update_path: PathBuf,
     fallback_path: Option<PathBuf>,
     digest: Digest,
@@ -71,8 +73,14 @@ impl LocalNetwork {
             .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
         let update_path = path.with_extension("validators.toml");
         let fallback_path = fallback.map(Path::to_owned);
-        let paths = fallback_path.iter().chain([&update_path]);
-        let updates = Vec::from_iter(paths.filter_map(|path| crate::load::<Update>(path).ok()));
+        let mut updates = Vec::new();
+        let mut unreadable = Vec::new();
+        for path in fallback_path.iter().chain([&update_path]).filter(|path| path.is_file()) {
+            match crate::load::<Update>(path) {
+                Ok(update) => updates.push(update),
+                Err(_) => unreadable.push(path.clone()),
+            }
+        }
         let is_current = |update: &Update| update.replaces == digest;
         let genesis = Some(Digest(network.genesis_hash().0));
         let of_this_log =
@@ -94,6 +102,7 @@ impl LocalNetwork {
             original,
             overruled,
             seeds,
+            unreadable,
             update_path,
             fallback_path,
             digest,
@@ -155,6 +164,21 @@ mod tests {
         contents.genesis.name.push('2');
         crate::save(&path, &contents).unwrap();
         assert_eq!(LocalNetwork::load(&path, None).unwrap().height, 0);
+    }
+
+    #[test]
+    fn a_damaged_list_is_ignored_and_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("network.toml");
+        let load = || LocalNetwork::load(&path, None).unwrap();
+        let genesis = Authority::default().network().genesis().clone();
+        let contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
+        crate::save(&path, &contents).unwrap();
+        assert!(load().unreadable.is_empty());
+
+        let list = path.with_extension("validators.toml");
+        std::fs::write(&list, "damaged").unwrap();
+        assert_eq!((load().endpoints, load().unreadable), (contents.endpoints, vec![list]));
     }
 
     #[test]

@@ -218,7 +218,10 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
-    let LocalNetwork { network, endpoints, height, .. } = config.local_network()?;
+    let LocalNetwork { network, endpoints, height, unreadable, .. } = config.local_network()?;
+    for path in unreadable {
+        tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so it does not guard against an old data folder");
+    }
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
     let folder = FolderLock::take(&config.data)?;

@@ -206,3 +206,18 @@ async fn a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_ca
     rig.finish().await;
     assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
 }
+
+/// Open: journal/bug-n81-founders-begin-a-second-log.md. A list that cannot be read counts as none.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a past quorum answered from its old state")]
+async fn a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else_can_reach_it() {
+    let (mut rig, channel) = rolled_back(true).await;
+    for founder in 0..3 {
+        let list = rig.config(founder).network.with_extension("validators.toml");
+        fs::write(list, "damaged").unwrap();
+    }
+    (0..3).for_each(|founder| rig.start(founder));
+    let answer = timeout(Duration::from_secs(100), rig.saved(0, &channel)).await;
+    rig.finish().await;
+    assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
+}
