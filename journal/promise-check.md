@@ -320,3 +320,18 @@ Every statement's earnings were a sum of consecutive rows, and no upload was del
 - One stream was reset with no fault near. The check's site takes a short first read for a bad request, which is the likely cause: beside large uploads 2,286 of 8,387 first reads were short, and a site that allows for that saw no reset.
 - One download in the long halt used up its exit's channel, and timed out. A client with an old disk was served 24 s after the ledger had returned.
 - One small parked account was charged 1 MiB, [as the rules say](../docs/ledger.md#accounts). A relay's statement covers only the life of its data folder.
+
+## The other checks, at e72831c
+
+Three testers and a reader of the changes found N175 to N196 at 7947c83, and three more testers attacked those fixes. Another ran the other outside checks on e72831c, once each, at a load of 20 to 110, and once 359.
+
+| Check | Result |
+| --- | --- |
+| The main job, validators' crashes, cautious exits, a staker who never runs, UDP, pages, and the censor | All passed. |
+| Shaped links | Passed. Plain links scored 0.97 to 1.02. |
+| The 11 directed experiments | All passed, but in three of them the condition that they judge never arose: a paused send, forgotten dials, and crowded relays. |
+| `long-split`, live | No violation, and every target met: catch-up 0.56, pay 0.995. |
+| `behind-walls`, live | The same: first byte 3.2 s, recovery 5.0 s. Its share of honest pay was 1.005, which was not traced. |
+| `busy-honest`, live | **No verdict.** It was stopped before its control had ended, so the checker said nothing. The main run met the 8 targets that need no control. |
+
+At 7947c83 the validators' two simulations passed 1,000 fresh seeds each. With the data plane's last fixes, its simulation passed 400 fresh seeds, and 1 of 600 draws of `slowed-hop` [stalled](bug-s5-shrinking-link.md).
