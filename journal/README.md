@@ -401,6 +401,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N194](bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
 | [N195](bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
 | [N196](bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
+| [N197](bug-n197-fork-beside-a-damaged-epoch.md) | A validator whose newest epoch is damaged takes a fork's snapshot | Fixed |
+| [N198](bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | **Open** |
+| [N199](bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
 
 ## Old words
 
