@@ -1,6 +1,6 @@
 # N81: A past committee that comes back with old or empty disks begins a second log
 
-**Partly fixed.** If a whole quorum of a past committee comes back with old or empty disks, at least one of them old, and with no newer list of validators, and no later member reaches it within 3 s, it goes on from that old state.
+**Partly fixed.** If a whole quorum of a past committee comes back with old or empty disks, at least one of them old, and with no newer list of validators that can be read, and no later member reaches it within 3 s, it goes on from that old state.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** The committee had grown to seven, and three of the four founders started again from their keys. After 4 s they ran a new log from the genesis, with valid certificates. A balance of 96 GB was given as 0, and 36 GB was "Sent" that the real ledger never saw.
