@@ -8,5 +8,5 @@
 - **Fix.** A full path takes no connection. The connection waits as one with no path does, and the plan builds one at a time for those that wait, with the fee allowance and backoff of a special exit. Full paths are no reason to give an exit up as a first hop.
 - **Tests.** `connections_beyond_the_streams_of_the_open_paths_get_another_path`, `connections_that_no_path_has_streams_for_take_those_that_fall_free`, `bursts_of_connections_buy_only_the_paths_that_they_fill` and `full_paths_are_no_reason_to_give_exits_up_while_the_ledger_is_away`. In the first case, run again, all 300 connections held.
 - **Cost.** An opening fee for each hop of each further 240 connections. A client with only one exit holds 240 connections, where it held 255, and the next fails after 20 s, not 40.
-- **Tries at breaking it.** None yet by another. [N134](bug-n134-streams-that-only-sites-keep-open.md) is about paths that stay full.
+- **Tries at breaking it.** [N134](bug-n134-streams-that-only-sites-keep-open.md) is about paths that stay full.
   A tester's 900 connections held on one hop, against 495 before. On two hops 480 did, and no third path opened in 20 s, probably for the allowance of fees.

@@ -13,5 +13,5 @@
   Seed 14 has been drawn anew, so it no longer shows that this was its cause.
 - **Cost.** A two-hop download has a slow start of its own, also after each pause, and so does a probe that is made through a first hop.
   A way whose queue is not the session's own, and is several round trips long, is not kept full. The wire has empty frames now.
-- **Tries at breaking it.** None yet by another. Streams take turns of up to 2 KiB, so at 1 kB/s more than 45 busy ones would still leave each silent for 90 s.
+- **Tries at breaking it.** Streams take turns of up to 2 KiB, so at 1 kB/s more than 45 busy ones would still leave each silent for 90 s.
   A tester ran 40 downloads at 400 kbps, and an answer beside them took 4.4 s, against over 15 before. That tester measured the cost for two hops, in turns: at a round trip of 300 ms, 100 kB takes 1.12 s where it took 0.31, 1 MB 1.73 s for 0.33, and 20 MB 2.99 s for 1.39. On loopback 100 MB takes 1.0 s for 0.79. In single runs at 800 ms, transfers were 5 to 8 times slower.

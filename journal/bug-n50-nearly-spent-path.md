@@ -9,5 +9,5 @@
   What each path has left is read when a connection is placed. With the figures of the last plan, the test still failed.
 - **Tests.** `without_the_ledger_a_download_does_not_begin_on_a_path_that_is_nearly_spent`.
 - **Cost.** In a halt a site may change its exit while the old one still has money, which can end a login. So may one that connects in the second or so that a path's last 8 MiB wait for a successor.
-- **Tries at breaking it.** None yet by another. A download that is longer than its own path's money still stops there, since its length is not known beforehand.
+- **Tries at breaking it.** A download that is longer than its own path's money still stops there, since its length is not known beforehand.
   A tester ran downloads, uploads and cancellations in a halt. None stalled until every path was nearly spent; before the fix one stalled beside 66 MB.

@@ -8,5 +8,5 @@
 - **Fix.** The check ends where the application's own records end, or where the site's do after an alert, or after a record of the size of TLS 1.3's alerts.
 - **Tests.** `plain_text_after_the_end_of_tls_is_delivered` and `either_end_may_leave_tls`. The first case, run again, passes through both proxies.
 - **Cost.** A relay that forges an alert ends the check. It could already pass the check by forging headers.
-- **Tries at breaking it.** None yet by another. By reading, a site that pads its TLS 1.3 alert and then speaks first in plain text is still taken for junk, and its application gets an error.
+- **Tries at breaking it.** By reading, a site that pads its TLS 1.3 alert and then speaks first in plain text is still taken for junk, and its application gets an error.
   A tester left TLS 1.2 and 1.3 in 16 ways, and all passed. Padded alerts were only read.
