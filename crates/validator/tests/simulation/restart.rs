@@ -104,15 +104,16 @@ fn files_of_a_fork() -> Vec<Bytes> {
     fork
 }
 
-/// Reboots the validators, the first with a fork's files, and the rest after `harm`, which is given their places.
-fn shows_only_real_epochs(harm: fn(usize, &Disk, &[Bytes])) {
+/// Reboots so many validators, the first with a fork's files, and the rest after `harm`, which is given their places.
+/// All must have the real epochs `within_s`.
+fn shows_only_real_epochs(rebooted: usize, within_s: u64, harm: fn(usize, &Disk, &[Bytes])) {
     let fork = files_of_a_fork();
     Simulation::run(0, async |simulation| {
         let cluster = with_inherited_epochs(&simulation).await;
         let real = roots(&cluster.hosts[3]).await;
         assert!(real.iter().all(Option::is_some));
 
-        for (place, site) in cluster.hosts.iter().enumerate() {
+        for (place, site) in cluster.hosts.iter().enumerate().take(rebooted) {
             site.machine.kill();
             match place {
                 0 => replace_files(&site.machine.disk(), &fork),
@@ -120,7 +121,7 @@ fn shows_only_real_epochs(harm: fn(usize, &Disk, &[Bytes])) {
             }
             site.machine.boot();
         }
-        for _ in 0..600 {
+        for _ in 0..within_s * 20 {
             simulation.wait(Duration::from_millis(50)).await;
             for site in &cluster.hosts {
                 let shown = roots(site).await;
@@ -143,7 +144,7 @@ fn replace_files(disk: &Disk, files: &[Bytes]) {
 
 #[test]
 fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
-    shows_only_real_epochs(|place, disk, fork| match place {
+    shows_only_real_epochs(3, 20, |place, disk, fork| match place {
         1 => replace_files(disk, &fork[..fork.len() - 1]),
         2 => replace_files(disk, &[]),
         _ => {}
@@ -152,7 +153,7 @@ fn a_forks_inherited_epochs_are_never_shown_and_give_way_to_the_ledgers_own() {
 
 #[test]
 fn an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork() {
-    shows_only_real_epochs(|place, disk, _| {
+    shows_only_real_epochs(4, 30, |place, disk, _| {
         let mut file = disk.read(&name(0)).unwrap().to_vec();
         *file.last_mut().unwrap() ^= 1;
         disk.write(&name(0), file.into());
@@ -165,7 +166,7 @@ fn an_inherited_epoch_with_damaged_rows_is_not_repaired_from_a_fork() {
 
 #[test]
 fn the_only_true_summary_is_not_overwritten_while_a_later_epoch_is_in_doubt() {
-    shows_only_real_epochs(|place, disk, fork| {
+    shows_only_real_epochs(4, 30, |place, disk, fork| {
         if place < 3 {
             return replace_files(disk, fork);
         }
