@@ -15,3 +15,4 @@
   Run again, that case showed one more hole. While the survivor took a later damaged epoch for lost, it repaired an earlier one from a fork, and the only true summary was gone. Now only the chain can overrule a summary that is still sound: `the_only_true_summary_is_not_overwritten_while_a_later_epoch_is_in_doubt`.
   The tester also read that a `.damaged` file is put back without a look at its root, which would take a fork's file that could not be read at a start. That was not shown, and not changed.
   With both changes, that case kept every real epoch, and `verify` passed, 3 times of 3.
+  Another tester then kept two or three forked folders, with several epochs' rows damaged or the survivor late. No fork's epoch was seen, and `verify` passed. That tester also found that the first test's limit had gone from 20 to 30 s, and it was put back.

@@ -11,3 +11,4 @@
 - **Tries at breaking it.** A tester sent the form twice with a spent gift, and the second answer was as on success, since the wallet knew that gift. That shortcut is gone, and the test has the case.
   Before the fix, the tester once saw a form that cut off the remembered invitation's try fail with an error about the data folder. That did not come again in 4 such races.
   Dropping the shortcut made the second click on a restore fail, since its old invitation's gift is spent. With this wallet's phrase an empty gift is now no error. The test has that case too, and the tester's passed 3 times of 3.
+  For another tester, three clicks on a restore all succeeded, a fresh gift that was sent twice counted once, and another wallet's phrase was refused.

@@ -9,3 +9,4 @@
 - **Tests.** `a_newcomer_with_a_configuration_file_who_is_killed_while_joining_keeps_the_invitation`, which is that case on real programs.
 - **Cost.** One more write for each gift. A join that has failed now ties its folder to that invitation's network at once, where that took 10 s. An invitation to another network is then refused, with the advice to use another folder.
 - **Tries at breaking it.** A tester killed it twice in an outage, the second time after 7 s, and the gift was forgotten: the client counted as joined before the wallet had saved it. A gift is now saved before the ledger is asked (`a_gift_that_waits_for_the_ledger_outlasts_a_kill_at_once`). Run again, all 8 variants had their credit.
+  Another tester's newcomer kept its gift 3 times of 3. That tester found the cost above.

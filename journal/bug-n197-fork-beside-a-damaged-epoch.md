@@ -10,3 +10,4 @@
   Beside a fork at 563, which still had all of its blocks, it stopped at one that `does not follow`, as in [N174](bug-n174-forks-blocks-in-the-real-log.md).
 - **Cost.** A validator that lacks its last epoch's file now needs a holder of the snapshot to show that epoch, as one that has the file did.
 - **Tries at breaking it.** Nobody else has tried. By reading, the damaged files themselves can still be fetched from the fork. A restart of the network sets those aside: [N186](bug-n186-forked-epochs-after-a-restart.md).
+  A tester's member, over 1,100 blocks behind with its epochs' files damaged or gone, took the honest snapshot in 15 cases of 15. Beside a fork of a restarted network it kept its log, 4 times of 4.

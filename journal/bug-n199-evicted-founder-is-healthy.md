@@ -9,3 +9,4 @@
 - **Tests.** One more assertion in `relays_are_told_of_no_nominee_and_an_evicted_founder_is_shut_out`. With real programs, the evicted founder of five gave that 503, and the other four 200.
 - **Cost.** None. Its reads still take 10 s to be refused.
 - **Tries at breaking it.** Nobody else has tried.
+  A tester polled `/health` every 20 ms through a join, a restart and a wipe. It said "no longer a validator" only once a founder had left.
