@@ -1,6 +1,6 @@
 # N120: A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl
 
-**Partly fixed.** When a busy relay suddenly falls from 30 Mbps to 300 or 400 kbps and loses 5 to 15% of its packets, a one-hop user can still get nothing for up to a minute, mostly behind downloads that she has cancelled, and once did for 37 s while a second funded path stood idle.
+**Partly fixed.** When a busy relay suddenly falls from 30 Mbps to 600 kbps or less, with or without loss, a one-hop user can get nothing for over a minute, even while a second funded path stands idle. The last check of the promises showed this on all five of its seeds.
 
 - **Found by** the check of the promises, seed 29201, in its trial `congested`.
 - **How it showed.** A funded one-hop user got no byte for 68 s, from 8 s after the link shrank until under a second after it was mended. It had been in the middle of a download. Its other relays were blocked.
@@ -17,3 +17,5 @@
 - **An attempt that was not kept.** Two rules had a new connection avoid a path if there was another: one if a pong was 15 s overdue, and one if a connection had waited 4 s for its first answer with no payload on that path.
   They were simulated with 11 users of two exits that both crawl, the second blocked until 5 s after the fall: at two speeds, with and without cancelling, and with one site or several. No draw of 144 stalled for over 16 s, even with neither rule.
   Neither changed the mean of the longest stalls by over 0.3 s. Both move a site from its exit, and nothing showed that they help, so they were left out. The next step is to trace that choice on real programs.
+- **What the last check showed.** [Five seeds](promise-check.md#five-seeds-at-629298a7) had eight such stalls, of 31 to 67 s. Most began before the user had cancelled anything, which the expected failure does not show.
+  By reading, three rules keep her off an idle path. A site stays on its exit (`Pool::should_stay`). Only a connection that has said nothing, or a TLS hello, is tried elsewhere (`Dialer::attempt`), and the check's are plain. And an overloaded path counts as failing only once in 8 timeouts. Changing those has not been tried.

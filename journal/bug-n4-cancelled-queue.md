@@ -1,6 +1,6 @@
 # N4: A cancelled download's queue silences a two-hop session behind a crawling first hop
 
-**Partly fixed.** When a first hop with 14 two-hop users who keep cancelling downloads suddenly falls from 5 Mbps to 300 kbps, one of them can get nothing for a minute, until that session is replaced.
+**Partly fixed.** When a crowded first hop suddenly falls to 600 kbps or less, a two-hop user who keeps cancelling downloads can get nothing for a minute, until that session is replaced.
 
 - **How it showed.** In 1 of 11 runs of the outside check on a kernel link of 300 kbps, while [S5](bug-s5-shrinking-link.md) was being fixed: 59 s with no byte, after an application had given up on its download.
 - **Cause.** The exit has sent up to a credit window, which waits in the first hop. Those bytes are part of the session's one byte stream, so they stand before every answer, and a resumption replays them.

@@ -335,3 +335,26 @@ Three testers and a reader of the changes found N175 to N196 at 7947c83, and thr
 | `busy-honest`, live | **No verdict.** It was stopped before its control had ended, so the checker said nothing. The main run met the 8 targets that need no control. |
 
 At 7947c83 the validators' two simulations passed 1,000 fresh seeds each. With the data plane's last fixes, its simulation passed 400 fresh seeds, and 1 of 600 draws of `slowed-hop` [stalled](bug-s5-shrinking-link.md).
+
+## Five seeds at 629298a7
+
+Someone who wrote none of the code ran the outside check unchanged, once for each of five seeds that were chosen beforehand, all at once, at a load of 6 to 60.
+
+**No money was lost, doubled or made. All five seeds failed, each for stalls on a congested link, which are known bugs.** Each caught all 37 planted faults.
+
+| Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
+| --- | ---: | ---: | --- | --- |
+| 33201 | 105 | 10,457, 1,380 | `STALL`: 64 s, and 50 s with two hops, at 600 kbps with no added loss | None |
+| 33202 | 108 | 10,291, 1,543 | `STALL`: 34 s at 400 kbps with no added loss | None |
+| 33203 | 96 | 10,519, 2,068 | `STALL`: 67 and 31 s at 300 kbps with 5% loss. `STALE`: a second copy showed 4.1 MB too much ([N193](bug-n193-a-running-copy-counts-spent-credit.md)). | `DIED` |
+| 33204 | 109 | 11,169, 2,165 | `STALL`: 65 and 46 s at 300 kbps with 5% loss | None |
+| 33205 | 107 | 10,230, 2,148 | `STALL`: 62 and 48 s at 400 kbps with 15% loss | None |
+
+- **The stalls** match [N120](bug-n120-crawling-exit.md), and [N4](bug-n4-cancelled-queue.md) for the two-hop user, but come on milder links than those were first seen on. Seven of the nine began before any of that user's applications had given up.
+  There were more than at 7947c83, and no control was run. But the relay's code for carrying is unchanged, and no more transfers timed out in that trial: 24 to 44, against 36 and 56.
+- In the stall of 64 s, a second funded path stood idle. By our reading, a site stays on its exit, only a connection that has said nothing or a TLS hello is tried elsewhere, and an overloaded path counts as failing only once in 8 timeouts.
+- **`STALE`.** The copy did not count 8.9 MB that the other had spent on a channel which both knew.
+- **`DIED`** is three relays whose disks had filled while the ledger was halted. Each drained, waited 5 s for its claims, and exited with status 1 and that error, within 8 s of the fault's start.
+- Keys and phrases found every unit in all five. The check still limits `redeem_generations` to 52, and never restarts the network.
+
+The second judge found nothing new. One stream was again reset at once, with no relay or client hurt, before the check's site had recognised it. A short first read at that site is the likely cause, and was not shown.
