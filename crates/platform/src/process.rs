@@ -36,7 +36,11 @@ pub fn halt(reason: impl Display) -> ! {
 }
 
 /// Starts catching SIGINT, SIGTERM and, except under `nohup`, SIGHUP (on Windows, Ctrl-C and a closing
-/// console) at once, and resolves when one comes.
+/// console) at once, and resolves when one comes. It logs which, since the system too can send SIGHUP.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
-    crate::os::stop_signal()
+    let signal = crate::os::stop_signal()?;
+    Ok(async move {
+        let name = signal.await;
+        tracing::info!("stopping: received {name}");
+    })
 }

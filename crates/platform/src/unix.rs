@@ -57,15 +57,15 @@ pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {
     File::open(path)
 }
 
-pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+pub fn stop_signal() -> io::Result<impl Future<Output = &'static str> + Send + use<>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut hangup = heeds_hangup().then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {
         tokio::select! {
-            Some(()) = async { hangup.as_mut()?.recv().await } => {}
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            Some(()) = async { hangup.as_mut()?.recv().await } => "SIGHUP",
+            _ = interrupt.recv() => "SIGINT",
+            _ = terminate.recv() => "SIGTERM",
         }
     })
 }

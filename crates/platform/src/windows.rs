@@ -90,17 +90,17 @@ pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {
     OpenOptions::new().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)
 }
 
-pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+pub fn stop_signal() -> io::Result<impl Future<Output = &'static str> + Send + use<>> {
     let mut interrupt = ctrl_c()?;
     let mut quit = ctrl_break()?;
     let mut close = ctrl_close()?;
     let mut shutdown = ctrl_shutdown()?;
     Ok(async move {
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = quit.recv() => {}
-            _ = close.recv() => {}
-            _ = shutdown.recv() => {}
+            _ = interrupt.recv() => "CTRL_C_EVENT",
+            _ = quit.recv() => "CTRL_BREAK_EVENT",
+            _ = close.recv() => "CTRL_CLOSE_EVENT",
+            _ = shutdown.recv() => "CTRL_SHUTDOWN_EVENT",
         }
     })
 }

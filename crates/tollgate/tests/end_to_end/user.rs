@@ -564,6 +564,17 @@ fn come_back_while_relays_are_down(damage: fn(&Path)) {
 }
 
 #[test]
+fn a_client_that_a_signal_stops_says_which() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let mut user = User::launch(&net, &home(&net, "phone"), &[]);
+    assert_eq!(user.next_line()["waiting_for"], "invitation");
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+    let log = fs::read_to_string(&user.node.log).unwrap();
+    assert!(log.contains("stopping: received SIGTERM"), "{log}");
+}
+
+#[test]
 fn a_newcomer_who_is_stopped_while_the_ledger_is_halted_keeps_the_invitation() {
     assert!(interrupt_a_join(Signal::TERM).success());
 }
