@@ -8,4 +8,4 @@
 - **Fix.** A proxy raises the limit to 16,384 files, if it may. When it has no file left, or has 4,096 connections, it resets such connections on any path: all that have been silent for 60 s, or else one every 5 s.
 - **Tests.** `a_connection_that_only_its_site_keeps_open_gives_way_when_no_file_is_left`. In the first case, run again, a healthy site answered at once after 1,300 requests. With a hard limit of 1,024, one request timed out after 3 s, and the next 4 were answered.
 - **Cost.** That of N134, also while a proxy is full. Under a hard limit that low, files cannot be saved until sockets are freed.
-- **Tries at breaking it.** At the limit on files, with 4,150 connections of three kinds, a tester's healthy sites answered, though a download paused for about 20 s. Under a hard limit of 200 files, a pipelined request takes over the socket that a reset should free, and that pause was over 60 s in 3 runs. All recovered unaided. That was not changed.
+- **Tries at breaking it.** At the limit on files, with 4,150 connections of three kinds, a tester's healthy sites answered, though a download paused for about 20 s. Under a hard limit of 200 files, a pipelined request takes over the socket that a reset should free, and that pause was over 60 s in 3 runs. All recovered unaided. That is [N203](bug-n203-a-pipelined-request-keeps-its-socket.md).

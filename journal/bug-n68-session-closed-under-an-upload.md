@@ -11,4 +11,4 @@
 - **Tries at breaking it.** If the client is stopped or the exit dies in that time, the site gets a reset and the application, which has gone, cannot be told. The same holds for TCP.
   A tester's uploads arrived whole under drains, resets, a killed first hop and a pause of 12 s. With the exit paused for 25 s some were cut, with or without a half-close.
   The stop was tried later, with 700 kB for a site that had ended its side and read 64 or 300 kB/s. The site was reset at about 160 kB, and the application had seen only the site's own end. With a site that had not ended its side, both were reset. No site saw a clean end of a cut upload.
-  This was left: a stop takes at most 5 s, a site may read for any time, and holding its end back until the upload has arrived would hang an application that waits for it.
+  That is [N202](bug-n202-a-stop-cuts-an-answered-upload.md).

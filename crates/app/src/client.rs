@@ -155,6 +155,13 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         () = stop => {}
     }
     drop(server);
+    // A second signal does not wait for them.
+    let second_stop = process::stop_signal()?;
+    tokio::select! {
+        biased;
+        () = client.finish_uploads() => {}
+        () = second_stop => {}
+    }
     sweep_notes(client.wallet()).await;
     Ok(client.stop().await?)
 }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
@@ -28,6 +29,9 @@ use crate::relays::directory::Directory;
 use crate::status::Status;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
+
+/// A third of the time after which systemd kills a service that is stopping.
+const LATE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A running client. Dropping it ends its tasks at once; [`Client::stop`] says goodbye first.
 pub struct Client {
@@ -239,6 +243,16 @@ impl Client {
         self.access.bank()
     }
 
+    /// Waits up to 30 s for the proxies' uploads whose sites have already answered in full, since their
+    /// applications could not be told of a cut. A stop begins with this, unless it has been called before.
+    pub async fn finish_uploads(&self) {
+        let Some(finished) = self.dialer.tasks.delays() else { return };
+        tracing::info!("waiting up to {LATE_UPLOAD_TIMEOUT:?} for uploads to finish");
+        if tokio::time::timeout(LATE_UPLOAD_TIMEOUT, finished).await.is_err() {
+            tracing::warn!("an upload may be cut, though its application has had a whole answer");
+        }
+    }
+
     /// Pays what is owed and hangs up. Its channels stay open, so the next start needs no ledger.
     pub async fn stop(&self) -> Result<(), WalletError> {
         self.end(false).await
@@ -250,6 +264,7 @@ impl Client {
     }
 
     async fn end(&self, is_leaving: bool) -> Result<(), WalletError> {
+        self.finish_uploads().await;
         // Closing channels takes several round trips more, and cutting it short locks money up.
         let timeout = Liveness::MAX_TIMEOUT * if is_leaving { 4 } else { 1 };
         self.dialer.tasks.stop(is_leaving, timeout).await;

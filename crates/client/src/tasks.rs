@@ -13,6 +13,8 @@ pub(crate) struct Tasks {
     pub stopping: CancellationToken,
     dropped: CancellationToken,
     tracker: TaskTracker,
+    /// What a stop waits for before it begins.
+    delays: TaskTracker,
     is_leaving: Arc<AtomicBool>,
 }
 
@@ -24,6 +26,7 @@ impl Tasks {
             stopping: dropped.child_token(),
             dropped: dropped.clone(),
             tracker: TaskTracker::new(),
+            delays: TaskTracker::new(),
             is_leaving: Arc::default(),
         };
         (tasks, dropped.drop_guard())
@@ -37,6 +40,16 @@ impl Tasks {
     /// Runs a task that a stop simply ends.
     pub fn serve(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Runs a task that should finish before a stop begins.
+    pub fn delay_stop(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.serve(self.delays.track_future(task));
+    }
+
+    /// Waits for those tasks. It returns `None` if there are none, or if it has been called before.
+    pub fn delays(&self) -> Option<impl Future<Output = ()>> {
+        (self.delays.close() && !self.delays.is_empty()).then(|| self.delays.wait())
     }
 
     /// Tells the tasks to finish, and ends those that have not within `timeout`.

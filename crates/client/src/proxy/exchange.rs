@@ -19,6 +19,7 @@ use tokio::io::{
 };
 use tokio_util::sync::CancellationToken;
 
+use super::late_upload::LateUpload;
 use crate::connection::Connection;
 use crate::tasks::Tasks;
 
@@ -35,6 +36,7 @@ pub(super) async fn exchange(
 ) -> hyper::Result<Response<Incoming>> {
     let (mut parts, content) = request.into_parts();
     let framing = take_framing(&mut parts.headers, &content);
+    let late_upload = LateUpload::of(&connection);
     let (from_site, mut to_site) = tokio::io::split(connection);
     let (head_writer, head_reader) = tokio::io::duplex(8 << 10);
     let (mut site, answer) = client::conn::http1::Builder::new()
@@ -42,7 +44,8 @@ pub(super) async fn exchange(
         .handshake(TokioIo::new(tokio::io::join(from_site, head_writer)))
         .await?;
     let response = site.send_request(Request::from_parts(parts, Empty::<Bytes>::new()));
-    tasks.serve(async move {
+    let tasks = tasks.clone();
+    tasks.clone().serve(async move {
         let has_content = !content.is_end_stream();
         let mut answer = pin!(maybe_done(answer.without_shutdown()));
         {
@@ -50,7 +53,13 @@ pub(super) async fn exchange(
             let sent = tokio::select! {
                 biased;
                 sent = &mut upload => sent,
-                () = &mut answer => if has_content { upload.await } else { return },
+                () = &mut answer => {
+                    if !has_content {
+                        return;
+                    }
+                    tasks.delay_stop(late_upload.passed_on());
+                    upload.await
+                }
             };
             // A site that has stopped listening may still answer. One whose request was cut is reset.
             if let Err(UploadError::Cut) = sent {

@@ -4,6 +4,7 @@
 //! another to the wrong site.
 
 use std::convert::Infallible;
+use std::error::Error;
 use std::io;
 use std::sync::Arc;
 
@@ -124,6 +125,12 @@ async fn forward(
 
     let is_chunked = request.body().size_hint().exact().is_none();
     let response = exchange(request, connection, ends.application.clone(), &dialer.tasks).await;
+    if response.as_ref().is_err_and(is_evicted) {
+        // Its socket is wanted too, and a pipelined request would keep it.
+        let mut refusal = text(StatusCode::BAD_GATEWAY, TunnelError::Evicted);
+        refusal.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        return Ok(refusal);
+    }
     let mut response = response.map_err(|error| TunnelError::Broken(error.to_string()))?;
     strip_hop_headers(response.headers_mut());
     // hyper would withhold trailers that follow the answer until the next request came.
@@ -131,6 +138,11 @@ async fn forward(
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response.map(Either::Left))
+}
+
+fn is_evicted(error: &hyper::Error) -> bool {
+    let cause = error.source().and_then(|source| source.downcast_ref::<io::Error>()?.get_ref());
+    cause.and_then(|cause| cause.downcast_ref()) == Some(&TunnelError::Evicted)
 }
 
 /// Removes the headers that are about one connection and not about the message (RFC 9110, 7.6.1).

@@ -6,6 +6,7 @@ mod exchange;
 pub(crate) mod framing;
 pub(crate) mod http;
 mod http_socket;
+mod late_upload;
 mod pipe;
 pub(crate) mod socks;
 mod socks4;
@@ -23,6 +24,7 @@ use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_transport::Target;
 
+use self::late_upload::LateUpload;
 use crate::connection::Connection;
 use crate::dial::{Dialer, EVICT_AFTER, EarlyData};
 use crate::error::ConnectError;
@@ -111,6 +113,10 @@ impl Accepted {
         let connection = replied.and(connection.map_err(io::Error::other))?;
         let (reader, already_sent) = early_data.into_parts();
         let (unsent, _) = reader.into_inner();
-        pipe::carry(application, deadlock::taken_by, connection, &already_sent, unsent).await
+        let on_late_upload = |connection: &Connection| {
+            dialer.tasks.delay_stop(LateUpload::of(connection).passed_on());
+        };
+        let taken = deadlock::taken_by;
+        pipe::carry(application, taken, on_late_upload, connection, &already_sent, unsent).await
     }
 }

@@ -16,21 +16,25 @@ use super::framing::Framing;
 use crate::connection::Connection;
 
 const UPLOAD_BUFFER: usize = 32 << 10;
+/// What an application may send after its site's end and not be uploading, such as TLS's `close_notify`.
+const GOODBYE_BYTES: u64 = 1 << 10;
 
 impl Connection {
     /// Serves an application on a socket of its own, as the proxies do once it has named a destination.
     ///
     /// The socket is shut down only at the end of a whole download. After an error, reset it.
     pub async fn carry(self, application: impl AsyncRead + AsyncWrite) -> io::Result<()> {
-        carry(pin!(application), |_| None, self, &[], &[]).await
+        carry(pin!(application), |_| None, |_| {}, self, &[], &[]).await
     }
 }
 
 /// Runs until both directions have ended, or either fails. Of what has been read from the application,
 /// `already_sent` has been sent, and `unsent` has not. `taken` tells how much has reached it.
+/// `on_late_upload` is called if an upload goes on after the download has ended.
 pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
     application: A,
     taken: impl Fn(&A) -> Option<u64>,
+    on_late_upload: impl FnOnce(&Connection),
     mut connection: Connection,
     already_sent: &[u8],
     unsent: &[u8],
@@ -42,6 +46,8 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
     framing.sent(already_sent);
     let mut deadlock = DeadlockTimer::default();
     let gone = connection.gone();
+    let mut on_late_upload = Some(on_late_upload);
+    let mut written_before_end = 0;
     let carried = poll_fn(|cx| {
         let written = (upload.written, download.written);
         let (_, writer) = reader.get_mut().get_mut();
@@ -51,6 +57,13 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
             framing.sent(bytes);
             true
         });
+        if !download.ended {
+            written_before_end = upload.written;
+        } else if upload.written + upload.inspected as u64 > written_before_end + GOODBYE_BYTES
+            && let Some(report) = on_late_upload.take()
+        {
+            report(&connection);
+        }
         if written != (upload.written, download.written) {
             deadlock.stop();
         }

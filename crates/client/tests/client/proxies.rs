@@ -401,6 +401,99 @@ async fn a_connection_that_only_its_site_keeps_open_gives_way_when_no_file_is_le
     idle.read_u8().await.unwrap();
 }
 
+#[cfg(unix)]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipelined_request_does_not_keep_a_socket_that_has_to_give_way() {
+    if crate::apart::ran_apart(&[]) {
+        return;
+    }
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut abandoned, hung_site, _) = ask(&client, "GET", "").await;
+    let request = format!("GET http://{}/ HTTP/1.1\r\n\r\n", hung_site.local_addr().unwrap());
+    abandoned.write_all(request.as_bytes()).await.unwrap();
+    abandoned.shutdown().await.unwrap();
+
+    let next = tokio::net::TcpSocket::new_v4().unwrap();
+    let files = rlimit::Resource::NOFILE;
+    files.set(0, 512).unwrap();
+    let _waiting = next.connect(client.addresses().http.unwrap()).await.unwrap();
+    let mut answers = String::new();
+    let end = timeout(Duration::from_secs(60), abandoned.read_to_string(&mut answers)).await;
+    files.set(512, 512).unwrap();
+    end.expect("it kept its socket").unwrap();
+    assert_eq!(answers.matches("HTTP/1.1 502").count(), 1, "{answers}");
+}
+
+/// More than an exit's socket takes in for a site that is not reading.
+const LATE_UPLOAD_BYTES: u64 = 1_500_000;
+
+/// Opens a connection whose site has answered in full and ended its side, and whose application has read
+/// that. Returns the application's socket and the site's.
+async fn answered_early(client: &Client, is_plain: bool) -> (TcpStream, TcpStream) {
+    let (mut application, mut site) = if is_plain {
+        let length = format!("Content-Length: {LATE_UPLOAD_BYTES}\r\n");
+        let (application, site, _) = ask(client, "POST", &length).await;
+        (application, site)
+    } else {
+        let listener = listen().await;
+        let (_, application) = socks(client, listener.local_addr().unwrap().port(), b"").await;
+        (application, listener.accept().await.unwrap().0)
+    };
+    site.write_all(OK).await.unwrap();
+    site.shutdown().await.unwrap();
+    application.read_exact(&mut [0; OK.len()]).await.unwrap();
+    if !is_plain {
+        assert_eq!(application.read(&mut [0]).await.unwrap(), 0);
+    }
+    (application, site)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_waits_for_an_upload_whose_application_has_had_a_whole_answer() {
+    for is_plain in [false, true] {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let (mut application, mut site) = answered_early(&client, is_plain).await;
+        let upload = content(LATE_UPLOAD_BYTES);
+        let (first, rest) = upload.split_at(20_000);
+        let mut arrived = vec![0; first.len()];
+        // Once the second piece has arrived, the proxy has done all that it does about the first.
+        for (piece, space) in first.chunks(10_000).zip(arrived.chunks_mut(10_000)) {
+            application.write_all(piece).await.unwrap();
+            site.read_exact(space).await.unwrap();
+        }
+        let sending = async {
+            application.write_all(rest).await?;
+            application.shutdown().await
+        };
+        let reading = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            site.read_to_end(&mut arrived).await
+        };
+        let (stopped, sent, read) = tokio::join!(client.stop(), sending, reading);
+        assert!(arrived == upload, "{} bytes, {read:?}, plain: {is_plain}", arrived.len());
+        stopped.unwrap();
+        sent.and(read).unwrap();
+    }
+}
+
+// An open bug: journal/bug-n202-a-stop-cuts-an-answered-upload.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the application was not told")]
+async fn an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload() {
+    let mut world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site) = answered_early(&client, false).await;
+    world.relays[0].wire.is_deaf.send_replace(true);
+    application.write_all(&content(100_000)).await.unwrap();
+    application.shutdown().await.unwrap();
+    drop(client);
+    world.kill(0).await;
+    site.read_to_end(&mut Vec::new()).await.unwrap_err();
+    assert!(application.read(&mut [0]).await.is_err(), "the application was not told");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn many_small_writes_wait_for_a_site_that_is_not_reading() {
     let world = World::new(&[true]).await;
