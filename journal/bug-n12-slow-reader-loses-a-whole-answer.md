@@ -7,4 +7,4 @@
 - **Fix.** The proxy shuts such a socket down.
 - **Tests.** `a_whole_http_answer_outlasts_the_proxys_wait_for_the_next_request`, which is the first case.
 - **Cost.** None.
-- **Tries at breaking it.** By reading only. Only the wait for a request's head ends in a shutdown, and an answer that is cut short is still reset. Nothing was found.
+- **Tries at breaking it.** By reading only. Only the wait for a request's head ends in a shutdown, and an answer that is cut short is still reset. A tester later found [N211](bug-n211-an-early-answer-loses-its-end.md).

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use http_body_util::{Either, Full};
@@ -44,7 +45,12 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
         .auto_date_header(false)
         .serve_connection(TokioIo::new(application), service)
         .with_upgrades();
-    let served = (&mut connection).await;
+    let mut served = (&mut connection).await;
+    // After an early answer, hyper waits for the next request while it still holds the end of that answer.
+    // Polled again, it goes on writing, and begins the wait anew.
+    while served.as_ref().is_err_and(hyper::Error::is_timeout) && ends.is_unflushed.load(Relaxed) {
+        served = (&mut connection).await;
+    }
     // No further request has come. The last answer was whole, and a reset would discard its unsent end.
     if served.as_ref().is_err_and(hyper::Error::is_timeout)
         && let Some(parts) = connection.into_parts()

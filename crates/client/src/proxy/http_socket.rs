@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ pub(super) struct Ends {
     pub application: CancellationToken,
     /// Cancelled once the newest request's site has gone. There is none before the first is reached.
     pub site: Mutex<Option<CancellationToken>>,
+    /// hyper may have more to write. It flushes only once it has written all that it holds.
+    pub is_unflushed: AtomicBool,
 }
 
 impl HttpSocket {
@@ -85,6 +88,7 @@ impl AsyncWrite for HttpSocket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.ends.is_unflushed.store(true, Relaxed);
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
         if written.is_pending() && self.look_ahead(cx)? {
             let Self { stream, deadlock, ends, .. } = &mut *self;
@@ -98,6 +102,7 @@ impl AsyncWrite for HttpSocket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.ends.is_unflushed.store(false, Relaxed);
         self.look_ahead(cx)?;
         Pin::new(&mut self.stream).poll_flush(cx)
     }

@@ -217,6 +217,32 @@ async fn a_plain_upload_arrives_whole_at_a_site_that_has_answered_already() {
     }
 }
 
+/// It takes 40 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_early_answer_that_overflows_its_socket_outlasts_the_wait_for_the_next_request() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let missing = async |size: usize| {
+        let (mut application, mut site, _) = ask(&client, "POST", "Content-Length: 1\r\n").await;
+        let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {size}\r\n\r\n");
+        let answer = [head.into_bytes(), vec![0; size]].concat();
+        let reading = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            application.write_u8(0).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(33)).await;
+            read_head(&mut application).await;
+            size - application.take(size as u64).read_to_end(&mut Vec::new()).await.unwrap()
+        };
+        let (sent, missing) = tokio::join!(site.write_all(&answer), reading);
+        sent.unwrap();
+        missing
+    };
+    // The sockets hold about 4 MB, so some of these end in the proxy's own buffer.
+    let sizes = (2_400_000..4_800_000).step_by(150_000);
+    let missing = futures::future::join_all(sizes.map(missing)).await;
+    assert!(missing.iter().all(|&bytes| bytes == 0), "{missing:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chunked_upload_keeps_its_codings_and_trailers_and_one_that_is_cut_resets_its_site() {
     let world = World::new(&[true]).await;
