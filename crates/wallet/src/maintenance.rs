@@ -133,6 +133,7 @@ impl Maintenance<'_> {
             core.read_account(core.key.id()).await?;
             self.reviewed = Instant::now();
             self.review = Instant::now() + EPOCHS_UNASKED * self.epoch;
+            carry_on(&mut trouble, core.read_traced_channels().await)?;
         }
         let Some(epoch) = core.uplink.latest().map(|checkpoint| checkpoint.epoch) else {
             return trouble;

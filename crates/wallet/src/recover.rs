@@ -311,7 +311,8 @@ impl Core {
             return Err(CallError::Forged.into());
         };
 
-        let State { record, busy, .. } = &mut *self.state.lock();
+        let State { record, busy, traced_channels, .. } = &mut *self.state.lock();
+        traced_channels.extend(&found);
         let mut any = !found.is_empty();
         for ((slot, id), AccountState { balance, .. }) in slots.iter().zip(ids).zip(accounts) {
             if busy.contains(slot)
@@ -339,6 +340,26 @@ impl Core {
             }
         }
         Ok(any)
+    }
+
+    /// Takes in what another copy has spent on the open channels that a recovery has asked about. That recovery
+    /// linked them to the account. No other channel may be in this question, which would do the same.
+    pub(crate) async fn read_traced_channels(&self) -> Result<(), WalletError> {
+        let ids: Vec<_> = {
+            let State { record, traced_channels, .. } = &mut *self.state.lock();
+            traced_channels.retain(|id| {
+                let channel = record.channels.get(id);
+                channel.is_some_and(|channel| matches!(channel.stage, ChannelStage::Open(_)))
+            });
+            traced_channels.iter().copied().collect()
+        };
+        for ids in ids.chunks(Transaction::MAX_ITEMS) {
+            for channel in self.account_uplink.channels(ids.to_vec()).await?.into_iter().flatten() {
+                self.state.lock().record.raise(channel.terms.id, channel.saved);
+            }
+            self.save_later();
+        }
+        Ok(())
     }
 
     /// Brings one channel up to date.

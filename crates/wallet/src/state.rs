@@ -82,6 +82,8 @@ pub(crate) struct State {
     pub bought: BTreeMap<KeySlot, Instant>,
     /// Channels that the file is known to have had.
     pub saved_channels: BTreeSet<ChannelId>,
+    /// Channels that a recovery has asked about in this run. Validators already know whose they are.
+    pub traced_channels: BTreeSet<ChannelId>,
 }
 
 impl State {

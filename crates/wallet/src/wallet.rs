@@ -114,6 +114,7 @@ impl Wallet {
                 unanswered: BTreeMap::new(),
                 bought: BTreeMap::new(),
                 saved_channels: Default::default(),
+                traced_channels: BTreeSet::new(),
             }),
             account_lock: tokio::sync::Mutex::new(()),
             gift_lock: tokio::sync::Mutex::new(()),
