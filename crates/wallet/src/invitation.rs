@@ -138,6 +138,8 @@ mod tests {
             format!("{link}."),
             format!("Here is Tollgate: open \"{link}\" and enjoy"),
             format!("سلام {link}، موفق باشی"),
+            format!("邀请：{link}，里面有2GB流量"),
+            format!("{link}\u{a0}enjoy"),
             format!("> {start}\n> {end}\nSent from my phone"),
             format!("{start}\u{200b}\u{ad}{end}"),
         ] {

@@ -25,7 +25,17 @@ pub(crate) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {
 /// Finds a link anywhere in a message, whatever was put around it or inside it: line breaks, quote
 /// marks, direction marks, or a capital letter at its start.
 pub(crate) fn decode<T: BorshDeserialize>(prefix: &'static str, text: &str) -> Result<T, BadLink> {
-    let text: String = text.chars().filter(char::is_ascii).take(LONGEST).collect();
+    // What is not ASCII may be inside the link, or be all that parts it from the next word.
+    let spaced = text.chars().map(|character| if character.is_ascii() { character } else { ' ' });
+    find(prefix, text.chars().filter(char::is_ascii))
+        .or_else(|failure| find(prefix, spaced).map_err(|_| failure))
+}
+
+fn find<T: BorshDeserialize>(
+    prefix: &'static str,
+    ascii: impl Iterator<Item = char>,
+) -> Result<T, BadLink> {
+    let text: String = ascii.take(LONGEST).collect();
     let lowercase = text.to_ascii_lowercase();
     let mut failure = BadLink::Prefix(prefix);
     for (start, _) in lowercase.match_indices(prefix).take(MAX_PREFIXES) {

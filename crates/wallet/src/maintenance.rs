@@ -70,6 +70,10 @@ pub(crate) async fn run(core: Arc<Core>) {
             {
                 tracing::warn!("the wallet cannot be saved, and so cannot open channels: {error}");
             }
+            // A save that fails takes back the wallet's word for its file, and only a round gives it again.
+            if core.state.lock().is_checked && !core.store.is_vouched_for() {
+                core.wake_maintenance.notify_one();
+            }
         }
     };
     tokio::join!(jobs, saving);

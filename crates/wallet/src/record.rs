@@ -544,6 +544,8 @@ impl WalletRecord {
     pub fn expire(&mut self, epoch: Epoch, params: &Params) {
         let current = params.generation(epoch);
         let alive = |generation: Generation| !is_void(generation, current, params);
+        // A sequence whose notes are dropped here must be searched again, as a void one.
+        self.searched.retain(|sequence| alive(sequence.0) || !self.cursors.contains_key(sequence));
         self.cursors.retain(|(generation, _), _| alive(*generation));
         self.blinded_notes.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));

@@ -158,7 +158,9 @@ impl Core {
         let searched = self.state.lock().record.searched.clone();
         let sequences = sequences.filter(|sequence| !searched.contains(sequence));
         let note_progress = |(generation, chain)| {
-            if generation < self.oldest_open(epoch) {
+            // The mint may have forgotten it just before it was asked.
+            let is_forgotten = is_void(generation, self.generation_since(epoch), params);
+            if generation < self.oldest_open(epoch) && !is_forgotten {
                 self.state.lock().record.searched.insert((generation, chain));
                 self.save_later();
             }
@@ -191,6 +193,7 @@ impl Core {
             for slot in batch {
                 record.confirm(slot);
             }
+            self.save_later();
         }
         // A generation that is void by now may have been so when the questions above were asked.
         let now = self.generation_since(epoch);
@@ -275,13 +278,23 @@ impl Core {
 
     /// The mint has forgotten a void generation, so only its marker and what it left behind show how far it went.
     async fn trace_void(&self, generation: Generation, chain: KeyChain) -> Result<(), WalletError> {
-        let reach = self.state.lock().record.reach_of(generation).unwrap_or(0) as usize;
+        let sequence = (generation, chain);
+        let reach = {
+            let record = &self.state.lock().record;
+            // One that has a cursor was searched while its notes were good, and they may have been spent since.
+            if record.searched.contains(&sequence) && !record.cursors.contains_key(&sequence) {
+                return Ok(());
+            }
+            record.reach_of(generation).unwrap_or(0) as usize
+        };
         let mut slots = KeySlot { generation, chain, index: 0 }.onwards();
         let mut searched = 0;
         loop {
             let window: Vec<_> = slots.by_ref().take(Transaction::MAX_ITEMS).collect();
             searched += window.len();
             if !self.trace(&window).await? && searched >= reach {
+                self.state.lock().record.searched.insert(sequence);
+                self.save_later();
                 return Ok(());
             }
         }

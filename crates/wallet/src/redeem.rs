@@ -38,7 +38,7 @@ impl Core {
             // The gift is safe whatever becomes of these.
             self.withdraw(PayingAccount::Account, self.recent_reading(), plan).await.ok();
         }
-        self.save().await?;
+        self.save().await.ok();
         self.wake_maintenance.notify_one();
         Ok(arrived)
     }
@@ -82,7 +82,8 @@ impl Core {
             _ => (GiftStage::Gone, Err(WalletError::SpentGift)),
         };
         self.state.lock().record.set_stage(gift, stage);
-        self.save().await?;
+        // If this fails, the outcome still stands, and the next run learns it again from what is on disk.
+        self.save().await.ok();
         outcome
     }
 

@@ -170,6 +170,7 @@ impl Store {
             .unwrap_or_else(|lost| Err(FileError::at(&path)(std::io::Error::from(lost))));
         let Err(error) = written.map_err(Arc::new) else { return Ok(()) };
         self.save_later();
+        self.vouch(false);
         if !error.is_out_of_files() {
             self.failure.set(error.clone()).ok();
         }

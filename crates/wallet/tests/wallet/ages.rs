@@ -95,6 +95,24 @@ async fn a_restore_that_is_cut_off_and_asked_for_again_goes_on_from_where_it_was
     panic!("it never finished");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_search_of_void_generations_that_is_cut_off_and_killed_again_and_again_finishes() {
+    let mut world = new_world(2).await;
+    sleep(12 * GENERATION_EPOCHS * EPOCH).await;
+    park(&world).await;
+    sleep(4 * GENERATION_EPOCHS * EPOCH).await;
+    world.keep_only_the_phrase();
+    for _ in 0..8 {
+        let uplink = limited(&world, 40, 100 * EPOCH, Fate::LoseRequest);
+        let wallet = world.wallet_in(world.folder.path(), uplink).await;
+        sleep(3 * EPOCH).await;
+        if let Some(balance) = wallet.known_balance() {
+            return assert_eq!(balance.total(), FUNDS);
+        }
+    }
+    panic!("it never finished");
+}
+
 /// Leaves some credit in a one-time account, as a clean stop does.
 async fn park(world: &World) {
     let wallet = world.wallet().await;
@@ -230,6 +248,40 @@ async fn a_gift_that_waits_for_the_ledger_outlasts_a_kill_at_once() {
     let wallet = world.wallet().await;
     sleep(EPOCH).await;
     assert_eq!(wallet.balance().total(), world.gift.amount());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_is_said_to_have_arrived_if_it_has_whenever_the_disk_fills() {
+    for fills_after_transfer in [false, true] {
+        let world = World::new(Amount::ZERO).await;
+        // No file can be written while a folder is in the place of its draft.
+        let draft = world.folder.path().join("wallet.draft");
+        let blocked = draft.clone();
+        let uplink = world.chain.uplink_with(move |request| {
+            if matches!(request, Request::Submit(Transaction::Account(_))) {
+                std::fs::create_dir_all(&blocked).unwrap();
+            }
+            Fate::Answer
+        });
+        let wallet = world.wallet_in(world.folder.path(), uplink).await;
+        sleep(3 * EPOCH).await;
+        if !fills_after_transfer {
+            std::fs::create_dir(&draft).unwrap();
+        }
+        let told = wallet.redeem(world.gift).await;
+        sleep(EPOCH).await;
+        let arrived = world.chain.ledger(|ledger| ledger.account(world.key.id())).balance;
+        assert_eq!(arrived > Amount::ZERO, fills_after_transfer);
+        assert_eq!(*told.as_ref().unwrap_or(&Amount::ZERO), arrived, "{told:?}");
+        drop(wallet);
+        std::fs::remove_dir(&draft).unwrap();
+
+        let wallet = world.wallet().await;
+        wallet.redeem(world.gift).await.unwrap();
+        assert_eq!(wallet.balance().total(), world.gift.amount());
+        let listed = Wallet::saved_gifts(world.folder.path(), world.chain.network()).unwrap();
+        assert!(matches!(listed[..], [(_, _, true)]), "{listed:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
