@@ -388,6 +388,29 @@ async fn a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gift_that_a_killed_command_never_took_is_taken_at_the_next_try() {
+    let world = World::new();
+    let gift = Gift::new(AMOUNT);
+    world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
+    let take = async |fate| {
+        let uplink = world.uplink(fate);
+        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await?;
+        let payment = Action::Transfer { to: world.key.id(), amount: AMOUNT };
+        orders.submit(&gift.key(), payment, Event::Redeemed { amount: AMOUNT }).await
+    };
+    timeout(Duration::from_secs(5), take(Fate::RequestLost)).await.unwrap_err();
+    world.outlive_transactions();
+    let before = world.balance(world.key.id());
+    take(Fate::Answered).await.unwrap();
+    world.replay();
+    assert_eq!(world.balance(world.key.id()), before + AMOUNT);
+
+    let uplink = world.uplink(Fate::Answered);
+    let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
+    assert_eq!(orders.taken_from(gift.account()).await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn as_many_sends_succeed_as_are_paid_though_the_end_of_one_cannot_be_recorded() {
     let world = World::new();
     let file = world.key_file().with_extension("history");
