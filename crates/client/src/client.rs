@@ -238,6 +238,11 @@ impl Client {
         Ok(())
     }
 
+    /// Returns once the relays that it knows would survive a power cut.
+    pub async fn save_relays(&self) -> std::io::Result<()> {
+        self.access.try_save().await
+    }
+
     /// The way to the ledger for whatever names this wallet's account.
     pub fn account_uplink(&self) -> &Uplink {
         self.access.bank()

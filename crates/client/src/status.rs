@@ -22,6 +22,10 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Whether that was an empty wallet.
     pub is_out_of_credit: bool,
+    /// Whether it is the relays that have failed it, if it is not ready. Otherwise it is still connecting, or
+    /// `trouble` names what else is in the way.
+    #[serde(skip)]
+    pub have_relays_failed: bool,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
     /// Its credit, once its wallet has caught up with the ledger.

@@ -32,6 +32,8 @@ pub struct Fields {
     link: String,
     phrase: String,
     amount: String,
+    /// New each time that the form for an invitation is shown.
+    nonce: String,
 }
 
 pub fn join_page(visitor: &Visitor, link: &str, error: Option<&anyhow::Error>) -> Page {
@@ -131,7 +133,7 @@ pub async fn invite(
     Running(client): Running,
     Form(fields): Form<Fields>,
 ) -> Result<Redirect, Page> {
-    match finish(give(site, client.clone(), fields.amount)).await {
+    match finish(give(site, client.clone(), fields)).await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/invite"))),
         Err(error) => Err(invite_page(&visitor, &client, failure::notice(&visitor, &error))),
     }
@@ -173,6 +175,7 @@ async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
     let link: Link = text.parse()?;
     if let Link::Invitation(invitation) = &link {
         client.introduce(invitation)?;
+        client.save_relays().await?;
     }
     if let Some(gift) = link.gift() {
         client.wallet().redeem(gift).await?;
@@ -180,7 +183,13 @@ async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn give(site: Arc<Site>, client: Arc<Client>, typed: String) -> anyhow::Result<()> {
+async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::Result<()> {
+    let Fields { amount: typed, nonce, .. } = fields;
+    // A browser without scripts sends the form again at a second click.
+    let mut last_form = site.last_invite_form.lock().await;
+    if !nonce.is_empty() && *last_form == (nonce.clone(), typed.clone()) {
+        return Ok(());
+    }
     let mut invitation = client.invitation().context("no relay is known yet")?;
     if !typed.trim().is_empty() {
         let amount = gigabytes(&typed)?;
@@ -194,6 +203,7 @@ async fn give(site: Arc<Site>, client: Arc<Client>, typed: String) -> anyhow::Re
         let _ = client.wallet().refresh().await;
     }
     *site.invitation.lock() = Some(invitation);
+    *last_form = (nonce, typed);
     Ok(())
 }
 
@@ -252,6 +262,7 @@ fn invite_page(visitor: &Visitor, client: &Client, outcome: Markup) -> Page {
                 (visitor.text("invite-amount"))
                 input name="amount" inputmode="decimal" dir="ltr" autocomplete="off";
             }
+            input type="hidden" name="nonce" value=(tollgate_runtime::random::<u64>());
             button.main { (visitor.text("invite-button")) }
         }
     };

@@ -101,8 +101,10 @@ fn upgrade(visitor: &Visitor, notice: UpgradeNotice) -> Markup {
 fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
     let (tone, what, advice) = if !status.ready && status.is_out_of_credit {
         (Tone::Bad, "no-credit", "credit-advice")
-    } else if !status.ready {
+    } else if !status.ready && status.have_relays_failed {
         (Tone::Bad, "no-relay", "no-relay-advice")
+    } else if let Some(trouble) = status.trouble.as_ref().filter(|_| !status.ready) {
+        return page::notice(Tone::Bad, visitor.text("not-connected"), format_args!("({trouble})"));
     } else if client.wallet().is_running_low() {
         (Tone::Warning, "low-credit", "credit-advice")
     } else {

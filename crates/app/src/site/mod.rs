@@ -53,6 +53,7 @@ impl Server {
             client: OnceLock::new(),
             joins: sender,
             invitation: Default::default(),
+            last_invite_form: Default::default(),
         });
         let listeners = vec![listener, owners_listener];
         Ok(Self { site, joins, listeners, stop: CancellationToken::new(), _key_lock: key_lock })

@@ -29,6 +29,8 @@ pub struct Site {
     pub joins: mpsc::Sender<Join>,
     /// The last one made here, so that reloading the page shows it again and makes no other.
     pub invitation: Mutex<Option<Invitation>>,
+    /// The nonce and the amount of the form that asked for it. The lock is held while another is made.
+    pub last_invite_form: tokio::sync::Mutex<(String, String)>,
 }
 
 /// A request from the page to start the client.

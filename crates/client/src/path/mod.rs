@@ -24,6 +24,7 @@ use tollgate_session::paths::{
     SessionId, Settings, Shortage, Stall, WaiterId,
 };
 use tollgate_transport::{Leg, Tunnel};
+use tollgate_uplink::CallError;
 use tollgate_wallet::{Wallet, WalletError};
 
 pub(crate) use self::supervisor::Supervisor;
@@ -272,7 +273,14 @@ impl Paths {
         if is_cut_off && state.departures == 0 && !state.hops.is_empty() {
             return;
         }
-        let error = if is_cut_off { ConnectError::RelaysUnreachable } else { error };
+        let error = match error {
+            _ if is_cut_off => ConnectError::RelaysUnreachable,
+            // This is what validators without a quorum say, and it tells a user nothing.
+            ConnectError::Wallet(WalletError::Ledger(CallError::Unanswered(RpcError::NotYet))) => {
+                CallError::Unanswered(RpcError::Unreachable).into()
+            }
+            error => error,
+        };
         let text = error.to_string();
         let is_repeated = state.trouble.replace(error).is_some_and(|old| old.to_string() == text);
         if !is_repeated && !state.pool.has_path(None, &[]) {
@@ -286,6 +294,14 @@ impl Paths {
         let epoch = wallet.epoch();
         let trouble = self.trouble(wallet);
         let state = self.state.lock();
+        let has_session = state.pool.direct_sessions().next().is_some();
+        let have_relays_failed = match trouble {
+            None => state.departures > 0 && !has_session,
+            Some(ConnectError::Wallet(_) | ConnectError::NoPrivateExit) => {
+                !has_session && !self.links.is_any_up()
+            }
+            Some(_) => true,
+        };
         let roster = self.roster.lock();
         let relays = &roster.known.relays;
         let mut paths = Vec::new();
@@ -316,6 +332,7 @@ impl Paths {
             ready: state.pool.has_path(None, &[]),
             trouble: trouble.as_ref().map(ToString::to_string),
             is_out_of_credit: trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
+            have_relays_failed,
             upgrade: wallet.uplink().upgrade_notice(),
             balance,
             paths,

@@ -285,6 +285,13 @@ impl Access {
 
     /// Saves the genesis and the relays, without which a user behind a firewall cannot come back.
     pub(crate) async fn save(&self) {
+        if let Err(error) = self.try_save().await {
+            tracing::warn!("the list of relays was not saved: {error}");
+        }
+    }
+
+    /// The same, for a caller that must know whether the relays are on disk.
+    pub(crate) async fn try_save(&self) -> std::io::Result<()> {
         let dial_log = self.roster.lock().dial_log.clone();
         if let Err(error) = dial_log.save().await {
             tracing::warn!("the log of dials was not saved: {error}");
@@ -300,11 +307,9 @@ impl Access {
             let _turn = turn;
             files::save(&path, Self::FORMAT, &saved)
         });
-        match write.await {
-            Ok(Ok(())) => self.end_join(),
-            Ok(Err(error)) => tracing::warn!("the list of relays was not saved: {error}"),
-            Err(_) => {}
-        }
+        write.await?.map_err(std::io::Error::other)?;
+        self.end_join();
+        Ok(())
     }
 
     fn load(folder: &Path) -> Result<Option<(Network, Known)>, FileError> {
@@ -465,4 +470,47 @@ impl Route for FallbackRoute {
 
 fn unanswered(error: TunnelError) -> RpcError {
     if error == Denial::Busy.into() { RpcError::Busy } else { RpcError::Unreachable }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+    use tollgate_protocol::Params;
+    use tollgate_protocol::testing::Authority;
+
+    use super::*;
+
+    #[test]
+    fn a_save_waits_for_the_write_of_one_that_was_cut_off() {
+        // While its one thread for files is kept busy, every write is under way. They then run in order.
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let folder = tempfile::tempdir().unwrap();
+            let key = folder.path().join("wallet.key");
+            let config = Config { key, data: folder.path().into(), ..Config::default() };
+            let network = Authority::new(Params::for_epoch_ms(1000), Vec::new()).network().clone();
+            let access = Access::find(&config, Some((network, Vec::new())), None).await.unwrap();
+            access.save().await;
+            let list = folder.path().join(Access::FILE);
+            std::fs::remove_file(&list).unwrap();
+
+            let (release, held) = std::sync::mpsc::channel::<()>();
+            tollgate_runtime::spawn_blocking(move || held.recv());
+            assert!(poll!(pin!(access.save())).is_pending());
+            let take_first = tollgate_runtime::spawn_blocking({
+                let list = list.clone();
+                move || std::fs::remove_file(list)
+            });
+            let mut second = pin!(access.save());
+            assert!(poll!(&mut second).is_pending());
+            drop(release);
+            take_first.await.unwrap().unwrap();
+            tollgate_runtime::spawn_blocking(|| ()).await.unwrap();
+            assert!(!list.exists(), "the second write began before the first had ended");
+            second.await;
+            assert!(list.exists());
+        });
+    }
 }

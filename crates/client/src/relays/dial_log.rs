@@ -409,6 +409,23 @@ mod tests {
         assert_exit_is_spared_by_a_link_to("vault.key").await;
     }
 
+    // An open bug: journal/bug-n165-dial-log-and-a-linked-key.md.
+    #[tokio::test]
+    #[should_panic(expected = "the exit was dialled")]
+    async fn a_command_that_can_write_where_the_client_could_not_spares_the_exit() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().join(name);
+        files::write(&path("wallet.key"), b"").unwrap();
+        // This stands for a folder of root's: it is in the client's way, and gone for the command under `sudo`.
+        std::fs::write(path("wallet.dialled.exits"), "").unwrap();
+        let client = DialLog::load(&path("data"), &path("wallet.key")).unwrap();
+        let _flags = client.reserve_exit(contact(1).relay).await.unwrap();
+        std::fs::remove_file(path("wallet.dialled.exits")).unwrap();
+        let mut command = DialLog::load(&path("other"), &path("wallet.key")).unwrap();
+        command.require_copy_beside_key();
+        assert!(command.record(&contact(1)).await.is_err(), "the exit was dialled");
+    }
+
     #[tokio::test]
     async fn no_exit_is_used_without_a_flag_in_the_folder() {
         let folder = tempfile::tempdir().unwrap();

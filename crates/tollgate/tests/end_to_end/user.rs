@@ -10,6 +10,7 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tollgate_protocol::{AccountId, SecretKey};
+use tollgate_wallet::Invitation;
 
 use crate::browser::Browser;
 use crate::devnet::{Devnet, Node, tollgate, wait};
@@ -331,14 +332,17 @@ fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_i
 
 /// What the owner is shown for a form that has a link in it.
 fn post_link(client: &Node, path: &str, link: &str) -> String {
+    request(client, "POST", path, &format!("link={link}&amount=none"))
+}
+
+fn request(client: &Node, method: &str, path: &str, body: &str) -> String {
     let key = fs::read_to_string(client.data.join("page.key")).unwrap();
     let key = key.trim();
     let host = client.api.trim_start_matches("http://");
-    let body = format!("link={link}&amount=none");
     let mut stream = std::net::TcpStream::connect(host).unwrap();
     write!(
         stream,
-        "POST {path}?key={key} HTTP/1.0\r\nHost: {host}\r\nContent-Length: {}\r\n\
+        "{method} {path}?key={key} HTTP/1.0\r\nHost: {host}\r\nContent-Length: {}\r\n\
          Content-Type: application/x-www-form-urlencoded\r\n\r\n{body}",
         body.len()
     )
@@ -376,6 +380,87 @@ fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
     let phrase = text(&wallet(&phone, &["backup"])["phrase"]).replace(' ', "+");
     let restored = post_link(&node, "/", &format!("{spent}&phrase={phrase}"));
     assert!(restored.starts_with("HTTP/1.0 303"), "{restored}");
+}
+
+#[test]
+fn the_page_blames_no_relay_after_a_join_until_one_has_failed() {
+    const BLAME: &str = "No relay is answering";
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = text(&wallet(&friend(&net), &["gift", "1GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &[]);
+    let page = text(&user.next_line()["page"]);
+    let host = page.split('/').nth(2).unwrap();
+    let data = Path::new(&phone[1]).join("data");
+    let node = Node { data, api: format!("http://{host}"), ..user.node.clone() };
+    let look = || request(&node, "GET", "/", "");
+
+    assert!(post_link(&node, "/", &link).starts_with("HTTP/1.0 303"));
+    let first = look();
+    assert!(first.contains("Credit left"), "{first}");
+    assert!(!first.contains(BLAME), "it blames the relay that it has just joined by");
+    user.await_connection();
+    net.stop(&net.all("relay")[0], Signal::KILL);
+    wait("the page to say that the relay is gone", || look().contains(BLAME).then_some(()));
+}
+
+#[test]
+fn in_a_halt_the_page_blames_the_ledger_and_not_the_relay() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let link = text(&wallet(&owner, &["invite"])["link"]);
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &[]);
+    let page = text(&user.next_line()["page"]);
+    let api = format!("http://{}", page.split('/').nth(2).unwrap());
+    let node = Node { data: Path::new(&phone[1]).join("data"), api, ..user.node.clone() };
+    net.all("validator")[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+
+    assert!(post_link(&node, "/", &link).starts_with("HTTP/1.0 303"));
+    wait("the page to name the validators", || {
+        let page = request(&node, "GET", "/", "");
+        (page.contains("no validator could be reached") && !page.contains("No relay")).then_some(())
+    });
+}
+
+#[test]
+fn an_invitation_is_on_disk_once_the_page_has_taken_it() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = text(&wallet(&friend(&net), &["invite"])["link"]);
+    let mut invitation: Invitation = link.parse().unwrap();
+    let relay = SecretKey::generate().id();
+    invitation.relays[0].contact.relay = relay;
+    let client = net.client();
+    let paste = || post_link(&client, "/redeem", &invitation.to_string());
+
+    assert!(paste().contains("Done."));
+    let saved = fs::read(client.data.join("relays")).unwrap();
+    assert!(saved.windows(32).any(|bytes| bytes == relay.0), "a kill would forget its relay");
+
+    // No file can be written while a folder is in the place of its draft.
+    wait("the disk to fail", || fs::create_dir(client.data.join("relays.draft")).ok());
+    assert!(paste().contains("That did not work"));
+}
+
+#[test]
+fn a_second_click_on_one_form_makes_no_second_gift() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let client = net.client();
+    let gifts = || {
+        let history = tollgate(&["wallet", "history", &friend(&net)[0], &friend(&net)[1]]).stdout;
+        String::from_utf8(history).unwrap().matches("-500").count()
+    };
+    for made in 1..=2 {
+        let form = request(&client, "GET", "/invite", "");
+        let nonce = form.split(r#"name="nonce" value=""#).nth(1).unwrap_or_default();
+        let body = format!("amount=0.5&nonce={}", nonce.split('"').next().unwrap());
+        let click = || assert!(request(&client, "POST", "/invite", &body).contains(" 303 "));
+        std::thread::scope(|scope| {
+            scope.spawn(click);
+            click();
+        });
+        assert_eq!(gifts(), made);
+    }
 }
 
 #[test]
