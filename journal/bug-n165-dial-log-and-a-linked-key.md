@@ -6,7 +6,7 @@
 - **How it showed.** `wallet redeem` ran in a second folder, whose key was a link to a running client's. It dialled her exit, and 5 of her 5 later requests left by that exit.
 - **Cause.** The log of dials and the exits' flags were beside the link alone.
 - **Fix.** They are beside its target too. A command in a folder where no client has joined dials no relay unless it can log that beside the key's own file.
-- **Tests.** `a_folder_whose_key_is_a_link_shares_the_dials_and_exits_of_its_target` and `a_command_in_another_folder_does_not_dial_the_exit_by_any_name_of_a_read_only_key`. Expected to fail, for a second client's folder: `a_link_to_a_link_to_a_read_only_key_spares_the_exit` and `a_second_link_to_a_read_only_key_spares_the_exit`.
+- **Tests.** `a_folder_whose_key_is_a_link_shares_the_dials_and_exits_of_its_target` and `a_command_in_another_folder_does_not_dial_the_exit_by_any_name_of_a_read_only_key`. Expected to fail, for a second client's folder: `a_link_to_a_link_to_a_read_only_key_spares_the_exit` and `a_second_link_to_a_read_only_key_spares_the_exit`; and for `sudo`, `a_command_that_can_write_where_the_client_could_not_spares_the_exit`.
 - **Cost.** A third copy, for a key that is a link. With a key in a read-only folder, a command needs a network file until a client has joined in its data folder.
 - **Tries at breaking it.** Found by a tester: with the target in a read-only folder, `wallet redeem` in a second folder only warned and dialled her exit, and 5 of her 5 later requests left by it. That was so with a link to her link (2 runs of 2) and with a second link to the target (1 of 1). With a writable target the exit was spared.
   Such a command is now refused: with real programs and either link it dialled nothing and said why, and it worked in the client's folder and with a network file.

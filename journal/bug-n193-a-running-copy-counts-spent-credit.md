@@ -1,12 +1,16 @@
 # N193: A running wallet shows credit that a copy of it has spent
 
-**Open.** While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since, until it next spends, restarts or sees the other withdraw; no credit is lost.
+**Partly fixed.** While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since: for 10 s after the ledger has it on a channel that this one has recovered since its start, and otherwise until it next spends, restarts or sees the other withdraw; no credit is lost.
 
 - **Found by** the check of the promises. It is what [P11](bug-p11-stale-balance.md) left.
-- **How it showed.** One client went on showing at least 1.1 MB too much, while another of the same key spent on a channel that both knew and opened two more.
-- **Cause.** A wallet reads its channels and exchanges its notes at a start, and after that reads only its account. Neither traffic on a channel nor an opening from notes touches the account.
-- **Why there is no fix.** Nothing links the account to a channel or a note, by design, so no reading of the account can show that one was spent. A wallet would have to ask about every note and channel before each balance that it shows.
-  Those questions, together and beside the account's, tell validators which channels are whose: that is [N111](bug-n111-copy-shows-live-notes.md), for every user, to spare those who share a wallet a figure that is too high.
-  And the figure would still be wrong, since a receipt that the other device has just signed is known only to that device and its relay. To ask now and then has the same cost, and only shortens the error. Neither was built.
-- **Tests.** Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`.
-- **Cost.** None. The user guide advises a wallet for each device.
+- **How it showed.** One client went on showing at least 1.1 MB too much, while another of the same key spent on a channel that both knew and opened two more. Later, a copy did not count 8.9 MB that the first device spent on a channel which the copy had recovered.
+- **Cause.** A wallet reads its channels and exchanges its notes at a start, and after that read only its account. Neither traffic on a channel nor an opening from notes touches the account.
+- **Fix.** A recovery has already shown validators whose channels it asks about. So each later review of the account also reads those that are still open, in one question that goes the account's way. That is every 10 s while the page or `/v1/status` is read, and otherwise every 6 epochs.
+- **What is left.** Nothing links the account to any other channel or note, by design. To ask about those beside the account would tell validators which are whose: that is [N111](bug-n111-copy-shows-live-notes.md), for every user.
+  A note kept only to be asked about would show that a copy has started. But each recovery exchanges all notes, so two running copies would set off each other's recoveries for ever. That was reasoned, and not built.
+  The wallet's file does not say which channels were recovered, so a restart forgets that. And a receipt that the other device has just signed is known only to that device and its relay.
+  The outside check allows about a second, so it can still report `STALE`.
+- **Tests.** `a_copy_counts_what_the_other_spends_on_a_channel_that_it_has_recovered`, and `an_open_page_asks_about_no_channel_that_a_recovery_has_not_shown` for privacy. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`.
+  With real programs, four copies stayed 3.1 MB too high for all of the 24 s that we watched. With the fix three were right after 9 to 12 s. The fourth stayed wrong; the other device had paid for a new channel since the recovery.
+- **Cost.** One more question with each review, until the recovered channels have ended. The user guide still advises a wallet for each device.
+- **Tries at breaking it.** None yet.
