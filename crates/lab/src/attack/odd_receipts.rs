@@ -31,7 +31,9 @@ pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
         let frames = frames.map(|(name, frame)| (name, Err(Bytes::from(frame.to_vec()))));
         for ((name, oddity), total) in receipts.chain(frames).zip(GOOD + 1..) {
             let mut raw_session = RawSession::connect(contact, attacker.source).await?;
-            raw_session.attach(attacker.network.id(), &channel).await??;
+            // A relay that learnt of `good` from the ledger only later would take the channel back,
+            // and ignore the receipts that crossed that, good and odd alike.
+            raw_session.attach_with(attacker.network.id(), &channel, Some(good)).await??;
             raw_session.pay(attacker.sign(&channel, total));
             match oddity {
                 Ok(receipt) => raw_session.pay(receipt),

@@ -50,15 +50,20 @@ impl RawSession {
         network: NetworkId,
         channel: &Channel,
     ) -> anyhow::Result<Result<(), Rejection>> {
+        self.attach_with(network, channel, None).await
+    }
+
+    /// Offers a channel, with its highest receipt if there is one.
+    pub async fn attach_with(
+        &mut self,
+        network: NetworkId,
+        channel: &Channel,
+        receipt: Option<Receipt>,
+    ) -> anyhow::Result<Result<(), Rejection>> {
         let signature = channel.key.sign(network, &self.link.binding());
         let proof = channel.proof.clone();
         let channel = channel.terms.id;
-        self.say(&FromClient::Attach(Box::new(Attach {
-            channel,
-            proof,
-            signature,
-            receipt: None,
-        })));
+        self.say(&FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt })));
         loop {
             match self.hear().await? {
                 FromRelay::Attached(verdict) => return Ok(verdict.map(drop)),
