@@ -105,6 +105,7 @@ backup-button = Show the words
 failed = That did not work.
 error-link-kind = No Tollgate link was found in that text. Copy the message again.
 error-link-damaged = Part of the link is missing or was changed. Copy all of it again.
+error-link-several = That has more than one link. Paste them one at a time.
 error-link-version = That link needs another version of Tollgate. Update the program, or ask for a new link.
 error-gift-spent = Someone has already taken that credit. Ask for a new link.
 error-gift-unconfirmed = That link is empty. This wallet was cut off while taking its credit. If it got the credit, that is already in your balance.

@@ -97,6 +97,7 @@ backup-button = 显示单词
 failed = 操作未成功。
 error-link-kind = 这段文字中没有 Tollgate 链接。请重新复制消息。
 error-link-damaged = 链接有缺失或被改动。请重新完整复制。
+error-link-several = 其中有多个链接。请逐个粘贴。
 error-link-version = 此链接需要另一个版本的 Tollgate。请更新程序，或索要新的链接。
 error-gift-spent = 这份额度已被别人领取。请索要新的链接。
 error-gift-unconfirmed = 这个链接已经没有额度。本钱包在领取时被中断。如果已经领到，额度就在你的余额中。

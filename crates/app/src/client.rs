@@ -147,6 +147,8 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let is_joining = config.key.exists() && !Access::has_joined(&config.data);
     if is_new && home.config.is_none() && (client.is_some() || is_joining) {
         files::create_folder(&folder)?;
+        // The file may have been edited during the join.
+        let kept = Config { invite: kept.invite, ..home.read()?.1 };
         tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
     let Some(client) = client else { return Ok(()) };

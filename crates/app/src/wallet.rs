@@ -224,17 +224,19 @@ fn where_gifts_are(key_file: &Path) -> String {
 
 /// Writes a key file, unless it would replace another key.
 pub(crate) fn install_key(key: &SecretKey, path: &Path) -> anyhow::Result<()> {
-    match files::read_key(path) {
-        Err(error) if error.is_missing() => {
-            if let Some(folder) = path.parent() {
-                files::create_folder(folder)?;
-            }
-            Ok(files::write_key(path, key)?)
+    if !path.exists() {
+        if let Some(folder) = path.parent() {
+            files::create_folder(folder)?;
         }
-        Ok(old) if old.public() == key.public() => Ok(()),
-        Ok(_) => bail!(OtherWallet(path.to_owned())),
-        Err(error) => bail!(error),
+        match files::create_key(path, key) {
+            Err(error) if error.is_taken() => {}
+            created => return Ok(created?),
+        }
     }
+    if files::read_key(path)?.public() != key.public() {
+        bail!(OtherWallet(path.to_owned()));
+    }
+    Ok(())
 }
 
 async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {

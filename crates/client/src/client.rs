@@ -61,7 +61,14 @@ impl Client {
             Err(error) if error.is_missing() => None,
             key => Some(key?),
         };
-        Self::launch(config, key, None, Hooks::default(), false).await
+        match Self::launch(config.clone(), key, None, Hooks::default(), false).await {
+            // A key has appeared meanwhile, and it may have credit.
+            Err(StartError::File(error)) if error.is_taken() && error.path == config.key => {
+                let key = files::read_key(&config.key)?;
+                Self::launch(config, Some(key), None, Hooks::default(), false).await
+            }
+            started => started,
+        }
     }
 
     /// The same, for a key that has used this invitation before. Even if its data is lost, it does not wait
@@ -130,6 +137,12 @@ impl Client {
         let access = Arc::new(access);
         let is_new = key.is_none();
         let key = key.unwrap_or_else(SecretKey::generate);
+        // Before the wallet is opened, which would take up a request that is meant for that key.
+        if is_new && config.key.exists() {
+            let taken = std::io::Error::from(std::io::ErrorKind::AlreadyExists);
+            return Err(FileError::at(&config.key)(taken).into());
+        }
+        let is_restored = !is_new && Wallet::is_to_be_restored(&config.data);
         let wallet = Wallet::open_with_account_uplink(
             key.clone(),
             &config.data,
@@ -141,7 +154,10 @@ impl Client {
         }
         if is_new {
             wallet.assume_new_key();
-            save_new_key(&config, &key)?;
+            if let Err(error) = save_new_key(&config, &key) {
+                wallet.discard().await.ok();
+                return Err(error.into());
+            }
         }
         let (tasks, running) = Tasks::new();
         let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
@@ -164,7 +180,8 @@ impl Client {
             let has_joined = !is_new && Access::has_joined(&config.data);
             match treasury.take_gift(gift, is_returning || has_joined).await {
                 // No other invitation is asked for after a join, so it must start, to be given another gift.
-                Err(error) if error.is_empty_gift() && has_joined => {
+                // So must a wallet that was restored while it had nothing.
+                Err(error) if error.is_empty_gift() && (has_joined || is_restored) => {
                     tracing::warn!("the invitation's gift was not taken: {error}");
                 }
                 Err(error) if error.is_empty_gift() => {
@@ -282,7 +299,7 @@ fn save_new_key(config: &Config, key: &SecretKey) -> Result<(), FileError> {
     if let Some(folder) = config.key.parent().filter(|folder| *folder != "") {
         files::create_folder(folder)?;
     }
-    files::write_key(&config.key, key)
+    files::create_key(&config.key, key)
 }
 
 /// The ledger has shown that the key has nothing. It is kept all the same, since a key cannot be made again.

@@ -51,6 +51,11 @@ impl FileError {
         matches!(&self.problem, Problem::Io(error) if error.kind() == io::ErrorKind::NotFound)
     }
 
+    /// Whether a file that had to be new is there already.
+    pub fn is_taken(&self) -> bool {
+        matches!(&self.problem, Problem::Io(error) if error.kind() == io::ErrorKind::AlreadyExists)
+    }
+
     /// Whether the process or the system has too many files open, which says nothing of the disk.
     pub fn is_out_of_files(&self) -> bool {
         matches!(&self.problem, Problem::Io(error) if is_out_of_files(error))
@@ -187,9 +192,30 @@ pub fn append_beside(key_file: &Path, extension: &str, content: &[u8]) -> Result
     outcomes.swap_remove(0)
 }
 
-/// Writes a key file.
+/// Writes a key file, in the place of any that is there.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    write(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
+    write(path, key_text(key).as_bytes())
+}
+
+/// Writes a key file unless its name [is taken](FileError::is_taken), even by another process at the same moment.
+pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    let attempt = || {
+        let folder = std::path::absolute(path)?.with_file_name("");
+        let open =
+            |name: &Path| os::open_private(name, File::options().write(true).create_new(true));
+        let (mut file, draft) = tempfile::Builder::new().make_in(folder, open)?.into_parts();
+        os::inherit_owner(&file, &draft, parent(path))?;
+        file.write_all(key_text(key).as_bytes())?;
+        tollgate_runtime::sync(&file)?;
+        drop(file);
+        draft.persist_noclobber(path)?;
+        sync_parent(path)
+    };
+    attempt().map_err(FileError::at(path))
+}
+
+fn key_text(key: &SecretKey) -> String {
+    format!("{}\n", hex::encode(key.seed()))
 }
 
 /// Reads a key file, making it first if there is none.
@@ -197,7 +223,10 @@ pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
     match read_key(path) {
         Err(error) if error.is_missing() => {
             let key = SecretKey::generate();
-            write_key(path, &key).map(|()| key)
+            match create_key(path, &key) {
+                Err(error) if error.is_taken() => read_key(path),
+                created => created.map(|()| key),
+            }
         }
         read => read,
     }
@@ -339,6 +368,23 @@ mod tests {
         fs::remove_file(&path).unwrap();
         write_public(&path, hex::encode(key.seed()).as_bytes()).unwrap();
         assert!(matches!(read_or_create_key(&path).unwrap_err().problem, Problem::Exposed));
+    }
+
+    #[test]
+    fn those_who_make_one_key_at_once_all_get_the_key_that_is_on_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        let start = std::sync::Barrier::new(8);
+        let make = || {
+            start.wait();
+            read_or_create_key(&path).unwrap().public()
+        };
+        let made = std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(make)).map(|thread| thread.join().unwrap())
+        });
+        assert!(create_key(&path, &SecretKey::generate()).unwrap_err().is_taken());
+        assert_eq!(made, [read_key(&path).unwrap().public(); 8]);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 
     #[cfg(unix)]

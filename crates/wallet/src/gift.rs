@@ -25,7 +25,7 @@ pub struct Gift {
 }
 
 impl Gift {
-    const PREFIX: &str = "tollgate-gift:";
+    pub(crate) const PREFIX: &str = "tollgate-gift:";
 
     /// A new gift. It is worth nothing until its [account](Self::account) has been paid.
     pub fn new(amount: Amount) -> Self {

@@ -55,16 +55,31 @@ impl Link {
             Self::Gift(gift) => Some(*gift),
         }
     }
+
+    fn first_in(text: &str) -> Result<Self, BadLink> {
+        match text.parse() {
+            Err(BadLink::Prefix(_)) => text.parse().map(Self::Invitation),
+            gift => gift.map(Self::Gift),
+        }
+    }
 }
 
 impl FromStr for Link {
     type Err = BadLink;
 
+    /// Refuses a text with two different links, since its sender would think that both were taken.
     fn from_str(text: &str) -> Result<Self, BadLink> {
-        match text.parse() {
-            Err(BadLink::Prefix(_)) => text.parse().map(Self::Invitation),
-            gift => gift.map(Self::Gift),
-        }
+        const MAX_LINKS: usize = 8;
+        let link = Self::first_in(text)?;
+        let lowercase = text.to_ascii_lowercase();
+        let starts = [Invitation::PREFIX, Gift::PREFIX]
+            .into_iter()
+            .flat_map(|prefix| lowercase.match_indices(prefix).take(MAX_LINKS));
+        let mut found = starts.filter_map(|(start, prefix)| match prefix {
+            Gift::PREFIX => text[start..].parse().map(Self::Gift).ok(),
+            _ => text[start..].parse().map(Self::Invitation).ok(),
+        });
+        if found.all(|other| other == link) { Ok(link) } else { Err(BadLink::Several) }
     }
 }
 
@@ -117,6 +132,23 @@ mod tests {
     fn invitation() -> Invitation {
         let relays = (0..3).map(|number| introduction(number, number == 0)).collect();
         Invitation { network: NetworkId([9; 32]), relays, gift: Some(Gift::new(Amount(1 << 30))) }
+    }
+
+    #[test]
+    fn a_message_with_two_links_is_refused_unless_they_are_the_same() {
+        let [one, two] = [1, 2].map(|amount| Link::Gift(Gift::new(Amount(amount))));
+        let links = [one, two, Link::Invitation(invitation()), Link::Invitation(invitation())];
+        let text = |link: &Link| match link {
+            Link::Invitation(invitation) => invitation.to_string(),
+            Link::Gift(gift) => gift.to_string(),
+        };
+        for first in &links {
+            for second in &links {
+                let message = format!("Tollgate: join with {}\n> {}", text(first), text(second));
+                let expected = if first == second { Ok(first) } else { Err(&BadLink::Several) };
+                assert_eq!(message.parse::<Link>().as_ref(), expected);
+            }
+        }
     }
 
     #[test]

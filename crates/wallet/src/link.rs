@@ -14,6 +14,8 @@ pub enum BadLink {
     Damaged,
     #[error("the link is of version {0}, which this program does not read; update Tollgate")]
     Version(u8),
+    #[error("that has more than one link; give them one at a time")]
+    Several,
 }
 
 pub(crate) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {

@@ -26,6 +26,7 @@ fn message(error: &anyhow::Error) -> &'static str {
         Some(BadLink::Prefix(_)) => return "error-link-kind",
         Some(BadLink::Damaged) => return "error-link-damaged",
         Some(BadLink::Version(_)) => return "error-link-version",
+        Some(BadLink::Several) => return "error-link-several",
         None => {}
     }
     match error.downcast_ref() {

@@ -122,8 +122,16 @@ pub fn show(
         entry.is_unreported = false;
         entry.is_named = false;
     }
-    let channels = data.map(|data| Wallet::saved_channels(data, uplink.network()));
-    for channel in channels.transpose()?.unwrap_or_default() {
+    let saved = |data| {
+        let channels = Wallet::saved_channels(data, uplink.network())?;
+        Wallet::saved_gifts(data, uplink.network()).map(|gifts| (channels, gifts))
+    };
+    // Only this command can say how a payment ended, and that needs no record of the wallet's.
+    let saved = data.map(saved).transpose().inspect_err(|error| {
+        crate::output::error_line(format_args!("Channels and gifts taken are not listed: {error}"));
+    });
+    let (channels, gifts) = saved.ok().flatten().unwrap_or_default();
+    for channel in channels {
         let time_ms = uplink.start_of(params.opening(channel.expires)).unwrap_or_default();
         let relay = channel.relay;
         let signed_bytes = channel.signed_bytes;
@@ -132,8 +140,7 @@ pub fn show(
             Event::Channel { relay, signed_bytes, fee: params.open_fee },
         ));
     }
-    let gifts = data.map(|data| Wallet::saved_gifts(data, uplink.network()));
-    for (time_ms, amount, is_confirmed) in gifts.transpose()?.unwrap_or_default() {
+    for (time_ms, amount, is_confirmed) in gifts {
         let outcome = if is_confirmed { Outcome::Done } else { Outcome::Unknown };
         entries.push(Entry { outcome, ..Entry::done(time_ms, Event::Redeemed { amount }) });
     }

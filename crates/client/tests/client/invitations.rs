@@ -15,7 +15,7 @@ use tollgate_platform::files::{self, FolderLock};
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Contact, NetworkId, Params, RelayId, SecretKey, Transaction};
 use tollgate_uplink::Route;
-use tollgate_wallet::{Gift, Introduction, Invitation, WalletError};
+use tollgate_wallet::{Gift, Introduction, Invitation, Wallet, WalletError};
 
 use crate::world::{GIFT, World, listen, until};
 
@@ -69,6 +69,41 @@ async fn a_spent_invitation_is_named() {
     let error = world.try_client(Config { data: folder.path().into(), ..config }).await.err();
     assert!(matches!(error, Some(StartError::Wallet(WalletError::SpentGift))), "{error:?}");
     world.fetch(&first, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_that_is_restored_with_no_credit_starts_with_a_spent_invitation() {
+    let world = World::new(&[true]).await;
+    let _first = world.client(world.config(), 1).await;
+    until("the gift to be taken", || {
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0 == 0
+    })
+    .await;
+    let folder = tempfile::tempdir().unwrap();
+    let key = folder.path().join("wallet.key");
+    let config = Config { data: folder.path().join("data"), key, ..world.config() };
+    files::write_key(&config.key, &SecretKey::generate()).unwrap();
+    Wallet::restore_later(&config.data).unwrap();
+    let restored = Client::start(config).await.unwrap();
+    assert_eq!(restored.wallet().balance().total().0, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_appears_during_a_join_is_kept_and_gets_the_gift() {
+    let world = World::new(&[true]).await;
+    let config = Config { key: world.folder.path().join("wallet.key"), ..world.config() };
+    let mut start = Box::pin(Client::start(config.clone()));
+    tokio::select! {
+        biased;
+        _ = &mut start => panic!("it did not wait for its relays"),
+        () = async {} => assert!(!config.key.exists()),
+    }
+    files::write_key(&config.key, &world.key).unwrap();
+    Wallet::restore_later(&config.data).unwrap();
+    let client = start.await.unwrap();
+    assert_eq!(files::read_key(&config.key).unwrap().public(), world.key.public());
+    assert_eq!(client.wallet().account(), world.key.id());
+    world.fetch(&client, 1000).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -747,6 +747,32 @@ fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes
 }
 
 #[test]
+fn a_setting_that_is_made_during_a_join_is_kept() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &[]);
+    let page = text(&user.next_line()["page"]);
+    let folder = Path::new(&phone[1]);
+    fs::write(folder.join("client.toml"), "hops = \"two\"\n").unwrap();
+    let api = page.split_once("/?").unwrap().0.into();
+    post_link(&Node { api, data: folder.join("data"), ..net.client() }, "/", link);
+    user.await_connection();
+    let kept = fs::read_to_string(folder.join("client.toml")).unwrap();
+    assert!(kept.contains(link) && kept.contains("hops = \"two\""), "{kept}");
+}
+
+#[test]
+fn the_history_lists_payments_although_the_wallets_record_is_damaged() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    wallet(&owner, &["gift", "700MB"]);
+    net.stop(&net.client(), Signal::KILL);
+    fs::write(net.client().data.join("wallet"), "junk").unwrap();
+    assert_eq!(wallet(&owner, &["history"])[0]["event"], "gave");
+}
+
+#[test]
 fn a_client_with_too_little_credit_to_connect_says_where_its_page_is() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let link = &text(&wallet(&friend(&net), &["gift", "3MB", "--invite"])["link"]);

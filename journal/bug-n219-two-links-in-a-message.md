@@ -1,0 +1,11 @@
+# N219: Of two links in one message, one was silently ignored
+
+**Fixed.**
+
+- **Found by** a tester of the clients.
+- **How it showed.** A message with an invitation and a gift, pasted under "Add credit", gave "Done" and took only the gift. With two gifts, each later paste said "spent gift" while the second was untouched. No credit was lost.
+- **Cause.** The parser returned the first link that it found.
+- **Fix.** "Add credit" and `wallet redeem` refuse a text with two different links, and say to give them one at a time. A join still takes the first invitation.
+- **Tests.** `a_message_with_two_links_is_refused_unless_they_are_the_same`.
+- **Cost.** Such a message must be pasted in parts.
+- **Tries at breaking it.** None yet.
