@@ -144,3 +144,17 @@ We see two causes, and have tested neither.
 
 [The 40,000 real relays](forty-thousand.md#the-full-run) came through the same kill in 4.2 s, but with a fortieth of the traffic and three rate limits raised.
 The next run should give the validators machines of their own, and not charge the generator for work that users would do.
+
+## A quarter of Driftway, after the fixes
+
+One run at 629298a7, with `--scale 0.25`, on 8 of 32 cores: the same load for each core as above. Other work kept the other 24 busy.
+**It recovered from the leader's kill, and the checker found no violation. It is void,** since the generator was late for 8.3% of its work, by up to 14 s. The whole scenario has not been run since [O1](bug-o1-retries-keep-validators-overloaded.md) was fixed.
+
+| Epoch | Receipts | Relays scored, of 10,000 | Payout wait: 99%, longest | A validator's memory |
+| --- | ---: | ---: | --- | ---: |
+| 0, not judged | 6.8 million | 9,953 | 3.4 s, 3.8 s | 0.56 GiB |
+| 1, with the crowd | 8.2 million | 9,955 | 3.7 s, 4.0 s | 0.67 GiB |
+| 2, with the leader killed a second before its end | 9.5 million | 9,958 | 4.3 s, 4.6 s | 0.78 GiB |
+| 3 | 9.9 million | 9,955 | 3.2 s, 3.5 s | 0.82 GiB |
+
+The killed validator answered again 44 s after its restart. One target was missed: 95% of newcomers had their first byte in 38 s, against 5. The generator's lateness may explain that, and we did not look.
