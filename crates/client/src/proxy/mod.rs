@@ -31,6 +31,8 @@ use crate::error::ConnectError;
 
 /// How long an application may take to say where it wants to go.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long another device may leave keepalive probes unanswered. A UDP flow may be idle for as long.
+const VANISHED_AFTER: Duration = Duration::from_secs(120);
 /// For each of the two proxies.
 const MAX_CONNECTIONS: usize = 4096;
 /// Both proxies' connections, and as much again for UDP, relays and the disk.
@@ -53,6 +55,7 @@ pub(crate) async fn serve<F>(
             Ok(permit) => match listener.accept().await {
                 Err(error) => is_out_of_files(&error),
                 Ok((application, _)) => {
+                    watch_if_remote(&application);
                     let connection = handle(application, dialer.clone());
                     dialer.tasks.serve(async move { drop((connection.await, permit)) });
                     // It is answered before the next is looked for, which is seldom there.
@@ -66,6 +69,15 @@ pub(crate) async fn serve<F>(
             dialer.free_sockets();
         }
         sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Another device can vanish without closing its connections.
+fn watch_if_remote(application: &TcpStream) {
+    if let (Ok(peer), Ok(local)) = (application.peer_addr(), application.local_addr())
+        && peer.ip() != local.ip()
+    {
+        application.probe_when_idle(VANISHED_AFTER / 4, VANISHED_AFTER);
     }
 }
 

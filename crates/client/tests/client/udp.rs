@@ -84,3 +84,37 @@ async fn neither_a_forbidden_port_nor_another_hosts_datagram_is_served() {
     client.stop().await.unwrap();
     assert_eq!(signed(&client, None), 2 * (7 + 2));
 }
+
+/// It takes 30 s.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn the_flow_of_a_device_whose_close_was_lost_ends() {
+    if crate::apart::ran_apart(&["unshare", "--net"]) {
+        return;
+    }
+    let set_link = |state| {
+        let set = std::process::Command::new("ip").args(["link", "set", "lo", state]).status();
+        assert!(set.unwrap().success());
+    };
+    set_link("up");
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let device = SocketAddr::from(([127, 0, 0, 2], 0));
+    let control = tokio::net::TcpSocket::new_v4().unwrap();
+    control.bind(device).unwrap();
+    let mut control = control.connect(client.addresses().socks.unwrap()).await.unwrap();
+    control.write_all(b"\x05\x01\x00\x05\x03\x00\x01\0\0\0\0\0\0").await.unwrap();
+    control.read_exact(&mut [0; 10]).await.unwrap();
+    let socket = UdpSocket::bind(device).await.unwrap();
+    socket.connect(("127.0.0.1", control.read_u16().await.unwrap())).await.unwrap();
+    round_trip(&socket, &datagram(echo().await, b"hello")).await;
+    // An acknowledgement that was still due would be lost too, and its retransmission would bring a reset.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    set_link("down");
+    control.set_zero_linger().unwrap();
+    drop(control);
+    set_link("up");
+    // That is sooner than the flow would end for being idle.
+    until("the flow to end", || client.status().paths.iter().all(|path| path.streams == 0)).await;
+}
