@@ -424,6 +424,33 @@ async fn a_silent_route_does_not_hold_up_a_denial_by_all_the_rest() {
     }
 }
 
+/// Always answers with this error.
+struct Failing(RpcError);
+
+#[async_trait]
+impl Route for Failing {
+    async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+        Ok(rpc::encode(&rpc::Reply::Err(self.0.clone())).into())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_validator_that_answers_last_does_not_hide_that_the_rest_have_no_such_row() {
+    use RpcError::{Busy, CatchingUp, NotFound, NotYet, Pruned};
+    let failure = async |errors: [RpcError; 4]| {
+        let uplink = uplink(&[]);
+        uplink.set_ranked_routes(errors.map(|error| Arc::new(Failing(error)) as _).into());
+        uplink.payout(Epoch(0), SecretKey::generate().id()).await.unwrap_err()
+    };
+    for last in [CatchingUp, NotYet, Busy, Pruned, RpcError::Malformed(String::new())] {
+        assert_eq!(failure([NotFound, NotFound, NotFound, last]).await, NotFound.into());
+    }
+    assert_eq!(failure([Pruned, Pruned, Pruned, CatchingUp]).await, Pruned.into());
+    assert_eq!(failure([Pruned, NotFound, Pruned, CatchingUp]).await, Pruned.into());
+    // Fewer than a quorum decide nothing.
+    assert_eq!(failure([NotFound, NotFound, CatchingUp, CatchingUp]).await, CatchingUp.into());
+}
+
 /// Counts how often it is asked.
 struct Counted(Validator, Arc<AtomicUsize>);
 

@@ -219,6 +219,8 @@ impl Uplink {
         let mut failure = CallError::Unanswered(RpcError::Unreachable);
         let mut unready = Vec::new();
         let mut denials = 0;
+        let mut not_found = 0;
+        let mut pruned = 0;
         let mut deadline = None;
         let mut is_pushed_back = false;
         loop {
@@ -257,6 +259,11 @@ impl Uplink {
                     deadline = Some(Instant::now() + self.hedge_delay.max(Self::RETRY_DELAY));
                 }
             }
+            match reply {
+                Err(CallError::Unanswered(RpcError::NotFound)) => not_found += 1,
+                Err(CallError::Unanswered(RpcError::Pruned)) => pruned += 1,
+                _ => {}
+            }
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
                     // A user who skips must not get to choose where this node's own calls go.
@@ -264,6 +271,12 @@ impl Uplink {
                         self.inner.preferred.store(index, Relaxed);
                     }
                     return Ok(answer);
+                }
+                // Whoever answers last must not hide that nearly all have no such thing.
+                Err(_) if 3 * (not_found + pruned) > 2 * routes.len() => {
+                    failure =
+                        if not_found > pruned { RpcError::NotFound } else { RpcError::Pruned }
+                            .into();
                 }
                 Err(CallError::Unanswered(RpcError::Unreachable)) => {}
                 // What somebody did say is more telling than who could not be reached, or lied.
