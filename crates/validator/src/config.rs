@@ -213,14 +213,17 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
         file.sync_all()
     };
     write().map_err(FileError::at(to))?;
+    files::give_to_owner_of(&config.data, to);
     Ok(handover)
 }
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
-    let LocalNetwork { network, endpoints, height, unreadable, .. } = config.local_network()?;
+    let file = config.local_network()?;
+    let awaits_everyone = has_lost_height(&file);
+    let LocalNetwork { network, endpoints, height, unreadable, .. } = file;
     for path in unreadable {
-        tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so it does not guard against an old data folder");
+        tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
     }
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
@@ -262,6 +265,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             endpoints,
             resume,
             reached: height.max(config.awaits_log.into()),
+            awaits_everyone,
             timing,
             host: host.clone(),
             interceptor,
@@ -283,6 +287,11 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     Ok(Handle { validator, api, host, _folder: folder })
 }
 
+/// Whether a list of validators was saved, and none that can be read says how far the log has come.
+fn has_lost_height(file: &LocalNetwork) -> bool {
+    file.height == 0 && !file.unreadable.is_empty()
+}
+
 impl Handle {
     /// The validator itself.
     pub fn validator(&self) -> &Arc<Validator> {
@@ -300,8 +309,11 @@ impl Handle {
     /// may never get to its height without this validator. So while it votes, it saves none beyond its own ledger.
     pub fn follow_committee(&self, config: &Config) -> Result<Uplink, StartError> {
         let file = config.local_network()?;
-        file.save_endpoints(file.epoch, file.height, &file.endpoints)
-            .map_err(StartError::NoList)?;
+        // A damaged list stays until a certified one replaces it, so that the next start waits too.
+        if !has_lost_height(&file) {
+            file.save_endpoints(file.epoch, file.height, &file.endpoints)
+                .map_err(StartError::NoList)?;
+        }
         let validator = Arc::downgrade(&self.validator);
         let ceiling = move || {
             let status = validator.upgrade()?.engine().status();

@@ -17,7 +17,8 @@
 //! Old disks all agree with each other, and their committee may be a small part of the sitting one. So a validator
 //! does not vote below a height that the log is known to have reached: that of the newest certified list of
 //! validators or snapshot that it has been shown, or else 1, except at a founder's first start. A peer that only
-//! says that it is further on may be lying, so it gets a limited time in which to prove that.
+//! says that it is further on may be lying, so it gets a limited time in which to prove that. If the saved list
+//! is damaged, a quorum's word is not enough, and every member must answer.
 //!
 //! In the last two, a lost vote may have reached only validators who are away. The disk then looks
 //! exactly like a good one, so the validator votes within [`VotingLimits`].
@@ -96,6 +97,7 @@ pub(super) async fn clear<E: Runtime>(
             let is_current = at.height() == 0 || answers.iter().any(|answer| answer.recovered);
             let confirmed = Some(shared.host.uptime());
             if forgotten.is_empty()
+                && (everyone || !shared.awaits_everyone)
                 && ((everyone && needed && is_current) || lasted >= CONFIRM_AFTER)
             {
                 tracing::info!(

@@ -207,17 +207,43 @@ async fn a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_ca
     assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
 }
 
-/// Open: journal/bug-n81-founders-begin-a-second-log.md. A list that cannot be read counts as none.
+fn damage_list(rig: &Rig, member: usize) {
+    fs::write(rig.config(member).network.with_extension("validators.toml"), "damaged").unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a past quorum answered from its old state")]
 async fn a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else_can_reach_it() {
     let (mut rig, channel) = rolled_back(true).await;
-    for founder in 0..3 {
-        let list = rig.config(founder).network.with_extension("validators.toml");
-        fs::write(list, "damaged").unwrap();
+    (0..3).for_each(|founder| damage_list(&rig, founder));
+    // The first start must leave the second as much to go by.
+    for _ in 0..2 {
+        (0..3).for_each(|founder| rig.start(founder));
+        let _following = [0, 1, 2].map(|founder| rig.follow_committee(founder).unwrap());
+        // They would confirm each other after 3 s.
+        let answer = timeout(Duration::from_secs(10), rig.saved(0, &channel)).await;
+        assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
+        for founder in 0..3 {
+            assert!(!rig.validator(founder).status().voting, "old disks are voting");
+            rig.stop(founder).await;
+        }
     }
-    (0..3).for_each(|founder| rig.start(founder));
-    let answer = timeout(Duration::from_secs(100), rig.saved(0, &channel)).await;
+    [0, 1, 2, NEWCOMER].into_iter().for_each(|validator| rig.start(validator));
+    assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_committee_with_damaged_lists_goes_on_after_a_power_cut_and_mends_them() {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    for member in 0..4 {
+        rig.stop(member).await;
+        damage_list(&rig, member);
+    }
+    rig.await_log();
+    (0..4).for_each(|member| rig.start(member));
+    let _following = rig.follow_committee(0).unwrap();
+    rig.save(&channel, 100).await;
+    let height = || LocalNetwork::load(&rig.config(0).network, None).unwrap().height;
+    eventually("a height", async || (height() > 0).then_some(())).await;
     rig.finish().await;
-    assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
 }
