@@ -9,5 +9,5 @@
 - **Tests.** `the_one_member_with_the_real_log_keeps_it_though_its_epochs_are_damaged`. With real programs it stayed at height 66 beside a fork at 1,072, and logged the fork.
   Beside a fork at 563, which still had all of its blocks, it stopped at one that `does not follow`, as in [N174](bug-n174-forks-blocks-in-the-real-log.md).
 - **Cost.** A validator that lacks its last epoch's file now needs a holder of the snapshot to show that epoch, as one that has the file did.
-- **Tries at breaking it.** Nobody else has tried. By reading, the damaged files themselves can still be fetched from the fork. A restart of the network sets those aside: [N186](bug-n186-forked-epochs-after-a-restart.md).
+- **Tries at breaking it.** Nobody else has tried. The damaged files themselves could still be fetched from the fork: [N213](bug-n213-epochs-fetched-from-a-fork.md).
   A tester's member, over 1,100 blocks behind with its epochs' files damaged or gone, took the honest snapshot in 15 cases of 15. Beside a fork of a restarted network it kept its log, 4 times of 4.

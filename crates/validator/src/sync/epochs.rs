@@ -5,9 +5,9 @@
 //! a peer. If it is recent, this validator does not count as caught up until then. Older ones are
 //! *backfilled* while it serves, and whoever asks for one meanwhile is told to ask another.
 //!
-//! A restarted network inherits its survivors' files, and one of them may have been on a fork, whose epochs are
-//! certified too. So there each file is *linked* to the ledger's last root, through the root that each summary gives for
-//! the one before. An inherited epoch is not shown until then, unless a later one is lost.
+//! A fork's epochs are certified too. So each file is *linked* to the ledger's last root, through the root that each
+//! summary gives for the one before, and a damaged file is replaced only by one with its root. A restarted network
+//! inherits its survivors' files, and shows none of those until it is linked, unless a later one is lost.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -95,7 +95,7 @@ struct State {
     inherited: Epoch,
     /// The newest epoch that is still to be linked, and the root that it must have.
     unlinked: Option<(Epoch, Digest)>,
-    /// The roots of the inherited epochs that have been linked, since their files may yet need repair.
+    /// The roots of the epochs that have been linked, or settled here, since their files may yet need repair.
     linked: BTreeMap<Epoch, Digest>,
     /// Since nothing was last missing.
     fetched_bytes: u64,
@@ -152,9 +152,7 @@ impl Archive {
         archive.context.spawn(archive.clone().backfill());
         archive.context.spawn(archive.clone().retry_lost());
         archive.context.spawn(archive.clone().scrub());
-        if inherited > Epoch(0) {
-            archive.context.spawn(archive.clone().link());
-        }
+        archive.context.spawn(archive.clone().link());
         archive
     }
 
@@ -169,7 +167,7 @@ impl Archive {
             state.missing.extend(absent.map(Epoch));
             state.next = next;
             state.last = settled.zip(root);
-            state.unlinked = state.last.filter(|_| state.inherited > Epoch(0));
+            state.unlinked = state.last;
         });
     }
 
@@ -185,6 +183,7 @@ impl Archive {
             state.pending.insert(epoch, summary.clone());
             state.next = epoch.next();
             state.last = Some((epoch, summary.root()));
+            state.linked.extend(state.last);
         });
         self.context.spawn(async move {
             let context = &this.context;
@@ -400,7 +399,7 @@ impl Archive {
                 // The ledger has jumped meanwhile.
                 _ if state.unlinked != Some((epoch, root)) => {}
                 Some(summary) => {
-                    state.linked.extend((epoch < state.inherited).then_some((epoch, root)));
+                    state.linked.insert(epoch, root);
                     state.unlinked = epoch.previous().zip(Some(summary.previous));
                 }
                 None => _ = state.missing.insert(epoch),
@@ -448,7 +447,7 @@ impl Archive {
             return self.repaired(epoch, file.len() as u64);
         }
         // A damaged file may have the only true summary, and a fork's cannot be told from that yet.
-        if self.state.read(|state| state.awaited_link(epoch).is_some_and(|link| link > epoch)) {
+        if self.state.read(|state| state.awaits_root(epoch)) {
             let disk = self.context.disk.clone();
             if self.context.host.compute(move || disk.exists(&name(epoch))).await {
                 return;
@@ -604,8 +603,9 @@ impl Archive {
                     continue;
                 }
                 let context = self.context.clone();
+                let root = self.state.read(|state| state.root(epoch));
                 let scrub = move || {
-                    put_back(&context.network, &*context.disk, epoch);
+                    put_back(&context.network, &*context.disk, epoch, root);
                     scrub_file(&context.network, &*context.disk, epoch, keeps_rows)
                 };
                 let began = self.context.now();
@@ -675,14 +675,24 @@ fn set_fork_aside(disk: &dyn Disk, epoch: Epoch) {
     disk.rename(&name(epoch), &aside);
 }
 
-/// Takes up a file that was set aside, if its fault has passed.
-fn put_back(network: &Network, disk: &dyn Disk, epoch: Epoch) {
+/// Takes up a file that was set aside, if its fault has passed. It must have the chain's root, or else that of the
+/// file in its place.
+fn put_back(network: &Network, disk: &dyn Disk, epoch: Epoch, root: Option<Digest>) {
     let aside = aside_name(epoch);
-    match read_sound(network, disk, epoch, &aside) {
+    let Some(file) = read_sound(network, disk, epoch, &aside) else { return };
+    let own_root = || {
+        let head = disk.read(&name(epoch), 0, Settled::HEAD_BYTES)?;
+        Some(Settled::summary_of(network, epoch, &head)?.unverified().root())
+    };
+    if root.or_else(own_root).is_some_and(|root| Settled::summary_with_root(root, &file).is_none())
+    {
+        return;
+    }
+    if Settled::is_pruned(&file) {
         // The file in its place has as much, or more.
-        Some(file) if Settled::is_pruned(&file) => disk.remove(&aside),
-        Some(_) => disk.rename(&aside, &name(epoch)),
-        None => {}
+        disk.remove(&aside);
+    } else {
+        disk.rename(&aside, &name(epoch));
     }
 }
 
@@ -710,6 +720,12 @@ impl State {
     fn root(&self, epoch: Epoch) -> Option<Digest> {
         let next = self.unlinked.filter(|(link, _)| *link == epoch).map(|(_, root)| root);
         next.or_else(|| self.linked.get(&epoch).copied())
+    }
+
+    /// Whether the chain has yet to give an epoch's root, and still may.
+    fn awaits_root(&self, epoch: Epoch) -> bool {
+        self.root(epoch).is_none()
+            && self.unlinked.is_some_and(|(link, _)| link > epoch && !self.lost.contains(&link))
     }
 
     /// The epoch that has to be linked next, before this one may be shown.

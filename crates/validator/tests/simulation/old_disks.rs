@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tollgate_engine::simulation::{Image, Simulation};
+use tollgate_engine::simulation::{Disk, Image, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
-use tollgate_protocol::ValidatorId;
+use tollgate_protocol::rpc::Request;
+use tollgate_protocol::{Epoch, ValidatorId};
 use tollgate_validator::wire::{Fetch, PeerMessage};
 
 use crate::IN_CALM;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Site};
 
 /// While it is set, no snapshot's content is sent, as if that were very large.
 #[derive(Default)]
@@ -154,6 +155,62 @@ fn the_one_member_with_the_real_log_keeps_it_though_its_epochs_are_damaged() {
         simulation.wait(Duration::from_secs(60)).await;
         assert_eq!(current.status().height, height, "it has taken the fork's state");
     });
+}
+
+/// The member with the real log has each epoch's file harmed, and then meets the fork.
+fn keeps_no_epoch_of_a_fork(reboots: bool, harm: fn(&Disk, &str)) {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        (0..4).for_each(|number| cluster.add(number, false));
+        fork(&simulation, &cluster).await;
+        let current = &cluster.hosts[3];
+        let epochs = 0..=current.status().settled_epoch.unwrap().0;
+        let names = Vec::from_iter(epochs.clone().map(|epoch| format!("epochs/{epoch}")));
+        let files =
+            |site: &Site| Vec::from_iter(names.iter().map(|it| site.machine.disk().read(it)));
+        let real = files(current);
+        let mut forked = files(&cluster.hosts[0]);
+        forked.retain(|file| !real.contains(file));
+        assert!(forked.len() > 2 && forked.iter().all(Option::is_some));
+
+        names.iter().for_each(|name| harm(&current.machine.disk(), name));
+        if reboots {
+            current.machine.kill();
+            current.machine.boot();
+        } else {
+            let reads = epochs.map(|epoch| Request::Epoch(Epoch(epoch)));
+            current.ask_together(reads.collect()).await;
+        }
+        simulation.heal();
+        simulation.wait(Duration::from_secs(30)).await;
+        let kept = files(current);
+        assert!(!kept.iter().any(|file| forked.contains(file)), "it has taken a fork's epoch");
+        // Both logs have the first. After a start, its root is unknown while a later epoch is lacking.
+        assert!(reboots || kept[0] == real[0], "nothing was repaired");
+    });
+}
+
+fn damage_summary(disk: &Disk, name: &str) {
+    let mut content = disk.read(name).unwrap().to_vec();
+    content[40] ^= 1;
+    disk.write(name, content.into());
+}
+
+#[test]
+fn epochs_that_are_damaged_while_it_runs_are_not_repaired_from_a_fork() {
+    keeps_no_epoch_of_a_fork(false, damage_summary);
+}
+
+#[test]
+fn epochs_that_are_damaged_at_a_start_are_not_repaired_from_a_fork() {
+    keeps_no_epoch_of_a_fork(true, damage_summary);
+}
+
+/// Open: journal/bug-n213-epochs-fetched-from-a-fork.md.
+#[test]
+#[should_panic(expected = "it has taken a fork's epoch")]
+fn epochs_that_are_missing_at_a_start_are_not_fetched_from_a_fork() {
+    keeps_no_epoch_of_a_fork(true, Disk::remove);
 }
 
 #[test]

@@ -180,6 +180,12 @@ fn the_only_true_summary_is_not_overwritten_while_a_later_epoch_is_in_doubt() {
     });
 }
 
+/// As when it could not be read at a start, and peers had only the real summary.
+#[test]
+fn a_forks_file_that_was_set_aside_as_damaged_is_not_put_back() {
+    shows_only_real_epochs(2, 20, |_, disk, fork| disk.write("epochs/0.damaged", fork[0].clone()));
+}
+
 /// It has no snapshot yet, so it settles epoch 0 again, as a founder does an epoch that the handover carries.
 #[test]
 fn a_forks_file_gives_way_to_an_inherited_epoch_that_is_settled_again() {
