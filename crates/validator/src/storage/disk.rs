@@ -132,6 +132,8 @@ impl Disk for Folder {
                 file.write_all(bytes)?;
                 file.sync_data()?;
                 if is_new {
+                    // An export may be run as root.
+                    files::give_to_owner_of(dir, path);
                     File::open(dir)?.sync_all()?;
                 }
                 io::Result::Ok(())
@@ -217,5 +219,22 @@ impl Disk for MemoryDisk {
 
     fn remove(&self, name: &str) {
         self.0.lock().remove(name);
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    use super::*;
+
+    #[test]
+    fn what_root_writes_in_a_validators_folder_belongs_to_the_validator() {
+        const SERVICE: u32 = 65534;
+        let data = tempfile::tempdir().unwrap();
+        chown(data.path(), Some(SERVICE), Some(SERVICE)).expect("this test needs root");
+        let folder = Folder::new(data.path());
+        folder.append("notes/0-8", b"page");
+        assert_eq!(fs::metadata(folder.path("notes/0-8")).unwrap().uid(), SERVICE);
     }
 }
