@@ -42,6 +42,7 @@ use std::process::{Child, Command, ExitCode};
 use anyhow::{Context, ensure};
 
 use self::judge::Judge;
+pub use self::judge::TOLERATED_STRAIN;
 pub use self::observation::Observation;
 use self::observation::Observations;
 pub use self::setup::Setup;
