@@ -13,3 +13,4 @@
   A tester's exports repaired a damaged page, parity page, index and a cut file, and refused damage to both a page and its parity. Four damaged validators repaired themselves.
   Another's nine kinds of repairable damage exported the same digest, and spent notes stayed spent after a restart on damaged files. Only files of one page were tried.
   A later tester lost each page of a file of three, its parity, and a page with the index. Each was repaired to the same digest, and double damage was refused.
+  Files of 62, 63, 64, 126 and 127 pages, with the last page of every chunk damaged, are repaired as the export does it, to the same bytes: `files_that_end_around_a_chunks_edge_are_repaired_and_lose_no_nullifier`. No file of several chunks has been tried with real programs.

@@ -1,12 +1,16 @@
 # N168: A validator's record of notes grows for ever
 
-**Open.** So that no absence costs a wallet its notes, a validator's disk grows without bound, by up to 6 TB a year at Driftway's peak; founders who limit `redeem_generations` get a bounded disk, and then a wallet that is killed and stays off for longer [loses its notes](bug-w14-notes-expire.md), usually 258 to 516 MiB.
+**Open.** So that no absence costs a wallet its notes, a validator's disk grows without bound, by up to 6 TB a year at Driftway's peak, and a question about an old note costs it a read for each week since, at no higher price; founders who limit `redeem_generations` get a bounded disk, and then a wallet that is killed and stays off for longer [loses its notes](bug-w14-notes-expire.md), usually 258 to 516 MiB.
 
 - **Found by** the review of [W14](bug-w14-notes-expire.md)'s fix, which caused it.
 - **How it showed.** With the default rules, no nullifier is ever dropped. The promise that disks stay bounded no longer holds.
 - **Cause.** A note that can always be redeemed must always be known as spent.
 - **Fix.** None is possible beside W14's, by the argument there. Lost credit is the worse bug, so that fix stays.
-- **Tests.** Expected to fail: `under_the_default_rules_a_spent_note_is_forgotten_in_the_end`, and for the loss under a limit, `a_killed_wallet_has_its_notes_after_an_absence_beyond_the_founders_limit`.
+  A reviewer checked the argument. Any subset of the old notes may be the spent ones, and an absent wallet can update no proof, so whoever answers must keep at least a bit for each. Nor can a generation be dropped once all of its notes are back, since a note's generation is hidden when it is issued.
+- **Tests.** Expected to fail: `under_the_default_rules_a_spent_note_is_forgotten_in_the_end`, `a_question_about_an_old_note_is_priced_by_the_generations_that_it_reads`, and for the loss under a limit, `a_killed_wallet_has_its_notes_after_an_absence_beyond_the_founders_limit`.
 - **Cost.** None.
 - **Tries at breaking it.** A tester read two more effects, and ran neither. Withdrawing notes and depositing them again costs no fee, so a stranger can add to the record for good, at the rate of the free allowance.
-  And a lookup reads a page for each generation since its note's. That was at most 53, and is now some 260 after five years, at the same price. Pricing it by age has not been tried.
+  And a lookup reads a page for each generation since its note's. That was at most 53, and is now some 260 after five years, at the same price.
+  Pricing it by age was tried, and not kept. The validator asked 215,040 hashes for a note of four generations ago, but a wallet refuses any price above what it works out from the request alone, which was 92,160. Wallets that are past their allowance could then not be restored.
+  With that ceiling raised, an honest question about 1,024 notes of five years ago would cost 8 billion hashes, or 4 minutes, and a challenge lasts 2. Charging only the free allowance would not stop a stranger who pays in work.
+  What is left to try is to make the lookup cheap, by merging old generations' files, which changes the certified list of them.

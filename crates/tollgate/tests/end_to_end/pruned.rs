@@ -2,15 +2,14 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tollgate_protocol::NetworkFile;
 use tollgate_validator::Config;
 
 use crate::devnet::{Devnet, tollgate, wait};
 use crate::origin::{Origin, Proxy};
 
-#[test]
-fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
-    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
-    Origin::start().download(&net.client(), Proxy::Socks, 1_000_000);
+/// Waits until the validators have pruned some rows, and returns what `verify` then says.
+fn prune(net: &mut Devnet) -> Value {
     net.settle(4);
     // Rows are pruned at each start.
     for validator in net.all("validator") {
@@ -26,13 +25,34 @@ fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
     }
     net.settle(1);
     let network = net.path("network.toml");
-    let verdict = wait("the rows to be pruned", || {
+    wait("the rows to be pruned", || {
         let audit = tollgate(&["verify", "--json", "--network", network.to_str().unwrap()]);
         assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stderr));
         let verdict: Value = serde_json::from_slice(&audit.stdout).unwrap();
         (verdict["pruned_epochs"].as_u64() > Some(0)).then_some(verdict)
-    });
+    })
+}
+
+#[test]
+fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    Origin::start().download(&net.client(), Proxy::Socks, 1_000_000);
+    let verdict = prune(&mut net);
     assert!(verdict["payouts"].as_u64() > Some(0), "{verdict}");
+}
+
+/// Open: journal/bug-n224-verify-of-pruned-epochs.md.
+#[test]
+#[should_panic(expected = "an older network file was not enough")]
+fn verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    prune(&mut net);
+    let mut file: NetworkFile = tollgate_config::load(&net.path("network.toml")).unwrap();
+    file.endpoints[1..].iter_mut().for_each(|moved| moved.api = "127.0.0.1:1".into());
+    let older = net.path("older.toml");
+    tollgate_config::save(&older, &file).unwrap();
+    let audit = tollgate(&["verify", "--network", older.to_str().unwrap()]);
+    assert!(audit.status.success(), "an older network file was not enough");
 }
 
 #[test]

@@ -426,6 +426,7 @@ mod tests {
     use tollgate_protocol::Denomination;
 
     use super::*;
+    use crate::storage::catalogue::Catalogue;
     use crate::storage::disk::MemoryDisk;
 
     const SPAN: Span = Span { start: Epoch(0), end: Epoch(1) };
@@ -566,6 +567,34 @@ mod tests {
             assert!([0, 1, 30, 62, 63].into_iter().all(|place| repaired(&[place])));
             assert!(!repaired(&[0, 1]));
         }
+    }
+
+    #[test]
+    fn files_that_end_around_a_chunks_edge_are_repaired_and_lose_no_nullifier() {
+        let mut lengths = vec![62, 63, 64, 126, 127];
+        for count in (16_000..50_000).step_by(150) {
+            let disk = MemoryDisk::default();
+            let nullifiers = spread(0..count);
+            let segment = write(&disk, SPAN, nullifiers.clone());
+            if lengths.extract_if(.., |pages| *pages == segment.pages).count() == 0 {
+                continue;
+            }
+            let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
+            let mut file = sound.clone();
+            // The last page of each chunk, however short that is.
+            for chunk in 0..segment.chunks() {
+                file[offset(segment.pages_of(chunk).end - 1) as usize + PAGE_BYTES / 2] ^= 1;
+            }
+            disk.write(&SPAN.file(), &file);
+            let catalogue = Catalogue { flushed: SPAN.end, segments: vec![segment] };
+            assert_eq!(catalogue.repair(&disk), Ok(()));
+            assert!(disk.read(&SPAN.file(), 0, usize::MAX) == Some(sound));
+            assert_eq!(segment.source(&disk).flatten().count(), nullifiers.len());
+            for nullifier in nullifiers.into_iter().step_by(50) {
+                assert_eq!(segment.find(&disk, nullifier.fingerprint), Ok(Some(nullifier)));
+            }
+        }
+        assert!(lengths.is_empty(), "no file had {lengths:?} pages");
     }
 
     #[test]
