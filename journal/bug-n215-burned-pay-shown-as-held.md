@@ -7,6 +7,6 @@
 - **Cause.** A relay skips old epochs in which it was idle, and so the row with the burn. It then kept its last figure for held pay through epochs in which it had no row.
 - **Fix.** If it has no row in the first epoch after those that it skipped, what was held is shown as unknown. It cannot say "burned", since with an old disk that pay may have been paid.
   Reading every row while pay is held would say which, but a staked relay that was off for a week would then read 1,008 rows before it learned of any new one.
-- **Tests.** `pay_that_left_the_ledger_in_skipped_epochs_is_no_longer_shown_as_held`.
+- **Tests.** `pay_that_left_the_ledger_in_skipped_epochs_is_no_longer_shown_as_held`. In the first case, run again, the 4 MB was shown as unknown, before and after the next row.
 - **Cost.** None.
 - **Tries at breaking it.** Nobody else has tried.
