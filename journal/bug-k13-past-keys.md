@@ -7,7 +7,9 @@
 - **Fix.** None was built; the argument is below. Erasing shares is not enough, since the envelopes are public. It takes new keys with each committee, a chain of them that every reader follows, and notes that are reissued.
 - **Tests.** Expected to fail: `validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key`, and `a_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid`.
 - **Cost.** None.
-- **Tries at breaking it.** A tester checked the argument. It holds for a reader who has only the genesis. Rotation would still stop forged notes on the live ledger, and that is untried.
+- **Tries at breaking it.** A tester checked the argument. It holds for a reader who has only the genesis. Rotation would still stop forged notes on the live ledger, and that is untried as a whole.
+  Its first step was tried, and not kept: each handover dealt new secrets. The former validators then held nothing of the keys in use, so the first test above passed. But in `a_wholly_new_committee_signs_and_mints_under_the_founders_keys` a certificate at height 30 was refused as forged, as every reader would refuse it.
+  No smaller change exists. While the secret stays, any past quorum has it; and once it changes, every reader must learn the new key.
 
 ## What no fix can give
 
@@ -26,4 +28,5 @@ The ledger takes back no more than it has issued, so a forger makes no money. Bu
 ## What rotation would give
 
 With a new key for each committee, each certified by the last, a reader who has followed the chain past a committee can refuse that committee's word on anything later. Sitting validators are such readers, so old keys could no longer mint notes that the ledger takes, once the old mint's notes had been reissued or had expired.
+By default [none expires](bug-w14-notes-expire.md), so the old keys could still take the credit of every wallet that has been away since, unless those notes were proved by their blinding factors.
 It takes a fresh DKG at each change, a key number in every certificate, the chain in every proof that a relay or an invited client checks, and a mint key for each generation of notes. That is a new protocol version for every node. A [restart](../docs/operations.md#when-the-quorum-is-lost-for-good) makes such a rotation by hand today.
