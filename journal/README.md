@@ -397,13 +397,39 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N190](bug-n190-failure-not-saved-at-a-stop.md) | A stop can save a relay that has just failed as untried | Fixed |
 | [N191](bug-n191-draw-of-a-lost-epoch.md) | Probers waited for a lost epoch's draw, and never disclosed its probes | Fixed |
 | [N192](bug-n192-restore-begins-again.md) | `wallet restore` ends at one lost connection, and its next run begins again | Fixed |
-| [N193](bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | **Open** |
+| [N193](bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | **Partly fixed** |
 | [N194](bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
 | [N195](bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
 | [N196](bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
 | [N197](bug-n197-fork-beside-a-damaged-epoch.md) | A validator whose newest epoch is damaged takes a fork's snapshot | Fixed |
 | [N198](bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | **Open** |
 | [N199](bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
+| [N200](bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
+| [N201](bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |
+| [N202](bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | **Partly fixed** |
+| [N203](bug-n203-a-pipelined-request-keeps-its-socket.md) | A pipelined request keeps a socket that a full proxy needs | Fixed |
+| [N204](bug-n204-a-signal-ends-a-client-in-silence.md) | A signal ends a client without a word | Fixed |
+| [N205](bug-n205-void-search-begins-again.md) | The search of void generations begins again after each kill or outage | Fixed |
+| [N206](bug-n206-page-blames-relays.md) | The page says "No relay is answering" when one is | Fixed |
+| [N207](bug-n207-command-reads-an-old-file.md) | Beside a running client, `wallet balance` counts credit that has been spent | **Partly fixed** |
+| [N208](bug-n208-invitation-not-saved.md) | A kill forgets an invitation that the page has confirmed | Fixed |
+| [N209](bug-n209-link-before-a-wide-comma.md) | A whole link is called damaged in an ordinary Chinese message | Fixed |
+| [N210](bug-n210-two-clicks-two-gifts.md) | Without scripts, a double click pays for two gifts and shows one | Fixed |
+| [N211](bug-n211-an-early-answer-loses-its-end.md) | The HTTP proxy drops the end of an early answer, and closes in good order | Fixed |
+| [N212](bug-n212-one-validator-hides-a-denial.md) | One validator that is catching up stops a relay from reading its quota back | Fixed |
+| [N213](bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | **Partly fixed** |
+| [N214](bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | **Open** |
+| [N215](bug-n215-burned-pay-shown-as-held.md) | A relay that returns long after its pay was burned shows it as held | Fixed |
+| [N216](bug-n216-lab-test-on-a-starved-machine.md) | The lab's test of a cheating relay fails on a starved machine | Fixed |
+| [N217](bug-n217-key-overwritten-by-a-join.md) | A client that was joining overwrote a key that had appeared meanwhile | Fixed |
+| [N218](bug-n218-setting-erased-by-a-join.md) | A join erased settings that were made while it waited | Fixed |
+| [N219](bug-n219-two-links-in-a-message.md) | Of two links in one message, one was silently ignored | Fixed |
+| [N220](bug-n220-empty-wallet-and-a-spent-invitation.md) | A restored wallet with no credit could not join with a spent invitation | Fixed |
+| [N221](bug-n221-history-beside-a-damaged-record.md) | `wallet history` failed if the wallet's record was damaged | Fixed |
+| [N222](bug-n222-a-vanished-device.md) | The proxies never notice a device that has vanished | Fixed |
+| [N223](bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | **Open** |
+| [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | **Open** |
+| [N225](bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
 
 ## Old words
 
