@@ -420,7 +420,6 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N213](bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | **Partly fixed** |
 | [N214](bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | **Open** |
 | [N215](bug-n215-burned-pay-shown-as-held.md) | A relay that returns long after its pay was burned shows it as held | Fixed |
-| [N216](bug-n216-lab-test-on-a-starved-machine.md) | The lab's test of a cheating relay fails on a starved machine | Fixed |
 | [N217](bug-n217-key-overwritten-by-a-join.md) | A client that was joining overwrote a key that had appeared meanwhile | Fixed |
 | [N218](bug-n218-setting-erased-by-a-join.md) | A join erased settings that were made while it waited | Fixed |
 | [N219](bug-n219-two-links-in-a-message.md) | Of two links in one message, one was silently ignored | Fixed |

@@ -9,7 +9,6 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use tollgate_lab::live::TOLERATED_STRAIN;
 use tollgate_lab::report::Report;
 
 fn start(scenario: &str, out: &Path) -> Child {
@@ -53,16 +52,10 @@ fn a_relay_that_claims_thirty_times_its_link_gains_nothing_and_the_honest_are_pa
         report.not_run
     );
     let measure = |name| report.measures.get(name).unwrap();
-    assert!(measure("cheater_score_ratio") <= 1.25);
+    assert!((0.1..=1.25).contains(&measure("cheater_score_ratio")));
     assert!(measure("cheater_pay_ratio") <= 1.01);
-    assert!(measure("honest_saved_share") >= 0.99);
-    // Probes that are kept from the processors give low scores or none, and the ledger then holds pay beyond the
-    // run's end. The checker has still compared every payout with what was saved, and with its cap.
-    if measure("host_behind_share") <= TOLERATED_STRAIN {
-        assert!(measure("cheater_score_ratio") >= 0.1);
-        assert!(measure("honest_pay_share") >= 0.99);
-        assert!(measure("scored_share") >= 0.9);
-    }
+    assert!(measure("honest_pay_share") >= 0.99);
+    assert!(measure("scored_share") >= 0.9);
     assert_eq!(measure("unexplained_deaths"), 0.0);
     assert!(std::fs::read_to_string(out.path().join("report.html")).unwrap().contains("<svg"));
 }

@@ -42,7 +42,6 @@ use std::process::{Child, Command, ExitCode};
 use anyhow::{Context, ensure};
 
 use self::judge::Judge;
-pub use self::judge::TOLERATED_STRAIN;
 pub use self::observation::Observation;
 use self::observation::Observations;
 pub use self::setup::Setup;

@@ -183,7 +183,6 @@ impl Run<'_> {
 
     fn honest_pay(&self, measures: &mut Measures) {
         let mut paid = 0.0;
-        let mut saved = 0.0;
         let mut delivered = 0.0;
         let mut shares = Vec::new();
         let mut behind_nat = 0.0;
@@ -192,7 +191,6 @@ impl Run<'_> {
             let pay = history.honest_pay_bytes();
             let bytes = history.delivered_bytes as f64;
             paid += pay;
-            saved += history.honest_saved_bytes as f64;
             delivered += bytes;
             if relay.departure.is_none_or(|departure| departure.returns.is_some()) {
                 shares.extend(ratio(pay, bytes));
@@ -205,7 +203,6 @@ impl Run<'_> {
             }
         }
         measures.set("honest_pay_share", ratio(paid, delivered));
-        measures.set("honest_saved_share", ratio(saved, delivered));
         measures.set("honest_pay_share_p1", quantile(&shares, 0.01));
         measures.set("nat_relay_earning_share", ratio(earning, behind_nat));
     }
@@ -283,7 +280,6 @@ mod tests {
         });
         assert_eq!(report.measures.get("honest_pay_share"), Some(0.95));
         assert_eq!(report.measures.get("honest_pay_share_p1"), Some(0.9));
-        assert_eq!(report.measures.get("honest_saved_share"), Some(1.0));
         assert_eq!(report.measures.get("scored_share"), Some(7.0 / 8.0));
     }
 
