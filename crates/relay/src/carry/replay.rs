@@ -1,4 +1,4 @@
-//! Has a resumed session's replay wait for the scheduler, like any payload.
+//! Has a resumed session's replay wait for the scheduler.
 //!
 //! Clients resume when a link is at its worst. A replay that went straight to the socket would be sent
 //! as fast as TCP dares, and the losses would silence other sessions, which would resume in their turn.
@@ -30,7 +30,10 @@ struct Replay {
 impl<T> Replaying<T> {
     pub fn new(leg: T, scheduler: &Scheduler) -> Self {
         let record_size = FrameSize::new(Instant::now());
-        Self { leg, replay: Some(Replay { flow: scheduler.join(false), quantum: 0, record_size }) }
+        Self {
+            leg,
+            replay: Some(Replay { flow: scheduler.join_replay(), quantum: 0, record_size }),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! for replay than its credit window, which is all that can be in flight.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWriteExt};
@@ -38,6 +38,18 @@ pub(super) struct ResumeEntry {
     pub openings: StreamOpenings,
 }
 
+/// The session that a connection carries, once its preamble has said which. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CarriedSession(Arc<OnceLock<Legs>>);
+
+impl CarriedSession {
+    /// How much of the session's stream the client has yet to acknowledge, on any leg.
+    pub fn unacknowledged(&self) -> ByteCount {
+        let flight = self.0.get().map(|legs| legs.flight().1).unwrap_or_default();
+        ByteCount(flight.written.saturating_sub(flight.acknowledged))
+    }
+}
+
 impl Tickets {
     /// Reads a new connection's preamble. It returns the stream for a new session, and nothing if the
     /// connection belonged to an older one.
@@ -45,6 +57,7 @@ impl Tickets {
         &self,
         mut stream: Padded<T>,
         binding: Binding,
+        carried: CarriedSession,
         scheduler: &Scheduler,
     ) -> Option<(Resumable, ResumeEntry)> {
         let resume = Resumable::read_preamble(&mut stream).await?;
@@ -54,6 +67,7 @@ impl Tickets {
             let openings = StreamOpenings::default();
             stream.follow(&openings);
             let (stream, legs) = Resumable::relay(WriteThrough(stream));
+            carried.0.get_or_init(|| legs.clone());
             let name = Resume::ticket(binding);
             self.0.lock().insert(name, (legs.clone(), openings.clone(), newest.clone()));
             let entry = ResumeEntry { tickets: self.clone(), name, legs, newest, openings };
@@ -65,6 +79,7 @@ impl Tickets {
                 let newest = &mut *newest.lock();
                 *newest = leg.max(*newest);
                 stream.follow(&openings);
+                carried.0.get_or_init(|| legs.clone());
                 legs.offer(Replaying::new(WriteThrough(stream), scheduler), Some(resume));
             }
             None => {

@@ -36,7 +36,7 @@ use super::cover::HANDSHAKE_TIMEOUT;
 use super::dial_limits::DialLimits;
 use super::meter::Meter;
 use super::overhead::Charged;
-use super::resume::ResumeEntry;
+use super::resume::{CarriedSession, ResumeEntry};
 use super::small_frames::Yielding;
 use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
@@ -191,10 +191,13 @@ impl Server {
         // A connection that has resumed a session gives its slot up.
         let weak_slot = Arc::downgrade(&slot);
         let is_paying = move || weak_slot.upgrade().is_none_or(|slot| !slot.is_unpaid());
-        let transport = self.scheduler.monitor(socket, is_paying);
+        let carried = CarriedSession::default();
+        let watched = carried.clone();
+        let transport = self.scheduler.monitor(socket, is_paying, move || watched.unacknowledged());
         let server = self.clone();
         self.tasks.spawn(async move {
-            let served = Box::pin(server.serve(transport, address, slot.clone(), cpu.clone()));
+            let served =
+                Box::pin(server.serve(transport, carried, address, slot.clone(), cpu.clone()));
             slot.evicted.run_until_cancelled(cpu.run_while(|| slot.is_unpaid(), served)).await
         });
     }
@@ -202,6 +205,7 @@ impl Server {
     async fn serve(
         &self,
         mut transport: Monitored<impl Socket>,
+        carried: CarriedSession,
         address: IpAddr,
         slot: Arc<Slot>,
         cpu: CpuAccount,
@@ -221,7 +225,7 @@ impl Server {
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
-        let preamble = Box::pin(self.tickets.receive(stream, binding, &self.scheduler));
+        let preamble = Box::pin(self.tickets.receive(stream, binding, carried, &self.scheduler));
         let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, preamble).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)

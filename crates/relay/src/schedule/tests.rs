@@ -2,12 +2,14 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::Rate;
+use tollgate_protocol::{ByteCount, Rate};
 use tollgate_transport::Transport;
 use tollgate_transport::monitor::{Socket, SocketTotals};
 
@@ -516,7 +518,8 @@ async fn only_paying_connections_can_make_the_link_look_congested() {
         let scheduler = Scheduler::new(Rate::mbps(10));
         let mut connections = [(); 4].map(|()| {
             let (near, far) = tokio::io::duplex(100);
-            (scheduler.monitor(LossySocket(near, Instant::now()), move || is_paying), far)
+            let socket = LossySocket(near, Instant::now());
+            (scheduler.monitor(socket, move || is_paying, || ByteCount::ZERO), far)
         });
         for _ in 0..30 {
             for (connection, _) in &mut connections {
@@ -526,4 +529,88 @@ async fn only_paying_connections_can_make_the_link_look_congested() {
         }
         assert_eq!(scheduler.is_congested(), is_paying);
     }
+}
+
+/// The rates to which the sockets of an overrun link are held, if their sessions are this far behind.
+async fn held_rates(behind: [u64; 4]) -> [f64; 4] {
+    /// A lossy connection that always has bytes on their way. It tells the rate that it is held to.
+    struct HeldSocket(LossySocket, Arc<AtomicU32>);
+
+    impl Socket for HeldSocket {
+        const CAN_LIMIT_RATE: bool = true;
+
+        fn stream(&mut self) -> Pin<&mut impl Transport> {
+            self.0.stream()
+        }
+
+        fn totals(&self) -> Option<SocketTotals> {
+            self.0.totals()
+        }
+
+        fn limit_unsent(&self, _: u32) {}
+
+        fn limit_rate(&self, bytes_per_second: Option<u32>) {
+            self.1.store(bytes_per_second.unwrap_or(0), Relaxed);
+        }
+    }
+
+    let scheduler = Scheduler::new(Rate::mbps(10));
+    let mut connections = behind.map(|behind| {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let rate = Arc::new(AtomicU32::new(0));
+        let socket = HeldSocket(LossySocket(near, Instant::now()), rate.clone());
+        (scheduler.monitor(socket, || true, move || ByteCount(behind)), rate, far)
+    });
+    for _ in 0..40 {
+        for (connection, ..) in &mut connections {
+            connection.write_all(&[0; 200]).await.unwrap();
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    connections.map(|(_, rate, _)| f64::from(rate.load(Relaxed)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_socket_gets_more_of_the_link_while_its_session_is_behind() {
+    let rates = held_rates([0, 8192, 3 * 8192, u64::MAX]).await;
+    // The first two have the least that any socket gets.
+    assert_eq!(rates[..2], [1000.0; 2]);
+    assert!(rates[2] > 2000.0 && (rates[3] - 2.0 * rates[2]).abs() <= 1.0, "{rates:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sessions_that_are_behind_do_not_raise_what_held_sockets_send_in_all() {
+    let usual: f64 = held_rates([0; 4]).await.iter().sum();
+    for behind in [[200_000; 4], [0, 0, 0, 200_000]] {
+        let total: f64 = held_rates(behind).await.iter().sum();
+        assert!((0.9..1.1).contains(&(total / usual)), "{total} against {usual}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_gets_several_shares_of_a_crawling_link_and_the_limit_holds() {
+    let scheduler = Scheduler::new(Rate(300_000));
+    tokio::spawn(scheduler.clone().run());
+    let mut flows = vec![scheduler.join_replay()];
+    flows.extend((0..15).map(|_| scheduler.join(false)));
+    let end = Instant::now() + Duration::from_secs(60);
+    let carried = join_all(flows.iter_mut().map(async |flow| {
+        let mut bytes = 0;
+        while Instant::now() < end {
+            bytes += poll_fn(|cx| flow.poll_quantum(cx.waker())).await;
+        }
+        bytes
+    }))
+    .await;
+    assert!((5 * carried[1]..7 * carried[1]).contains(&carried[0]), "{carried:?}");
+    assert!(carried.iter().sum::<usize>() < 62 * 300_000 / 8, "{carried:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_are_sized_for_the_whole_crowd_before_its_sockets_are_busy() {
+    let scheduler = Scheduler::new(Rate::mbps(30));
+    tokio::spawn(scheduler.clone().run());
+    let mut flows = [(); 8].map(|()| scheduler.join(false));
+    poll_fn(|cx| flows[0].poll_quantum(cx.waker())).await;
+    assert_eq!(flows[0].senders, 8.0);
 }
