@@ -22,9 +22,12 @@
     Two identities meet in a twentieth of their pulls, and a liar lowers a tenth of anyone's. So a rule that believes one low pull costs honest relays as much as it costs the cheat.
     That does not exclude a search, which pulls a set again and halves it to find who slows whom. None was built. Its pulls would need a time that many probers share, so a ring would know it, and could have a fast link on call.
   - *A link on call.* [Scrutiny](score-attacks.md#a-fast-link-on-call-scrutiny) took it from 4.4 times the mean link to 2.2, and two harsher rules only to 2.1 and 2.0.
-    A relay that switches as each probe begins is a case of favouring probes.
+    Two more were put into the scorer, and run through the same week. With the second lowest of five pulls in place of the median, the best cheat that keeps its key went from 2.09 to 1.78, and an honest relay kept 0.99.
+    With the lowest it was 1.57, and an honest relay had 0.89, which fails its own test. Neither reaches 1.25, and each lets fewer liars lower a score, so neither was kept.
+    No rule could close it: a relay that switches as each probe begins is a case of favouring probes.
 - **Tests.** Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `identities_in_different_prefixes_on_one_link_together_score_only_that_link`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link`.
   The first two give the scorer the reports that such a cheat earns, which are also an honest relay's.
 - **Cost.** None.
 - **Tries at breaking it.** The argument of the audits' journal was read again by someone who did not make it, and holds for every rule that reads only reports and receipts. It leaves users' own votes, which were [tried](witnesses.md), and which a ring with free clients can buy.
   A tester checked the argument. It holds for a relay that favours probes. For several prefixes it claimed too much, and now claims only what the model shows.
+  A later reader agreed. For several prefixes it is shown only that no rule on today's reports can succeed. A search would be a new protocol, and has been neither tried nor ruled out.

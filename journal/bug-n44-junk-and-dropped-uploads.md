@@ -12,3 +12,6 @@
 - **Cost.** None.
 - **Tries at breaking it.** By reading only. Paying for an upload only once an answer comes does not help, since the exit can make the answer up.
   A tester checked the argument, and found it sound.
+  A later reader found one gap, and tried no code. The argument leaves out what the client could ask for itself: with a TLS handshake of its own, it could catch an exit that contacts no site at all.
+  That would not stop the pay. The cheat would then pass each handshake on, and forge or drop only the records after it. The client sees only the lengths and times of those, and the cheat can make them an honest exit's.
+  To check those records too, the client would need requests of its own that an exit cannot tell from the application's, to the same sites. It knows neither the application's requests nor its handshake's secrets, and a cheat can serve in full whatever looks different.
