@@ -12,8 +12,8 @@ use tollgate_transport::{Tunnel, TunnelStatus};
 use crate::connection::Connection;
 
 /// An exit acknowledges a session's uploads together, and never the rest of one that was reset. So a
-/// backlog that has not moved for this long is no longer waited for.
-const STILL_TIMEOUT: Duration = Duration::from_secs(10);
+/// backlog that has not moved for this long is no longer waited for. An exit gives up on a site after 75 s.
+const STILL_TIMEOUT: Duration = Duration::from_secs(80);
 
 /// Follows a connection's upload, without keeping the connection.
 pub(super) struct LateUpload {

@@ -504,6 +504,35 @@ async fn a_stop_waits_for_an_upload_whose_application_has_had_a_whole_answer() {
     }
 }
 
+/// It takes 14 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_waits_for_an_answered_upload_whose_site_has_paused() {
+    let arrives = async |size: u64| {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let (mut application, mut site) = answered_early(&client, false).await;
+        let upload = content(size);
+        let sending = async {
+            application.write_all(&upload).await?;
+            application.shutdown().await
+        };
+        let stopping = async {
+            tokio::time::sleep(Duration::from_secs(12)).await;
+            client.stop().await.unwrap();
+        };
+        let mut arrived = Vec::new();
+        let reading = async {
+            tokio::time::sleep(Duration::from_secs(14)).await;
+            site.read_to_end(&mut arrived).await
+        };
+        let (sent, (), read) = tokio::join!(sending, stopping, reading);
+        sent.and(read).is_ok() && arrived == upload
+    };
+    // Some of these have left the proxy, and are too long for the exit's socket.
+    let whole = futures::future::join_all([300_000, 500_000, 700_000].map(arrives)).await;
+    assert_eq!(whole, [true; 3]);
+}
+
 // An open bug: journal/bug-n202-a-stop-cuts-an-answered-upload.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the application was not told")]
