@@ -12,5 +12,5 @@
   Run again, the 700 kB arrived whole by SOCKS and as a plain request, and so did 3 MB at 300 kB/s over two hops. Those stops took 4 to 11 s.
 - **Cost.** Such a stop takes up to 30 s longer, and the proxies work meanwhile. So can one within 80 s after a site has refused such an upload, and it then warns needlessly. A service manager that kills sooner cuts the upload as before.
 - **Tries at breaking it.** By its author: 2 MB at 20 kB/s was cut after 30 s, with the warning, and a second signal stopped the client at once. With a site that had not answered, the stop took 0.1 s and both ends were reset. No site saw a clean end of a cut upload.
-  A tester found that the first fix gave up, with no warning, on an upload that had not moved for 10 s, as at a site that read 30 kB/s or had paused. It now gives up after 80 s. RERUN
+  A tester found that the first fix gave up, with no warning, on an upload that had not moved for 10 s, as at a site that read 30 kB/s or had paused. It now gives up after 80 s. Run again, those uploads arrived whole.
   The tester also found that a stop does not wait in a tunnel whose site has answered and not ended its side, since the proxy cannot see that the answer is whole. An application that has closed hears no reset. Waiting for those too was not tried.

@@ -76,6 +76,11 @@ path for everyone would cost every light user a fee. And under churn a light use
 
 The goal of none is not met. No seed of those 15,000 broke a property on money, bytes or exposure. Later commits may have drawn the seeds anew.
 
+## A later run
+
+Of 674 fresh seeds, run as the fixes of N202 and N222 were made, one failed: 9100164, on `Exposure`, as it did before them. In a partition, a two-hop user gave up waiting for a channel at an exit and dialled it as a first hop, which is allowed.
+The dial got no answer, and the channel opened 35 s later. The check counts a dial only once it arrives, so it took a later one for the dial of a prepaid exit. The trace shows no use of that relay as an exit after the first dial. Neither the client nor the check was changed.
+
 ## What is left
 
 [Slow first hops](slow-first-hops.md) goes on from here.
