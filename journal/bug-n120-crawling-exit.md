@@ -41,4 +41,5 @@
   The expected failure now stalls in 13 draws of 16, against 16.
 - **Its cost.** The first fix's cost now falls on any relay with 8 sessions, even idle ones. Its CPU was again not measured. While one session catches up, others may have only 1 kB/s. In `crowded-hop` the mean of the longest stalls rose from 14 to 17 s.
 - **Run again.** The trial alone, on seeds 33201 to 33205, stalled no one-hop user. Two seeds failed for a two-hop user, with 36 and 30 s, about 45 s after the fall ([S5](bug-s5-shrinking-link.md) or [N4](bug-n4-cancelled-queue.md), not traced).
+  At 629298a7 the same seeds also failed twice: 69 s for a one-hop user, and 37 s for a two-hop user. Five runs are too few to say whether two-hop users fare worse.
 - **What is left.** Queued bytes still stand before every answer. In a run above, on average about 5 users of 12 went over 30 s with no small request answered, against about 6 before. Skipping them needs what N4 describes.
