@@ -67,7 +67,7 @@ of the formats, eight ran again at 10ddbdf, on a core each. Neither run found an
 All thirteen ran for ten minutes at about 8559c4d, on a busy machine, and found nothing. `relay` had 5,100 inputs, `ledger` 11,700, and the others from 0.8 to 6.1 million.
 It was the first run of `epoch` from a seed that a validator accepts: the old seed had been refused at its version, so the earlier runs of that target say nothing about whole files.
 
-After N222's fix, each of the 16 targets ran for 100 s more, with only Tollgate's own crates instrumented. That was 12.6 M inputs, about 2,000 of them for each of `ledger` and `relay`, and none failed.
+After N222's fix, each of the 16 targets ran for 100 s more, with only Tollgate's own crates instrumented. That was 12.4 M inputs, about 2,000 of them for each of `ledger` and `relay`, and none failed.
 
 ## What went wrong
 
