@@ -8,4 +8,4 @@
 - **Fix.** That 502 closes the application's connection.
 - **Tests.** `a_pipelined_request_does_not_keep_a_socket_that_has_to_give_way`. In the first case, run again, no second request was dialled, and the download stood still for about 30 s, which is N175's cost.
 - **Cost.** Requests that were pipelined behind one that gives way are not sent. Their application sees the close.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's six shapes of request gave way. With 40 kB behind the first request, a healthy site got no answer in 150 s: that is what is left of [N185](bug-n185-close-behind-a-pipelined-request.md).

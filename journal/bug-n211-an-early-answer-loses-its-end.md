@@ -8,4 +8,4 @@
 - **Fix.** The wait begins again for as long as hyper has not flushed.
 - **Tests.** `an_early_answer_that_overflows_its_socket_outlasts_the_wait_for_the_next_request`. In the first case, run again, all 20 answers came whole.
 - **Cost.** An application that never reads such an answer keeps its socket, as with a longer answer.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester found [N226](bug-n226-bytes-behind-an-early-answer.md), which arises in the same state.
