@@ -8,4 +8,4 @@
 - **Fix.** "Add credit" and `wallet redeem` refuse a text with two different links, and say to give them one at a time. A join still takes the first invitation.
 - **Tests.** `a_message_with_two_links_is_refused_unless_they_are_the_same`.
 - **Cost.** Such a message must be pasted in parts.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester parted the links by Chinese punctuation, or by nothing, and the first was ignored. Each is now read only as far as the next prefix, and the test has those cases. A link that is cut short is still ignored beside a whole one.

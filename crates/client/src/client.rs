@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, KeyInUse};
 use tollgate_protocol::{AccountId, AccountState, Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
@@ -39,6 +39,7 @@ pub struct Client {
     access: Arc<Access>,
     addresses: Addresses,
     _running: DropGuard,
+    _key_in_use: Option<KeyInUse>,
 }
 
 /// Where a client listens.
@@ -122,6 +123,7 @@ impl Client {
         let local = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
+        let key_in_use = key.as_ref().and_then(|_| KeyInUse::declare(&config.key));
         let account = key.as_ref().map(SecretKey::id);
         let dial_log = DialLog::load(&config.data, &config.key)?;
         dial_log.set_spares_exits(config.hops == Hops::Two);
@@ -142,7 +144,7 @@ impl Client {
             let taken = std::io::Error::from(std::io::ErrorKind::AlreadyExists);
             return Err(FileError::at(&config.key)(taken).into());
         }
-        let is_restored = !is_new && Wallet::is_to_be_restored(&config.data);
+        let is_restored = !is_new && Wallet::is_restored(&config.data);
         let wallet = Wallet::open_with_account_uplink(
             key.clone(),
             &config.data,
@@ -186,7 +188,8 @@ impl Client {
                 }
                 Err(error) if error.is_empty_gift() => {
                     access.end_join();
-                    if is_new {
+                    // Another client may have found the key meanwhile, and be taking a gift with it.
+                    if is_new && !KeyInUse::is_declared(&config.key) {
                         wallet.discard().await?;
                         set_key_aside(&config.key, wallet.account())?;
                     }
@@ -214,7 +217,7 @@ impl Client {
         if let Some(listener) = http {
             dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::http::serve));
         }
-        Ok(Self { dialer, access, addresses, _running: running })
+        Ok(Self { dialer, access, addresses, _running: running, _key_in_use: key_in_use })
     }
 
     /// Connects to a destination. A name is resolved by the exit, never here.

@@ -232,6 +232,26 @@ pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
     }
 }
 
+/// A sign that a process is using a key, so that the one which made it does not move it away.
+#[derive(Debug)]
+pub struct KeyInUse {
+    _file: File,
+}
+
+impl KeyInUse {
+    /// Gives that sign until this is dropped, if the key is there and its file system has locks.
+    pub fn declare(key_file: &Path) -> Option<Self> {
+        let file = File::open(key_file).ok()?;
+        file.try_lock_shared().is_ok().then_some(Self { _file: file })
+    }
+
+    /// Whether some process gives it.
+    pub fn is_declared(key_file: &Path) -> bool {
+        File::open(key_file)
+            .is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+}
+
 /// Keeps a second process out of a data folder until this is dropped, or the process dies.
 #[derive(Debug)]
 pub struct FolderLock {

@@ -72,13 +72,15 @@ impl FromStr for Link {
         const MAX_LINKS: usize = 8;
         let link = Self::first_in(text)?;
         let lowercase = text.to_ascii_lowercase();
-        let starts = [Invitation::PREFIX, Gift::PREFIX]
+        let mut bounds: Vec<_> = [Invitation::PREFIX, Gift::PREFIX]
             .into_iter()
-            .flat_map(|prefix| lowercase.match_indices(prefix).take(MAX_LINKS));
-        let mut found = starts.filter_map(|(start, prefix)| match prefix {
-            Gift::PREFIX => text[start..].parse().map(Self::Gift).ok(),
-            _ => text[start..].parse().map(Self::Invitation).ok(),
-        });
+            .flat_map(|prefix| lowercase.match_indices(prefix).take(MAX_LINKS))
+            .map(|(start, _)| start)
+            .chain([text.len()])
+            .collect();
+        bounds.sort_unstable();
+        let mut found =
+            bounds.windows(2).filter_map(|part| Self::first_in(&text[part[0]..part[1]]).ok());
         if found.all(|other| other == link) { Ok(link) } else { Err(BadLink::Several) }
     }
 }
@@ -144,9 +146,11 @@ mod tests {
         };
         for first in &links {
             for second in &links {
-                let message = format!("Tollgate: join with {}\n> {}", text(first), text(second));
                 let expected = if first == second { Ok(first) } else { Err(&BadLink::Several) };
-                assert_eq!(message.parse::<Link>().as_ref(), expected);
+                for between in ["\n> ", "，", "，2GB；礼物二：", "\u{a0}and ", ""] {
+                    let message = format!("Tollgate: {}{between}{}", text(first), text(second));
+                    assert_eq!(message.parse::<Link>().as_ref(), expected, "{message}");
+                }
             }
         }
     }

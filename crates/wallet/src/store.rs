@@ -34,6 +34,8 @@ impl Store {
     const NAME: &str = "wallet";
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
+    /// Says that the key was given by its phrase. Unlike the request, it stays.
+    const RESTORED: &str = "restored";
     const FORMAT: u32 = 7;
     /// Flags that tell a command whether a wallet is open, and whether the ledger has borne its record out.
     /// To test the folder's own lock could make a start fail.
@@ -129,7 +131,12 @@ impl Store {
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
         files::create_folder(folder)?;
-        files::write(&folder.join(Self::REQUEST), &[])
+        files::write(&folder.join(Self::REQUEST), &[])?;
+        files::write(&folder.join(Self::RESTORED), &[])
+    }
+
+    pub fn is_restored(folder: &Path) -> bool {
+        folder.join(Self::RESTORED).exists()
     }
 
     pub fn is_asked_to_restore(folder: &Path) -> bool {

@@ -343,9 +343,9 @@ impl Wallet {
         Ok(Store::ask_for_restoring(folder).map_err(Arc::new)?)
     }
 
-    /// Whether [that](Self::restore_later) has been asked, and no wallet has been opened here since.
-    pub fn is_to_be_restored(folder: &Path) -> bool {
-        Store::is_asked_to_restore(folder)
+    /// Whether [that](Self::restore_later) has ever been asked for this folder.
+    pub fn is_restored(folder: &Path) -> bool {
+        Store::is_restored(folder)
     }
 
     /// Reads everything back from the ledger, as far as the network's beginning.

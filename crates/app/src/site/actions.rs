@@ -173,21 +173,29 @@ async fn finish(
 
 async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
     let link: Link = text.parse()?;
+    let mut saved = Ok(());
     if let Link::Invitation(invitation) = &link {
         client.introduce(invitation)?;
-        client.save_relays().await?;
+        saved = client.save_relays().await;
     }
+    // The wallet goes on trying a gift that it has been shown, even if the disk is full now.
     if let Some(gift) = link.gift() {
         client.wallet().redeem(gift).await?;
     }
-    Ok(())
+    Ok(saved?)
 }
 
 async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::Result<()> {
     let Fields { amount: typed, nonce, .. } = fields;
-    // A browser without scripts sends the form again at a second click.
+    // A browser without scripts sends the form again at a second click. So does one whose user has seen the link,
+    // gone back, and asked for another, but that takes longer.
+    const SECOND_CLICK: Duration = Duration::from_secs(2);
+    let sent = Instant::now();
     let mut last_form = site.last_invite_form.lock().await;
-    if !nonce.is_empty() && *last_form == (nonce.clone(), typed.clone()) {
+    let is_repeat = last_form.as_ref().is_some_and(|(form, made)| {
+        (&form.0, &form.1) == (&nonce, &typed) && sent < *made + SECOND_CLICK
+    });
+    if is_repeat && !nonce.is_empty() {
         return Ok(());
     }
     let mut invitation = client.invitation().context("no relay is known yet")?;
@@ -203,7 +211,7 @@ async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::R
         let _ = client.wallet().refresh().await;
     }
     *site.invitation.lock() = Some(invitation);
-    *last_form = (nonce, typed);
+    *last_form = Some(((nonce, typed), Instant::now()));
     Ok(())
 }
 

@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use tollgate_client::Client;
 use tollgate_protocol::SecretKey;
 use tollgate_wallet::{CommandWatch, Invitation};
@@ -29,8 +30,9 @@ pub struct Site {
     pub joins: mpsc::Sender<Join>,
     /// The last one made here, so that reloading the page shows it again and makes no other.
     pub invitation: Mutex<Option<Invitation>>,
-    /// The nonce and the amount of the form that asked for it. The lock is held while another is made.
-    pub last_invite_form: tokio::sync::Mutex<(String, String)>,
+    /// The nonce and the amount of the form that asked for it, and when it was made. The lock is held while
+    /// another is made.
+    pub last_invite_form: tokio::sync::Mutex<Option<((String, String), Instant)>>,
 }
 
 /// A request from the page to start the client.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -84,8 +85,36 @@ async fn a_wallet_that_is_restored_with_no_credit_starts_with_a_spent_invitation
     let config = Config { data: folder.path().join("data"), key, ..world.config() };
     files::write_key(&config.key, &SecretKey::generate()).unwrap();
     Wallet::restore_later(&config.data).unwrap();
+    // As by a start that was cut off, which takes up the request.
+    let key = files::read_key(&config.key).unwrap();
+    Wallet::open(key, &config.data, world.chain.uplink()).unwrap().stop().await.unwrap();
+    until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
     let restored = Client::start(config).await.unwrap();
     assert_eq!(restored.wallet().balance().total().0, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_that_fails_leaves_its_key_to_another_client_that_has_found_it() {
+    let world = World::new(&[true]).await;
+    let _first = world.client(world.config(), 1).await;
+    until("the gift to be taken", || {
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0 == 0
+    })
+    .await;
+    let folder = tempfile::tempdir().unwrap();
+    let key = folder.path().join("wallet.key");
+    let config =
+        |name| Config { data: folder.path().join(name), key: key.clone(), ..world.config() };
+    let mut failing = Box::pin(Client::start(config("failing")));
+    std::future::poll_fn(|cx| {
+        assert!(failing.as_mut().poll(cx).is_pending(), "it did not wait for the ledger");
+        if key.exists() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
+    let other = Client::start(Config { invite, ..config("other") }).await.unwrap();
+    assert!(failing.await.is_err());
+    assert_eq!(other.wallet().account(), files::read_key(&key).unwrap().id());
 }
 
 #[tokio::test(flavor = "multi_thread")]
