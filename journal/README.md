@@ -429,6 +429,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N223](bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | **Open** |
 | [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | **Open** |
 | [N225](bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
+| [N226](bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | **Open** |
 
 ## Old words
 
