@@ -18,7 +18,7 @@ use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     Amount, ByteCount, Checkpoint, Digest, Epoch, Query, Transaction, Version,
 };
-use tollgate_uplink::{Backoff, CallError, Uplink};
+use tollgate_uplink::{Backoff, CallError, Uplink, sitting_validators};
 
 use self::audit::Audit;
 
@@ -53,11 +53,15 @@ struct Verdict {
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (network, endpoints) = tollgate_uplink::find_validators(&arguments.network, None).await?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
-    let alone = |endpoint| Uplink::direct(network.clone(), std::slice::from_ref(endpoint), None);
-    let each: Vec<_> = endpoints.iter().map(alone).collect();
     let offered = offered_epochs(&uplink).await?;
     let confirmed = confirmed_epochs(&uplink).await;
     let epochs = confirmed.unwrap_or(offered);
+    // The file may be old, and it takes `f + 1` of those who sit now to say that rows are pruned.
+    let last_settled = Epoch(epochs.saturating_sub(1));
+    let (endpoints, max_liars) = sitting_validators(&network, &endpoints, last_settled).await;
+    let uplink = Uplink::direct(network.clone(), &endpoints, None);
+    let alone = |endpoint| Uplink::direct(network.clone(), std::slice::from_ref(endpoint), None);
+    let each: Vec<_> = endpoints.iter().map(alone).collect();
     let mut audit = Audit::new(network.clone());
     let mut verdict = Verdict { epochs, ..Verdict::default() };
     let progress = ProgressBar::new(epochs);
@@ -77,7 +81,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         verdict.root = Some(summary.root());
         progress.inc(1);
         let rows = tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch));
-        if rows.is_err() && is_pruned(&each, uplink.max_liars(), epoch).await {
+        if rows.is_err() && is_pruned(&each, max_liars, epoch).await {
             audit.skip(&summary).with_context(broken)?;
             verdict.pruned_epochs += 1;
             verdict.last_pruned = Some(epoch);

@@ -40,6 +40,8 @@ struct Follower {
     /// Of the list that they came from.
     epoch: Epoch,
     height: u64,
+    /// How many members that list has, whether or not their addresses are known.
+    seats: usize,
     known: BTreeMap<Endpoint, Arc<dyn Route>>,
     /// How many polls in a row have brought no newer list, or only from as few as may lie.
     polls_without_news: u32,
@@ -68,6 +70,18 @@ pub async fn find_validators(
     let mut follower = Follower::of(&file, source);
     follower.update(&file, source).await;
     Ok((file.network, follower.endpoints()))
+}
+
+/// Asks these validators once who sits now, and returns those and how many of them may lie. Without
+/// a list from epoch `since` or later it keeps to the ones given: an old list's members may all lie by now.
+pub async fn sitting_validators(
+    network: &Network,
+    endpoints: &[Endpoint],
+    since: Epoch,
+) -> (Vec<Endpoint>, usize) {
+    let id = network.id();
+    let dial = move |endpoint: &Endpoint| Arc::new(Direct::new(id, endpoint, None)) as _;
+    Follower::new(network.clone(), since, endpoints, Box::new(dial)).sitting().await
 }
 
 impl Uplink {
@@ -109,7 +123,8 @@ impl Follower {
     fn new(network: Network, epoch: Epoch, endpoints: &[Endpoint], dial: Dial) -> Self {
         let known = endpoints.iter().map(|endpoint| (endpoint.clone(), dial(endpoint))).collect();
         let ceiling = Box::new(|| None);
-        Self { network, dial, ceiling, epoch, height: 0, known, polls_without_news: 0 }
+        let seats = endpoints.len();
+        Self { network, dial, ceiling, epoch, height: 0, seats, known, polls_without_news: 0 }
     }
 
     fn of(file: &LocalNetwork, source: Option<IpAddr>) -> Self {
@@ -134,6 +149,11 @@ impl Follower {
 
     fn route(&self, endpoint: &Endpoint) -> Arc<dyn Route> {
         self.known.get(endpoint).cloned().unwrap_or_else(|| (self.dial)(endpoint))
+    }
+
+    async fn sitting(mut self) -> (Vec<Endpoint>, usize) {
+        self.poll(async { Vec::new() }).await;
+        (self.endpoints(), self.seats.saturating_sub(1) / 3)
     }
 
     /// Polls once, saves any change, and says whether there was one.
@@ -202,6 +222,7 @@ impl Follower {
             endpoints.map(|&endpoint| (endpoint.clone(), self.route(endpoint))).collect();
         if !known.is_empty() {
             self.known = known;
+            self.seats = list.members.len();
         }
     }
 

@@ -24,7 +24,7 @@ mod work;
 pub use backoff::Backoff;
 pub use calls::{Announced, Answer, CallError};
 pub use direct::Direct;
-pub use follow::find_validators;
+pub use follow::{find_validators, sitting_validators};
 pub use oblivious::{GatewayKeys, Oblivious};
 pub use uplink::{Route, Uplink};
 

@@ -41,9 +41,7 @@ fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
     assert!(verdict["payouts"].as_u64() > Some(0), "{verdict}");
 }
 
-/// Open: journal/bug-n224-verify-of-pruned-epochs.md.
 #[test]
-#[should_panic(expected = "an older network file was not enough")]
 fn verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     prune(&mut net);
