@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tollgate_protocol::{Network, SecretKey, Timestamp, ValidatorId};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, Refusals};
 use crate::net::Mux;
 use crate::signing::Signer;
 use crate::{
@@ -41,6 +41,7 @@ pub(crate) struct Shared {
     /// This validator's finished dealing and its round, to go in its next block.
     pub dealing: Mutex<Option<(u64, Bytes)>>,
     pub clock: Mutex<Clock>,
+    pub refusals: Mutex<Refusals>,
     pub work: Notify,
     pub prunable: Watch<u64>,
     pub stopping: Watch<bool>,
@@ -101,6 +102,7 @@ impl Shared {
             progress: Watch::default(),
             dealing: Mutex::default(),
             clock: Mutex::default(),
+            refusals: Mutex::default(),
             work: Notify::new(),
             prunable: Watch::default(),
             stopping: Watch::default(),

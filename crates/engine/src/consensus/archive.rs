@@ -144,6 +144,7 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
             if next.inner().nonces.contains(&run.nonce) {
                 shared.progress.update(|progress| *progress.recovered.get_or_insert(height));
             }
+            shared.refusals.lock().saw_accepted(&block, shared.me);
             // Replayed blocks are no news, and would put whoever booted first ahead of the rest.
             if shared.progress.read(|progress| progress.recovered.is_some()) {
                 shared.clock.lock().observe(&*shared.host, block.time);

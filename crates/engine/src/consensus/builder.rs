@@ -2,7 +2,8 @@
 //!
 //! **Time.** A block bears its leader's clock, or its parent's time if that is later. A voter
 //! withholds its vote while a block is ahead of its own clock, so a quorum's clocks bound the log's.
-//! A slow clock only repeats the parent's time, and the next leader moves it on.
+//! A slow clock only repeats the parent's time, and the next leader moves it on. A leader whose blocks
+//! a slow clock keeps out of the log [repeats it too](crate::clock::Refusals).
 //!
 //! **Pace.** A leader waits a moment for work before it proposes an empty block, and longer if the
 //! application can rest: each block costs every validator several syncs. And nobody votes
@@ -68,7 +69,11 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             tracing::error!(bytes = payload.len(), "the application's payload is too big");
             return None;
         }
-        let time = shared.now().max(parent_time);
+        for ancestor in &ancestors {
+            shared.refusals.lock().saw_accepted(ancestor, shared.me);
+        }
+        let yields = shared.refusals.lock().should_yield(parent_height + 1);
+        let time = if yields { parent_time } else { shared.now().max(parent_time) };
         let framed = Framed {
             block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
             parent: parent.digest(),
@@ -93,6 +98,8 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         if block.proposer != validator_id(&context.leader) || block.time < parent.time {
             return false;
         }
+        let now = shared.now();
+        shared.refusals.lock().saw_proposal(block.time, now);
         // The parent's time is always acceptable, so the log goes on while clocks are behind it.
         while block.time > parent.time
             && let Some(early_ms @ 1..) =

@@ -26,9 +26,14 @@ fn epochs_settle_with_one_validator_down_and_anothers_clock_half_a_second_slow()
     settles_with_one_down(-500);
 }
 
-/// Open: journal/bug-n214-slow-clock-beside-a-dead-validator.md.
 #[test]
-#[should_panic(expected = "epochs to go on settling")]
 fn epochs_settle_with_one_validator_down_and_anothers_clock_ten_seconds_slow() {
     settles_with_one_down(-10_000);
+}
+
+#[test]
+fn epochs_settle_with_one_validator_down_and_anothers_clock_wrong_by_seconds_or_an_hour() {
+    for clock_error_ms in [-2_000, -3_000, -3_600_000, 3_600_000] {
+        settles_with_one_down(clock_error_ms);
+    }
 }
