@@ -31,8 +31,9 @@ use crate::error::ConnectError;
 
 /// How long an application may take to say where it wants to go.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long another device may leave keepalive probes unanswered. A UDP flow may be idle for as long.
+/// How long another device may be away. A UDP flow may be idle for as long.
 const VANISHED_AFTER: Duration = Duration::from_secs(120);
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 /// For each of the two proxies.
 const MAX_CONNECTIONS: usize = 4096;
 /// Both proxies' connections, and as much again for UDP, relays and the disk.
@@ -77,7 +78,8 @@ fn watch_if_remote(application: &TcpStream) {
     if let (Ok(peer), Ok(local)) = (application.peer_addr(), application.local_addr())
         && peer.ip() != local.ip()
     {
-        application.probe_when_idle(VANISHED_AFTER / 4, VANISHED_AFTER);
+        // One interval passes before the first probe, and one after the last.
+        application.probe_when_idle(PROBE_INTERVAL, VANISHED_AFTER + 2 * PROBE_INTERVAL);
     }
 }
 

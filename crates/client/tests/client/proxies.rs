@@ -243,6 +243,40 @@ async fn an_early_answer_that_overflows_its_socket_outlasts_the_wait_for_the_nex
     assert!(missing.iter().all(|&bytes| bytes == 0), "{missing:?}");
 }
 
+/// It takes 130 s.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_device_that_is_away_for_100_s_keeps_its_idle_connection() {
+    if crate::apart::ran_apart(&["unshare", "--net"]) {
+        return;
+    }
+    let ip = |words: &str| {
+        let status = std::process::Command::new("ip").args(words.split(' ')).status();
+        assert!(status.unwrap().success());
+    };
+    ip("link set lo up");
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let site = listen().await;
+    let device = tokio::net::TcpSocket::new_v4().unwrap();
+    device.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut device = device.connect(client.addresses().http.unwrap()).await.unwrap();
+    let request = format!("CONNECT {} HTTP/1.1\r\n\r\n!", site.local_addr().unwrap());
+    device.write_all(request.as_bytes()).await.unwrap();
+    read_head(&mut device).await;
+    let mut site = site.accept().await.unwrap().0;
+    site.read_u8().await.unwrap();
+    // No probe is sent until all has been acknowledged.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    ip("route add blackhole 127.0.0.2 table local");
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    ip("route del blackhole 127.0.0.2 table local");
+    tokio::time::sleep(Duration::from_secs(29)).await;
+    device.write_u8(7).await.unwrap();
+    assert_eq!(site.read_u8().await.unwrap(), 7);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chunked_upload_keeps_its_codings_and_trailers_and_one_that_is_cut_resets_its_site() {
     let world = World::new(&[true]).await;

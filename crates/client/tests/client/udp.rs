@@ -85,7 +85,7 @@ async fn neither_a_forbidden_port_nor_another_hosts_datagram_is_served() {
     assert_eq!(signed(&client, None), 2 * (7 + 2));
 }
 
-/// It takes 30 s.
+/// It takes 15 s.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn the_flow_of_a_device_whose_close_was_lost_ends() {
