@@ -79,7 +79,8 @@ The goal of none is not met. No seed of those 15,000 broke a property on money, 
 ## A later run
 
 Of 674 fresh seeds, run as the fixes of N202 and N222 were made, one failed: 9100164, on `Exposure`, as it did before them. In a partition, a two-hop user gave up waiting for a channel at an exit and dialled it as a first hop, which is allowed.
-The dial got no answer, and the channel opened 35 s later. The check counts a dial only once it arrives, so it took a later one for the dial of a prepaid exit. The trace shows no use of that relay as an exit after the first dial. Neither the client nor the check was changed.
+The exit had changed its address 2 s before, so the dial got no answer, and the channel opened 35 s later. The check misses a dial to an address that a relay has left. So it took a connection to the new address, at 210.7 s, for the first dial of a prepaid exit.
+That relay carried none of the user's transfers, and had no session as her exit after the first dial. The check is wrong here, and neither it nor the client was changed.
 
 ## What is left
 
