@@ -1,9 +1,11 @@
 # N226: The HTTP proxy writes an error into an early answer
 
-**Open.** If a site answers a plain HTTP request before its content has come, and the answer overflows the application's socket, then stray bytes behind the request put a 400 into the middle of that answer, and a request that is pipelined behind it may never be answered.
+**Fixed.**
 
 - **Found by** a tester of [N211's fix](bug-n211-an-early-answer-loses-its-end.md). It is older than that fix.
 - **How it showed.** Answers of 4.0 to 4.4 MB were read 2 s late. With 4 stray bytes behind the content, the application read a 200 of the right length with `HTTP/1.1 400 Bad Request` inside it. With a second request there, it read the first answer whole, and no other in 100 s.
-- **Cause.** By the tester's reading: hyper reads the next head while the answer's end is still in its buffer, and writes its refusal ahead of that end.
-- **Fix.** None has been tried. Such an answer could close its connection, as one to a chunked request does, if unread input can be kept from turning that close into a reset.
-- **Tests.** None yet.
+- **Cause.** If a site answers before a request's content has come, hyper reads the next head while the answer's end is still queued. It keeps heads in a buffer of their own, which is written before that queue, so a refusal overtook the end. A proper answer waited for the queue, and nothing woke it.
+- **Fix.** hyper is told to keep heads and content in one buffer.
+- **Tests.** `stray_bytes_behind_a_request_are_refused_after_the_end_of_its_early_answer` and `a_request_that_is_pipelined_behind_an_early_answer_is_answered`. In the first case, run again, all 56 connections got their answers whole.
+- **Cost.** A plain HTTP answer is copied once more, which was not measured. Tunnels are not.
+- **Tries at breaking it.** None yet.

@@ -41,6 +41,9 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .half_close(true)
+        // Behind an early answer, hyper may write a head while it still holds that answer's end. Only with
+        // a single buffer does it keep the two in order.
+        .writev(false)
         .preserve_header_case(true)
         .auto_date_header(false)
         .serve_connection(TokioIo::new(application), service)

@@ -243,6 +243,45 @@ async fn an_early_answer_that_overflows_its_socket_outlasts_the_wait_for_the_nex
     assert!(missing.iter().all(|&bytes| bytes == 0), "{missing:?}");
 }
 
+/// Sends `behind` after the content of requests whose early answers have overflowed their sockets. Each answer
+/// has to come whole, and then one with this status.
+async fn assert_answered_in_turn(client: &Client, behind: &str, status: u16) {
+    let is_in_turn = async |size: usize| {
+        let (mut application, mut site, _) = ask(client, "POST", "Content-Length: 1\r\n").await;
+        let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {size}\r\n\r\n");
+        let answer = [head.into_bytes(), vec![0; size]].concat();
+        let reading = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            application.write_all(format!("!{behind}").as_bytes()).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            read_head(&mut application).await;
+            let mut body = vec![0; size];
+            application.read_exact(&mut body).await.unwrap();
+            assert!(body.iter().all(|&byte| byte == 0), "an answer of {size} bytes was changed");
+            let next = tokio::time::timeout(Duration::from_secs(60), read_head(&mut application));
+            let next = next.await.expect("no second answer came");
+            assert!(next.starts_with(&format!("HTTP/1.1 {status}")), "{next}");
+        };
+        tokio::join!(site.write_all(&answer), reading).0.unwrap();
+    };
+    futures::future::join_all((2_400_000..4_800_000).step_by(150_000).map(is_in_turn)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stray_bytes_behind_a_request_are_refused_after_the_end_of_its_early_answer() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    assert_answered_in_turn(&client, "\"}\r\n", 400).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_is_pipelined_behind_an_early_answer_is_answered() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let request = format!("CONNECT {} HTTP/1.1\r\n\r\n", world.origin);
+    assert_answered_in_turn(&client, &request, 200).await;
+}
+
 /// It takes 130 s.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
