@@ -128,6 +128,12 @@ impl Engine {
             })
     }
 
+    /// Says that the damaged record of how far the log has come is mended, and has this height.
+    pub fn recall_height(&self, height: u64) {
+        self.0.reached.update(|reached| *reached = height.max(*reached));
+        self.0.awaits_everyone.set(false);
+    }
+
     /// Says that a quorum has certified a snapshot at this height. However long that takes to fetch, this
     /// validator does not begin to vote until it has got there.
     pub fn see_snapshot(&self, height: u64) {

@@ -31,8 +31,8 @@ pub(crate) struct Shared {
     pub position: Watch<EngineState>,
     /// As in [`Config`]. A newer list of validators raises it.
     pub reached: Watch<u64>,
-    /// As in [`Config`].
-    pub awaits_everyone: bool,
+    /// As in [`Config`], until that record is mended.
+    pub awaits_everyone: Watch<bool>,
     /// The height of the newest certified snapshot that a peer has offered.
     pub snapshot_seen: Watch<u64>,
     /// The next block for the application, and the position after it.
@@ -91,7 +91,7 @@ impl Shared {
             network,
             timing,
             reached: Watch::new(config.reached),
-            awaits_everyone: config.awaits_everyone,
+            awaits_everyone: Watch::new(config.awaits_everyone),
             snapshot_seen: Watch::default(),
             host,
             application,

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use axum::Router;
 use serde::{Deserialize, Serialize};
@@ -292,6 +293,18 @@ fn has_lost_height(file: &LocalNetwork) -> bool {
     file.height == 0 && !file.unreadable.is_empty()
 }
 
+/// Has a validator whose list was damaged go on as it would after a start, once that list has been replaced.
+async fn await_mended_list(config: Config, validator: Weak<Validator>) {
+    while validator.strong_count() > 0 {
+        if let Ok(LocalNetwork { height: height @ 1.., .. }) = config.local_network()
+            && let Some(validator) = validator.upgrade()
+        {
+            return validator.engine().recall_height(height);
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
 impl Handle {
     /// The validator itself.
     pub fn validator(&self) -> &Arc<Validator> {
@@ -310,7 +323,9 @@ impl Handle {
     pub fn follow_committee(&self, config: &Config) -> Result<Uplink, StartError> {
         let file = config.local_network()?;
         // A damaged list stays until a certified one replaces it, so that the next start waits too.
-        if !has_lost_height(&file) {
+        if has_lost_height(&file) {
+            tokio::spawn(await_mended_list(config.clone(), Arc::downgrade(&self.validator)));
+        } else {
             file.save_endpoints(file.epoch, file.height, &file.endpoints)
                 .map_err(StartError::NoList)?;
         }

@@ -87,6 +87,8 @@ pub(super) async fn clear<E: Runtime>(
         }
         let voted = forgotten.iter().map(Roundable::round).chain([past.settled]);
         let last_term = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
+        // It is cleared after the height is known, so it is read before that height is.
+        let awaits_everyone = shared.awaits_everyone.get();
         if at.committee().contains(shared.me)
             && let Some(lasted) = still.lasted(run, &at, last_term, answers.len())
         {
@@ -97,7 +99,7 @@ pub(super) async fn clear<E: Runtime>(
             let is_current = at.height() == 0 || answers.iter().any(|answer| answer.recovered);
             let confirmed = Some(shared.host.uptime());
             if forgotten.is_empty()
-                && (everyone || !shared.awaits_everyone)
+                && (everyone || !awaits_everyone)
                 && ((everyone && needed && is_current) || lasted >= CONFIRM_AFTER)
             {
                 tracing::info!(

@@ -446,18 +446,19 @@ impl Archive {
         if let Some(file) = self.context.host.compute(read).await {
             return self.repaired(epoch, file.len() as u64);
         }
+        // Only the chain can overrule a summary that is still sound here.
+        let own = self.context.host.compute(self.summary_reader(epoch)).await;
+        let own_root = own.map(|own| own.unverified().root());
+        let is_inherited = self.state.read(|state| epoch < state.inherited);
         // A damaged file may have the only true summary, and a fork's cannot be told from that yet.
-        if self.state.read(|state| state.awaits_root(epoch)) {
+        if (own_root.is_none() || is_inherited) && self.state.read(|state| state.awaits_root(epoch))
+        {
             let disk = self.context.disk.clone();
             if self.context.host.compute(move || disk.exists(&name(epoch))).await {
                 return;
             }
         }
-        // Only the chain can overrule a summary that is still sound here.
-        let own = self.context.host.compute(self.summary_reader(epoch)).await;
-        let own_root = own.map(|own| own.unverified().root());
         let wants_rows = self.state.read(|state| self.has_room(state, epoch, state.fetched_bytes));
-        let is_inherited = self.state.read(|state| epoch < state.inherited);
         let committee = self.context.committee();
         let mut rowless = Rowless::default();
         let mut pruned_file = None;

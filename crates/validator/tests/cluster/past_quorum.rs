@@ -216,11 +216,11 @@ async fn a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else
     let (mut rig, channel) = rolled_back(true).await;
     (0..3).for_each(|founder| damage_list(&rig, founder));
     // The first start must leave the second as much to go by.
-    for _ in 0..2 {
+    for seconds in [100, 10] {
         (0..3).for_each(|founder| rig.start(founder));
         let _following = [0, 1, 2].map(|founder| rig.follow_committee(founder).unwrap());
         // They would confirm each other after 3 s.
-        let answer = timeout(Duration::from_secs(10), rig.saved(0, &channel)).await;
+        let answer = timeout(Duration::from_secs(seconds), rig.saved(0, &channel)).await;
         assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
         for founder in 0..3 {
             assert!(!rig.validator(founder).status().voting, "old disks are voting");
@@ -229,6 +229,24 @@ async fn a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else
     }
     [0, 1, 2, NEWCOMER].into_iter().for_each(|validator| rig.start(validator));
     assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_mended_its_list_waits_no_longer_for_one_that_is_dead() {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    rig.stop(3).await;
+    rig.save(&channel, 100).await;
+    let _peer = rig.follow_committee(1).unwrap();
+    let height = || LocalNetwork::load(&rig.config(1).network, None).unwrap().height;
+    eventually("a list with a height", async || (height() > 0).then_some(())).await;
+    rig.stop(0).await;
+    damage_list(&rig, 0);
+    rig.start(0);
+    let _following = rig.follow_committee(0).unwrap();
+    eventually("it to vote", async || rig.validator(0).status().voting.then_some(())).await;
+    rig.save(&channel, 200).await;
+    rig.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

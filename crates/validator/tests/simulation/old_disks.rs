@@ -206,6 +206,28 @@ fn epochs_that_are_damaged_at_a_start_are_not_repaired_from_a_fork() {
     keeps_no_epoch_of_a_fork(true, damage_summary);
 }
 
+#[test]
+fn damaged_rows_are_repaired_behind_an_epoch_that_nobody_has() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        (0..4).for_each(|number| cluster.add(number, false));
+        let site = &cluster.hosts[3];
+        simulation.wait(Duration::from_secs(200)).await;
+        assert!(site.status().settled_epoch > Some(Epoch(5)));
+        cluster.hosts.iter().for_each(|site| damage_summary(&site.machine.disk(), "epochs/2"));
+        site.machine.kill();
+        let sound = site.machine.disk().read("epochs/1").unwrap();
+        let mut damaged = sound.to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        site.machine.disk().write("epochs/1", damaged.into());
+        site.machine.boot();
+        simulation.wait(Duration::from_secs(30)).await;
+        site.ask_together(vec![Request::Epoch(Epoch(1))]).await;
+        let is_repaired = || site.machine.disk().read("epochs/1").as_ref() == Some(&sound);
+        simulation.expect("the rows to be repaired", IN_CALM, is_repaired).await;
+    });
+}
+
 /// Open: journal/bug-n213-epochs-fetched-from-a-fork.md.
 #[test]
 #[should_panic(expected = "it has taken a fork's epoch")]
