@@ -418,7 +418,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N211](bug-n211-an-early-answer-loses-its-end.md) | The HTTP proxy drops the end of an early answer, and closes in good order | Fixed |
 | [N212](bug-n212-one-validator-hides-a-denial.md) | One validator that is catching up stops a relay from reading its quota back | Fixed |
 | [N213](bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | **Partly fixed** |
-| [N214](bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | **Open** |
+| [N214](bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | Fixed |
 | [N215](bug-n215-burned-pay-shown-as-held.md) | A relay that returns long after its pay was burned shows it as held | Fixed |
 | [N217](bug-n217-key-overwritten-by-a-join.md) | A client that was joining overwrote a key that had appeared meanwhile | Fixed |
 | [N218](bug-n218-setting-erased-by-a-join.md) | A join erased settings that were made while it waited | Fixed |
@@ -427,9 +427,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N221](bug-n221-history-beside-a-damaged-record.md) | `wallet history` failed if the wallet's record was damaged | Fixed |
 | [N222](bug-n222-a-vanished-device.md) | The proxies never notice a device that has vanished | Fixed |
 | [N223](bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | **Open** |
-| [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | **Open** |
+| [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | **Partly fixed** |
 | [N225](bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
-| [N226](bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | **Open** |
+| [N226](bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
 
 ## Old words
 

@@ -39,7 +39,7 @@
   Shares on top of the old total were not kept. When a whole crowd was behind they overran the link, and 3 of 8 draws of `crawling-exit` and 2 of 8 of `slowed-hop` stalled.
 - **Its tests.** `frames_are_sized_for_the_whole_crowd_before_its_sockets_are_busy`, `a_held_socket_gets_more_of_the_link_while_its_session_is_behind`, `sessions_that_are_behind_do_not_raise_what_held_sockets_send_in_all` and `a_replay_gets_several_shares_of_a_crawling_link_and_the_limit_holds`.
   The expected failure now stalls in 13 draws of 16, against 16.
-- **Its cost.** The first fix's cost now falls on any relay with 8 sessions, even idle ones. Its CPU was again not measured. While one session catches up, others may have only 1 kB/s. In `crowded-hop` the mean of the longest stalls rose from 14 to 17 s.
+- **Its cost.** The first fix's cost now falls on any relay with 8 sessions, even idle ones. With 8 users at 400 Mbps in all, on a quiet machine and in turns, the relay's CPU for 1.6 GB was 4.3, 4.8 and 4.7 s before, and 4.2, 5.3 and 5.3 s after, at the same speed. While one session catches up, others may have only 1 kB/s. In `crowded-hop` the mean of the longest stalls rose from 14 to 17 s.
 - **Run again.** The trial alone, on seeds 33201 to 33205, stalled no one-hop user. Two seeds failed for a two-hop user, with 36 and 30 s, about 45 s after the fall ([S5](bug-s5-shrinking-link.md) or [N4](bug-n4-cancelled-queue.md), not traced).
   At 629298a7 the same seeds also failed twice: 69 s for a one-hop user, and 37 s for a two-hop user. Five runs are too few to say whether two-hop users fare worse.
 - **What is left.** Queued bytes still stand before every answer. In a run above, on average about 5 users of 12 went over 30 s with no small request answered, against about 6 before. Skipping them needs what N4 describes.

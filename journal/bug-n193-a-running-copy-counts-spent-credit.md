@@ -1,6 +1,6 @@
 # N193: A running wallet shows credit that a copy of it has spent
 
-**Partly fixed.** While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since: for 10 s after the ledger has it on a channel that this one has recovered since its start, and otherwise until it next spends, restarts or sees the other withdraw; no credit is lost.
+**Partly fixed.** While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since: on a channel that this one has recovered since its start, for about 10 s after the ledger has it if its page is open, and for up to 6 epochs if not; on any other, until it next spends, restarts or sees the other withdraw; no credit is lost.
 
 - **Found by** the check of the promises. It is what [P11](bug-p11-stale-balance.md) left.
 - **How it showed.** One client went on showing at least 1.1 MB too much, while another of the same key spent on a channel that both knew and opened two more. Later, a copy did not count 8.9 MB that the first device spent on a channel which the copy had recovered.
@@ -12,5 +12,5 @@
   The outside check allows about a second, so it can still report `STALE`.
 - **Tests.** `a_copy_counts_what_the_other_spends_on_a_channel_that_it_has_recovered`, and `an_open_page_asks_about_no_channel_that_a_recovery_has_not_shown` for privacy. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`.
   With real programs, four copies stayed 3.1 MB too high for all of the 24 s that we watched. With the fix three were right after 9 to 12 s. The fourth stayed wrong; the other device had paid for a new channel since the recovery.
-- **Cost.** One more question with each review, until the recovered channels have ended. The user guide still advises a wallet for each device.
-- **Tries at breaking it.** None yet.
+- **Cost.** One more question with each review, until the recovered channels have ended. Those questions go by the account's route, which the recovery's did not, so they make its link to the account certain. The user guide still advises a wallet for each device.
+- **Tries at breaking it.** Of a tester's three copies, two were right in 10 s. The third stayed 6 MB too high, apparently for a new channel.

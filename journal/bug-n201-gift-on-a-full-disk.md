@@ -8,4 +8,4 @@
 - **Fix.** The outcome is given. The transfer is on disk by then, so the next run learns it again. A disk that is full before that still fails the request, and nothing is sent until there is room.
 - **Tests.** `a_gift_is_said_to_have_arrived_if_it_has_whenever_the_disk_fills`. With real programs the page said "Done" in that case, and a gift that was pasted on a full disk arrived once there was room.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's gift arrived once the disk had room. See also [N208](bug-n208-invitation-not-saved.md).

@@ -9,4 +9,4 @@
 - **Fix.** Every node logs the signal that stops it, as in `stopping: received SIGHUP`. SIGKILL, and signals that it does not catch, still show only in the exit status.
 - **Tests.** `a_client_that_a_signal_stops_says_which`. In the case above, run again, the log named SIGHUP.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester saw the client name TERM, INT, HUP and a second signal, and checked no other node.

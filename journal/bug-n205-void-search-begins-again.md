@@ -9,4 +9,4 @@
   Each batch of notes that has been checked is also saved.
 - **Tests.** `a_search_of_void_generations_that_is_cut_off_and_killed_again_and_again_finishes`. No test has the saved batches, and it was not run with each node as a process.
 - **Cost.** None. The file's format is the same. What the record holds, and the markers, are still asked about again in each run.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** Of a tester's 22 restores that finished, 20 were right, 12 of them after 3 to 42 cuts. Two, which were cut for 30 s where notes live for 20 to 30 s, lost 195 and 324 MiB. That fits [N168](bug-n168-notes-are-kept-for-ever.md)'s loss under a limit, but was not compared with the program from before this fix. In one other run, 7 restores of 8 had not finished in 200 s at a load of 140, which did not recur.

@@ -8,4 +8,4 @@
 - **Fix.** It blames relays only once one has failed and none answers, or if the trouble is a relay's. It shows any other trouble as `/v1/status` gives it, and none while the client is still connecting. A ledger with no quorum gives `no validator could be reached`.
 - **Tests.** `the_page_blames_no_relay_after_a_join_until_one_has_failed` and `in_a_halt_the_page_blames_the_ledger_and_not_the_relay`, which run the programs.
 - **Cost.** Those other troubles are shown in English, under a translated "Not connected". If the first dials get no answer at all, the advice comes only when they time out.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's six kinds of block each gave the right advice within 29 s.

@@ -9,4 +9,4 @@
 - **What is left.** The command has no way to ask the client for a save, and none was built. To wait for the next one would take up to 20 s, and to save every receipt would sync the disk all through a download.
 - **Tests.** `a_command_gives_no_balance_while_a_running_wallet_cannot_save`. Expected to fail: `a_command_counts_what_a_running_wallet_has_just_signed`. In the tester's case the command gave no figure, 3 times of 3.
 - **Cost.** On a full disk the command fails after 30 s.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's command gave no figure on a full disk, and answered once there was room. The lag was 44 MB.

@@ -8,4 +8,4 @@
 - **Fix.** If that finds no link, the text is searched again with such characters as spaces.
 - **Tests.** Two more cases in `a_link_is_found_whatever_a_messenger_put_around_it`. The tester's three messages were redeemed.
 - **Cost.** Text with no link is searched twice.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** It held for a tester, except after 4,200 Chinese characters, or with an invisible character in the prefix as well.

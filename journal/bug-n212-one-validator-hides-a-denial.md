@@ -8,4 +8,5 @@
 - **Fix.** Once over two thirds have said "not found" or "pruned", the call fails with the commoner of those two.
 - **Tests.** `one_validator_that_answers_last_does_not_hide_that_the_rest_have_no_such_row`. In the first case, run again, the count was back after each of 6 starts, and the relay carried 746 MB.
 - **Cost.** None.
-- **Tries at breaking it.** Nobody else has tried. Other refusals, such as of a transaction, are still reported as the last validator gave them.
+- **Tries at breaking it.** Other refusals, such as of a transaction, are still reported as the last validator gave them.
+  Beside a validator that was stuck catching up, a tester's wiped relay had its count back after 6 starts of 6.

@@ -9,4 +9,4 @@
   Reading every row while pay is held would say which, but a staked relay that was off for a week would then read 1,008 rows before it learned of any new one.
 - **Tests.** `pay_that_left_the_ledger_in_skipped_epochs_is_no_longer_shown_as_held`. In the first case, run again, the 4 MB was shown as unknown, before and after the next row.
 - **Cost.** None.
-- **Tries at breaking it.** Nobody else has tried.
+- **Tries at breaking it.** A tester's relay that came back 155 epochs after the burn showed the pay as unknown, and one after 120 as held too long.

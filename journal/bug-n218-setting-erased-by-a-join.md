@@ -8,4 +8,4 @@
 - **Fix.** It reads the file again first.
 - **Tests.** `a_setting_that_is_made_during_a_join_is_kept`.
 - **Cost.** If the file has become unreadable meanwhile, the client stops with that error.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran the first case again, and it passed.

@@ -8,4 +8,4 @@
 - **Fix.** It lists the payments, and says what it left out and why.
 - **Tests.** `the_history_lists_payments_although_the_wallets_record_is_damaged`.
 - **Cost.** None.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester ran the first case again, and it passed.

@@ -8,4 +8,4 @@
 - **Fix.** They do. The handover takes the owner of the data folder.
 - **Tests.** `what_root_writes_in_a_validators_folder_belongs_to_the_validator`. In the first case, run again, the survivor started.
 - **Cost.** A few more system calls for each new file.
-- **Tries at breaking it.** Nobody else has tried.
+- **Tries at breaking it.** After a tester's export as root under umask 077, the restarted network ran and verified.

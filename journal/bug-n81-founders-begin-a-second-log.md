@@ -13,7 +13,7 @@
 - **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`, those of `past_quorum.rs` and `old_disks.rs`, `one_validator_that_claims_a_long_pruned_log_only_delays_the_rest_after_a_power_cut`, `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`, `a_note_begins_only_the_log_of_its_own_ceremony`, `a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder`.
   Expected to fail: `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it`.
 - **Cost.** After all validators restart at once, the log waits 3 s, and up to 10 s more for each liar. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
-  If a member is away and the log needs the vote of one whose list is damaged, it waits until the first returns, or the second's operator deletes that list and starts it again.
+  If a member is away and the log needs the vote of one whose list is damaged, it waits until the first returns, a peer that is caught up gives the second a list, or its operator deletes that list and starts it again.
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
   A tester of disks found that a `found` which gave up still left the note, and that a read-only note stopped the validator at each start. Both are dealt with above.
   A tester of the second fix found [N129](bug-n129-height-of-the-saved-list.md), and that one old disk is enough to lead empty ones past block 1. A start on the old network also deleted a restart's note, which now stays: `a_start_on_the_old_network_keeps_the_note_that_lets_its_successor_begin`.
@@ -32,3 +32,4 @@ With real programs, three old disks with damaged lists did not vote in two start
 
 The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
   After the two leads were fixed, a tester's three old disks beside a current one caught up within 25 s, and nine kills of three or four validators lost none of 701 transfers.
+  The wait for every member at first outlasted the list's repair, which a tester found: `a_member_that_has_mended_its_list_waits_no_longer_for_one_that_is_dead`. Three old disks with empty lists neither voted nor answered in 100 s, nor after a second start.

@@ -358,3 +358,67 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 - Keys and phrases found every unit in all five. The check still limits `redeem_generations` to 52, and never restarts the network.
 
 The second judge found nothing new. One stream was again reset at once, with no relay or client hurt, before the check's site had recognised it. A short first read at that site is the likely cause, and was not shown.
+
+## Two more seeds at 629298a7, and what the check leaves out
+
+Someone who wrote none of the code ran the outside check unchanged, once for each of two seeds that were chosen beforehand, at a load of 65 to 670.
+
+**No money was lost, doubled or made. Both seeds failed: one for a known bug and a false alarm, and one for false alarms alone. A further trial found a new bug.** Each seed caught all 37 planted faults.
+
+| Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
+| --- | ---: | ---: | --- | --- |
+| 34101 | 107 | 11,432, 2,600 | `WAIT`: 33 s, with five validators on 8% of a core ([N34](bug-n34-starved-validators.md)) | `MONEY` |
+| 34102 | 119 | 11,021, 1,381 | None | `MONEY`, `DIED` |
+
+- **`MONEY`** is again the two-hop wallets' change: 60,052 and 59,973, and 60,008 and 60,146. Each pair is the alarm's sum, and the rise in the fees, to the unit.
+- **`DIED`** is two relays whose disks had filled while the ledger was halted. Each exited with status 1 and that error, within 9 s of the fault's start.
+- Neither seed stalled for over 23 s on a funded path, at 600 and 400 kbps with 15% loss. The code is that of the five seeds above, so this does not clear [N120](bug-n120-crawling-exit.md).
+- The second judge found nothing new. Three transfers of one user failed in a long halt, as her only channel ran out. One reset reached its application's writer and not its reader.
+
+The check has no wrong clock, lying node, upgrade or restart of the network. So the first four of these trials were added to its load and its judge, in two runs. The rest had small networks of their own.
+
+| Trial | What it showed |
+| --- | --- |
+| Every client's, relay's and prober's clock, and one validator's, wrong by 90 s to 57 years, with and without kills | No transfer failed but around those kills. That run's only alarm was `MONEY`, again the change, to the unit. |
+| One validator run twice with one key, across 12 partitions | Both copies voted, and no epoch or channel read differently. No node forged anything. |
+| A rolling upgrade to `next-version.patch` under kills, with half of the other nodes left behind, and then an old and an empty disk | Nothing was lost, and the laggard stopped with status 1. The 78 `P2` alarms are version 2's fee: all 113 rows fit their own version's rule. |
+| Then a restart from two survivors of four, under load, and more faults | The exports agreed, `verify` passed, and keys and phrases found every unit. One `EARLY` compared a height of the new log with the old log's last. |
+| **One validator of four down, and another's clock 3 s, 10 s or an hour slow** | **No epoch settled, for as long as we watched (40 to 190 s), and `/health` was 200.** Either fault alone, or 1 s of error, did not stop them, and they resumed once the clock was set. |
+| One validator's clock an hour fast | With 10 s epochs, 3 of 6 had scores withheld or cut to a third, against none of 6 without it. With 30 s epochs, none of 9 did. |
+| An exit's `allow_ports`, and `deny_hosts` under 13 spellings, by TCP and UDP | Nothing reached a forbidden address. |
+| Memory, over 69,000 connections in 200 s | The client and the relays stayed at 6 MB of anonymous memory. In the longer runs relays reached 24 MB and validators 177. Validators were still growing slowly, so this shows no bound for them. |
+
+The new bug, [N214](bug-n214-slow-clock-beside-a-dead-validator.md), broke rows 43 and 79 of [the list](../docs/promise-list.md), though the founding guide asks for clocks that are right to half a second.
+By our reading, every block then needs the slow validator's vote, so only its own become final, and a grace needs `f + 1` leaders.
+
+The list lacks these promises:
+
+| Promise | Checked here |
+| --- | --- |
+| Clients, relays and probers keep the ledger's time, whatever their own clocks say (protocol). | Held |
+| They go on working one version behind (operations). | Held |
+| An exit keeps to its operator's ports and hosts, for UDP as for TCP (volunteer guide). | Held, but `allow_hosts` was not tried |
+| A relay needs about 20 MB of memory (volunteer guide). | Held, at 30 Mbps |
+| A payout is final within 5 s of its epoch's end (README's target). | No |
+| A relay that slows its users loses them (design goal, promises). | No |
+| A site keeps its exit (user guide). | No |
+| After a restart, the old committee's keys certify nothing new (operations). | No |
+| A prober goes on when one of its hosts dies (prober's guide). | No |
+
+## The lab's scenarios at 629298a7
+
+Each ran once, live, on a machine that other work kept at a load of 100 to 450.
+
+| Scenario | Result |
+| --- | --- |
+| `busy-honest`, with its control | Every target met, and no violation. This one ran earlier, at a lower load. |
+| `cheaters` at a quarter of its size, with no control | No violation, and no target missed. The ring lost money. Three of its kinds of cheat had nobody left to act them out, and one target had no measure. |
+| Six relays of ten that pad their probes | The ring gained 0, with no violation. Void for CPU. |
+| `bad-night` | Void for CPU, and stopped in its control, so the checker gave no verdict. The four targets that it measured were met. **One attack was reported to have worked,** 16 times: a relay did not end a session for a falling receipt. |
+| [A quarter of Driftway](peak.md#a-quarter-of-driftway-after-the-fixes), synthetic | It recovered, with no violation. Void. |
+
+**The falling receipt** moved no money, and by our reading it is a false alarm. The attacker had a receipt saved, and then attached without it. A relay that learns of that total only after the attach takes the channel back, and ignores receipts that cross that.
+All 16 were the first attach of their channel, which is the only one that can meet this. The attacker now attaches with that receipt, and its falling one is judged as before. A tester read the change and agreed, but no log confirms the cause.
+
+**The lab's test of a cheating relay** once failed on its share of pay, at a load of 100. A run that was paused for 220 ms of every 270 did the same, with no violation: starved probes give low scores, so pay was still held at the end.
+Waiving that floor on a starved host would have made the test less strict, so it is unchanged. The relay's `only_a_member_of_this_epochs_committee_goes_first_and_only_on_its_own_channel` also needs its processors: it failed 6 runs of 16 at the lowest priority on a loaded machine.

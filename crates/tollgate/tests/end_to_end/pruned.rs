@@ -1,5 +1,7 @@
 //! What `verify` says of a history whose old rows are gone, or whose end cannot be confirmed.
 
+use std::time::Instant;
+
 use rustix::process::Signal;
 use serde_json::Value;
 use tollgate_protocol::NetworkFile;
@@ -51,6 +53,25 @@ fn verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right()
     tollgate_config::save(&older, &file).unwrap();
     let audit = tollgate(&["verify", "--network", older.to_str().unwrap()]);
     assert!(audit.status.success(), "an older network file was not enough");
+}
+
+/// Open: journal/bug-n224-verify-of-pruned-epochs.md.
+#[test]
+#[should_panic(expected = "it waited for the silent validator in each epoch")]
+fn verify_is_not_slowed_in_each_pruned_epoch_by_a_validator_that_is_silent() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    net.settle(8);
+    prune(&mut net);
+    net.signal(&net.all("validator")[3], Signal::STOP);
+    let network = net.path("network.toml");
+    let (seconds, pruned) = wait("a verdict", || {
+        let began = Instant::now();
+        let audit = tollgate(&["verify", "--json", "--network", network.to_str().unwrap()]);
+        let verdict: Value = serde_json::from_slice(&audit.stdout).ok()?;
+        let pruned = verdict["pruned_epochs"].as_u64().filter(|pruned| *pruned >= 8)?;
+        Some((began.elapsed().as_secs(), pruned))
+    });
+    assert!(seconds < 15 + 2 * pruned, "it waited for the silent validator in each epoch");
 }
 
 #[test]
