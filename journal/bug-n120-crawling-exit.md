@@ -43,3 +43,7 @@
 - **Run again.** The trial alone, on seeds 33201 to 33205, stalled no one-hop user. Two seeds failed for a two-hop user, with 36 and 30 s, about 45 s after the fall ([S5](bug-s5-shrinking-link.md) or [N4](bug-n4-cancelled-queue.md), not traced).
   At 629298a7 the same seeds also failed twice: 69 s for a one-hop user, and 37 s for a two-hop user. Five runs are too few to say whether two-hop users fare worse.
 - **What is left.** Queued bytes still stand before every answer. In a run above, on average about 5 users of 12 went over 30 s with no small request answered, against about 6 before. Skipping them needs what N4 describes.
+- **A tester's tries at the second fix.** Old and new relays ran side by side, each with 4 two-hop and 6 one-hop users, through three falls to 300 to 600 kbps. Users who had no byte for over 30 s went from 15 of 24 to none with two hops, and from 15 of 36 to none with one.
+  A client whose acknowledgements were delayed, or whose connection was reset every 3 s, got at most 1.6 times the others' bytes. Scores beside 16 idle sessions were unchanged, the check of shaped links passed in a run of 4 epochs, and nothing leaked.
+  It has costs. On a full link of 400 kbps applications got 12 to 30% fewer bytes, though several times more small requests were answered. At 160 kB/s a first hop's overhead rose from 2.0 to 3.6%, which its user pays. Two-hop users' small requests still mostly went unanswered.
+  One client that could reach only one relay of six stayed unconnected for 90 s, which was not traced or repeated.

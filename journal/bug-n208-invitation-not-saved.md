@@ -9,3 +9,4 @@
 - **Tests.** `an_invitation_is_on_disk_once_the_page_has_taken_it`, which runs the programs. In the tester's case all 4 killed clients came back with 8.
 - **Cost.** One write for each invitation. `wallet redeem` still takes only an invitation's credit, and keeps none of its relays.
 - **Tries at breaking it.** On a full disk, a tester found that the failed save kept the invitation's gift from being tried. The gift is now tried first, and the save's error is given afterwards. That order has no test.
+  The tester's case then passed.

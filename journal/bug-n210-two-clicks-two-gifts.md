@@ -9,3 +9,4 @@
 - **Tests.** `a_second_click_on_one_form_makes_no_second_gift`, which runs the programs. In the tester's case each double click took 501 MB.
 - **Cost.** None. A request with no nonce, or after one that failed, still makes a gift of its own.
 - **Tries at breaking it.** The first fix had no limit in time. A tester pressed Back and asked for another invitation, and got the first friend's link again. The test now has that case.
+  With the limit, Back gave a tester a new link, and clicks up to 1.5 s apart made one gift.

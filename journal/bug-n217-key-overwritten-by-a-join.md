@@ -11,3 +11,4 @@
 - **Cost.** That client greets its relays twice. A kill while a key is being written can leave a private draft beside it. The key's file system must have hard links or a rename that does not replace.
 - **Tries at breaking it.** A tester found a sibling. Of two such clients, the one that had made the key, and whose invitation was spent, set the key aside as unused after the other had put 1 GB on it.
   A client now holds a shared lock on a key that it found, and the maker then leaves it (`a_join_that_fails_leaves_its_key_to_another_client_that_has_found_it`). A key that is set aside is still never deleted.
+  The key then stayed in 10 starts of 10, and when its maker was paused while a client or a command funded it.

@@ -9,3 +9,4 @@
 - **Tests.** `a_message_with_two_links_is_refused_unless_they_are_the_same`.
 - **Cost.** Such a message must be pasted in parts.
 - **Tries at breaking it.** A tester parted the links by Chinese punctuation, or by nothing, and the first was ignored. Each is now read only as far as the next prefix, and the test has those cases. A link that is cut short is still ignored beside a whole one.
+  A tester's eight separators were then all refused. A link with an invisible character inside its prefix is ignored too.

@@ -9,3 +9,4 @@
 - **Tests.** `a_wallet_that_is_restored_with_no_credit_starts_with_a_spent_invitation`.
 - **Cost.** None.
 - **Tries at breaking it.** The first fix went by the request to restore, which the first start removes. A tester killed that start, and every later one failed. The test now has that case.
+  A tester's interrupted restores then all started.
