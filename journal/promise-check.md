@@ -422,3 +422,28 @@ All 16 were the first attach of their channel, which is the only one that can me
 
 **The lab's test of a cheating relay** once failed on its share of pay, at a load of 100. A run that was paused for 220 ms of every 270 did the same, with no violation: starved probes give low scores, so pay was still held at the end.
 Waiving that floor on a starved host would have made the test less strict, so it is unchanged. The relay's `only_a_member_of_this_epochs_committee_goes_first_and_only_on_its_own_channel` also needs its processors: it failed 6 runs of 16 at the lowest priority on a loaded machine.
+
+## Three seeds at 5bb23095
+
+Someone who wrote none of the code ran the outside check unchanged, once for each of three seeds that were chosen beforehand, all at once, at a load of 12 to 160.
+
+**No money was lost, doubled or made, and no funded user stalled for 30 s. All three seeds failed: one for a wrong balance and a false alarm, and two for false alarms alone.** Each caught all 37 planted faults.
+
+| Seed | Faults | Transfers, and those judged with the ledger hurt | Longest stall on a funded path | Bugs | False alarms |
+| --- | ---: | ---: | ---: | --- | --- |
+| 34201 | 103 | 10,700, 2,309 | 21 s | `STALE`: a second copy showed 532 MB too much, for about 2 s ([N193](bug-n193-a-running-copy-counts-spent-credit.md)) | `MONEY` |
+| 34202 | 102 | 10,954, 1,740 | 15 s | None | `MONEY` |
+| 34203 | 105 | 10,719, 1,748 | 25 s | None | `MONEY`, `CUT` |
+
+- **`STALE`** is a new case of N193, and breaks row 26 of [the list](../docs/promise-list.md). One copy returned 512 MiB of their notes to the account. The other then showed both the risen account and those notes, until it recovered.
+  By our reading, a rise with no new nonce passes for a payment from outside, so an idle copy would stay wrong for longer. It was seen once, and not repeated.
+- **`MONEY`** is again the two-hop wallets' change: 59,878 and 59,966, 59,938 and 59,879, and 60,038 and 60,005. Each pair is the alarm's sum, and the rise in the fees, to the unit.
+- **`CUT`** is as in 29203. The check's own origin gave up after 90 s and closed cleanly, and the application got exactly the 421,400 bytes that it had sent.
+  But that user's session stayed at about 2 kB/s for 33 s after the congestion had ended, while its relay served others fast. That breaks no row, and was not traced.
+- All three seeds drew 600 kbps for `congested`, two with 15% loss. The two seeds before, without [N120](bug-n120-crawling-exit.md)'s second fix, did not stall either, so this does not show that it works. In that trial 19, 14 and 9 transfers timed out, against 24 to 44 in the five seeds above.
+- Relays waited at most 14 s for their pay with validators starved, and 8 s after outages in a row.
+
+The second judge found nothing new. Two downloads timed out when their exit's channel was spent with the ledger away. Five resets reached an end's writer and not its reader.
+One stream was again reset at once, before the check's site had recognised it. The only statements that differed from their rows were those of relays whose disks had been wiped.
+
+No other row that the check covers was broken. It still has no liar, wrong clock, upgrade or restart of the network. It has not run on the fixes that landed after 5bb23095.
