@@ -33,3 +33,4 @@ With real programs, three old disks with damaged lists did not vote in two start
 The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
   After the two leads were fixed, a tester's three old disks beside a current one caught up within 25 s, and nine kills of three or four validators lost none of 701 transfers.
   The wait for every member at first outlasted the list's repair, which a tester found: `a_member_that_has_mended_its_list_waits_no_longer_for_one_that_is_dead`. Three old disks with empty lists neither voted nor answered in 100 s, nor after a second start.
+  Another found that it still did so in a network's first term, whose lists have the height 0: `a_member_that_has_mended_its_list_in_the_first_term_waits_no_longer`.

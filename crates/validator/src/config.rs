@@ -296,10 +296,11 @@ fn has_lost_height(file: &LocalNetwork) -> bool {
 /// Has a validator whose list was damaged go on as it would after a start, once that list has been replaced.
 async fn await_mended_list(config: Config, validator: Weak<Validator>) {
     while validator.strong_count() > 0 {
-        if let Ok(LocalNetwork { height: height @ 1.., .. }) = config.local_network()
+        if let Ok(file) = config.local_network()
+            && !has_lost_height(&file)
             && let Some(validator) = validator.upgrade()
         {
-            return validator.engine().recall_height(height);
+            return validator.engine().recall_height(file.height);
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }

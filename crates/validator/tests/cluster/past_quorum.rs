@@ -233,13 +233,26 @@ async fn a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_has_mended_its_list_waits_no_longer_for_one_that_is_dead() {
+    goes_on_once_its_list_is_mended(1).await;
+}
+
+/// A list's height is that of its term's start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_mended_its_list_in_the_first_term_waits_no_longer() {
+    goes_on_once_its_list_is_mended(0).await;
+}
+
+async fn goes_on_once_its_list_is_mended(least_height: u64) {
     let mut rig = Rig::started(2_000).await;
     let channel = rig.open_channel().await;
     rig.stop(3).await;
     rig.save(&channel, 100).await;
     let _peer = rig.follow_committee(1).unwrap();
-    let height = || LocalNetwork::load(&rig.config(1).network, None).unwrap().height;
-    eventually("a list with a height", async || (height() > 0).then_some(())).await;
+    let is_listed = || {
+        let list = LocalNetwork::load(&rig.config(1).network, None).unwrap();
+        list.epoch.0 > 0 && list.height >= least_height
+    };
+    eventually("a certified list", async || is_listed().then_some(())).await;
     rig.stop(0).await;
     damage_list(&rig, 0);
     rig.start(0);
