@@ -13,3 +13,4 @@
 - **Cost.** Each start reads the head of every epoch's file, and each epoch's root stays in memory: 40 bytes and their place in a map, or some 4 MB a year. Files that are damaged at a start are repaired one after another: 37 took 10 s with real programs, where a wiped validator had 47 in 2.2 s.
   A file with a damaged summary that lies behind an epoch which no member has is not repaired until that one is found, or the network is restarted.
 - **Tries at breaking it.** A tester's 15 rounds of flipped, cut, emptied and deleted files on up to four validators, with kills, all healed within 9 s, and no fork's file was taken. But behind an epoch that nobody had, even files with a sound summary were never repaired. Those no longer wait: `damaged_rows_are_repaired_behind_an_epoch_that_nobody_has`.
+  The tester's case then repaired all 10 epochs.

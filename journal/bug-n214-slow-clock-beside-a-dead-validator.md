@@ -12,3 +12,4 @@
   In the first case, at 3 s and an hour slow, 3 epochs of 10 s settled in 40 s.
 - **Cost.** While both faults last, the log keeps the slow clock's time, a transfer still takes 3 to 5 s, and the health check says nothing. By reading: a validator whose clock is fast now gets every third block in with its parent's time, also after an outage, as a slow one always could. A liar whose vote is needed can now let epochs settle by a time that lags.
 - **Tries at breaking it.** Only by its author: 100 fresh seeds of the engine's faults, and 32 of each of the validators' two stories, all passed.
+  With right clocks, a tester's 85 s of pauses, kills and cuts showed no block with its parent's time, and no grace cut short. A clock an hour fast or slow settled no epoch early. With one validator down and a clock 10 s or an hour slow, epochs settled and no transfer failed. Pay and scores in that state were not looked at.

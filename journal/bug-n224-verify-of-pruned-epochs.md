@@ -10,3 +10,4 @@
 - **Tests.** `verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right`, `a_liar_gains_nothing_by_an_old_list_or_by_hiding_addresses_when_asked_who_sits`. Expected to fail: `verify_is_not_slowed_in_each_pruned_epoch_by_a_validator_that_is_silent`. The first case now passes with the first network file.
 - **Cost.** One more request to each validator, and up to 10 s if some are silent.
 - **Tries at breaking it.** None but the second test.
+  With one right address, a tester's `verify` was right when one, three or all had pruned, when the rows' last keeper was dead, and when a member had moved unannounced. No validator lied.

@@ -8,4 +8,4 @@
 - **Fix.** hyper is told to keep heads and content in one buffer.
 - **Tests.** `stray_bytes_behind_a_request_are_refused_after_the_end_of_its_early_answer` and `a_request_that_is_pipelined_behind_an_early_answer_is_answered`. In the first case, run again, all 56 connections got their answers whole.
 - **Cost.** A plain HTTP answer is copied once more, which was not measured. Tunnels are not.
-- **Tries at breaking it.** None yet.
+- **Tries at breaking it.** A tester's 56 first cases and 56 variations got their answers whole. An HTTP/2 preface or junk in two writes behind an early answer can still end in a reset, as before.
