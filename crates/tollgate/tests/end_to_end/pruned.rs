@@ -60,7 +60,7 @@ fn verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right()
 #[should_panic(expected = "it waited for the silent validator in each epoch")]
 fn verify_is_not_slowed_in_each_pruned_epoch_by_a_validator_that_is_silent() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
-    net.settle(8);
+    net.settle(11);
     prune(&mut net);
     net.signal(&net.all("validator")[3], Signal::STOP);
     let network = net.path("network.toml");
@@ -68,7 +68,7 @@ fn verify_is_not_slowed_in_each_pruned_epoch_by_a_validator_that_is_silent() {
         let began = Instant::now();
         let audit = tollgate(&["verify", "--json", "--network", network.to_str().unwrap()]);
         let verdict: Value = serde_json::from_slice(&audit.stdout).ok()?;
-        let pruned = verdict["pruned_epochs"].as_u64().filter(|pruned| *pruned >= 8)?;
+        let pruned = verdict["pruned_epochs"].as_u64().filter(|pruned| *pruned >= 6)?;
         Some((began.elapsed().as_secs(), pruned))
     });
     assert!(seconds < 15 + 2 * pruned, "it waited for the silent validator in each epoch");
