@@ -1,6 +1,6 @@
 # N120: A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl
 
-**Partly fixed.** When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-hop user who was downloading fast can still get nothing for about a minute, though about a tenth as often as before, and new connections often wait over 30 s.
+**Partly fixed.** When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-hop user who was downloading fast can still get nothing for about a minute, though about a tenth as often as before, and new connections often wait over 30 s. A session can also stay at that crawl for a minute after the link is mended.
 
 - **Found by** the check of the promises, seed 29201, in its trial `congested`.
 - **How it showed.** A funded one-hop user got no byte for 68 s, from 8 s after the link shrank until under a second after it was mended. It had been in the middle of a download. Its other relays were blocked.
@@ -47,3 +47,4 @@
   A client whose acknowledgements were delayed, or whose connection was reset every 3 s, got at most 1.6 times the others' bytes. Scores beside 16 idle sessions were unchanged, the check of shaped links passed in a run of 4 epochs, and nothing leaked.
   It has costs. On a full link of 400 kbps applications got 12 to 30% fewer bytes, though several times more small requests were answered. At 160 kB/s a first hop's overhead rose from 2.0 to 3.6%, which its user pays. Two-hop users' small requests still mostly went unanswered.
   One client that could reach only one relay of six stayed unconnected for 90 s, which was not traced or repeated.
+- **The check of the promises** then ran [eight seeds](promise-check.md#three-seeds-at-5bb23095), in which no funded user stalled for over 25 s. But two sessions stayed at 1 to 2 kB/s for 33 and 53 s after their links were mended, as some may have before this fix. That was not traced, and has no test.

@@ -1,6 +1,6 @@
 # N193: A running wallet shows credit that a copy of it has spent
 
-**Partly fixed.** While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since: on a channel that this one has recovered since its start, for about 10 s after the ledger has it if its page is open, and for up to 6 epochs if not; on any other, until it next spends, restarts or sees the other withdraw. It also counts twice the notes that the other has returned to the account. No credit is lost.
+**Partly fixed.** While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since: on a channel that this one has recovered since its start, for about 10 s after the ledger has it if its page is open, and for up to 6 epochs if not; on any other, until it next spends, restarts or sees the other withdraw. It also counts twice the notes that the other has returned to the account. A lone client that was killed can likewise count its last 20 s of traffic as unspent, until that channel closes. No credit is lost.
 
 - **Found by** the check of the promises. It is what [P11](bug-p11-stale-balance.md) left.
 - **How it showed.** One client went on showing at least 1.1 MB too much, while another of the same key spent on a channel that both knew and opened two more. Later, a copy did not count 8.9 MB that the first device spent on a channel which the copy had recovered.
@@ -15,3 +15,4 @@
 - **Cost.** One more question with each review, until the recovered channels have ended. Those questions go by the account's route, which the recovery's did not, so they make its link to the account certain. The user guide still advises a wallet for each device.
 - **Tries at breaking it.** Of a tester's three copies, two were right in 10 s. The third stayed 6 MB too high, apparently for a new channel.
   The check of the promises, seed 34201, showed that last case: 532 MB too much, for 2 s. By reading, a rise of the account passes for a payment from outside. To doubt the notes at each such rise would exchange them at every payment, and nothing was tried. The expected failure does not show this case.
+  Seed 34303 showed the killed client: 2.5 MB too much, for over a minute after the ledger had those receipts. It too does not ask again about an open channel. That was seen once, and nothing was tried.

@@ -447,3 +447,31 @@ The second judge found nothing new. Two downloads timed out when their exit's ch
 One stream was again reset at once, before the check's site had recognised it. The only statements that differed from their rows were those of relays whose disks had been wiped.
 
 No other row that the check covers was broken. It still has no liar, wrong clock, upgrade or restart of the network. It has not run on the fixes that landed after 5bb23095.
+
+## Five seeds at 9b62a83c
+
+Someone who wrote none of the code ran the outside check unchanged, once for each of five seeds that were chosen beforehand, all at once, at a load of 10 to 210.
+
+**No money was lost, doubled or made, and no funded user stalled for 30 s. Two seeds passed. One failed for a balance that was too high and for false alarms, and two for false alarms alone.** Each caught all 37 planted faults.
+
+| Seed | Faults | Transfers, and those judged with the ledger hurt | Longest stall on a funded path | Bugs | False alarms |
+| --- | ---: | ---: | ---: | --- | --- |
+| 34301 | 103 | 10,997, 1,815 | 25 s | None | `P5`, `STUCK`, `MONEY` |
+| 34302 | 117 | 10,613, 1,759 | 24 s | None | `DIED` |
+| 34303 | 106 | 11,316, 1,993 | 20 s | `STALE`: 2.5 MB too much after a kill | `P5`, `CUT` |
+| 34304 | 113 | 10,406, 1,790 | 21 s | None | None |
+| 34305 | 107 | 11,159, 1,509 | 18 s | None | None |
+
+- **`STALE`** breaks row 26 of [the list](../docs/promise-list.md). A killed client forgot its last 2.5 MB of receipts on one channel, [a stated limit](../docs/client.md#limits). But it still counted them as its own for over a minute after the ledger had them, until that channel closed. The ledger was halted for 36 s of that.
+- **`P5`** is the stream that is reset at once, and its cause is now shown. In 34303 a passive tap saw 8 bytes of the 12-byte request arrive, and the check's site reset the connection 0.6 ms later. That was the only short first segment of over 3,500. The one in 34301 looks the same, but came before the tap.
+- **`STUCK`** is a validator that left, as it had been told to, just as the check began to wait for every member's health. It followed the log, and rightly answered that it was no longer a validator. That wait cost the seed two minutes of random faults.
+- **`MONEY`** is again a two-hop wallet's change. Its 59,841 units are the alarm's sum, and the rise in the fees.
+- **`DIED`** is two relays whose disks had filled. Each exited with status 1 and that error, 7 s after the fault's start.
+- **`CUT`** is as in 29203. The check's own origin gave up after 90 s and closed cleanly, and both applications got exactly what it had sent.
+  **But that user's session stayed at about 1 kB/s for 53 s after the congestion had ended,** while its relay carried 3 MB/s. Two small downloads in 34305 ended as late. That is within row 42's 60 s, though not by much, and was not traced.
+- Three seeds drew 300 kbps for `congested`, one 400 and one 600. At 629298a7 all five seeds stalled, on like links, so this supports [N120](bug-n120-crawling-exit.md)'s second fix. Still, 7 to 41 transfers timed out in that trial.
+- Relays waited at most 6 s for their pay with validators starved, and 11 s after outages in a row.
+
+The second judge found nothing new. Eleven resets reached an end's writer and not its reader. The only statements that differed from their rows were those of relays whose disks had been wiped, garbled or rolled back.
+
+No other row that the check covers was broken. It still has no liar, wrong clock, upgrade or restart of the network, so it says nothing of the newest fixes for those.
