@@ -70,7 +70,7 @@ impl FromStr for Link {
     /// Refuses a text with two different links, since its sender would think that both were taken.
     fn from_str(text: &str) -> Result<Self, BadLink> {
         const MAX_LINKS: usize = 8;
-        let link = Self::first_in(text)?;
+        let link = Self::first_in(text);
         let lowercase = text.to_ascii_lowercase();
         let mut bounds: Vec<_> = [Invitation::PREFIX, Gift::PREFIX]
             .into_iter()
@@ -79,9 +79,10 @@ impl FromStr for Link {
             .chain([text.len()])
             .collect();
         bounds.sort_unstable();
-        let mut found =
-            bounds.windows(2).filter_map(|part| Self::first_in(&text[part[0]..part[1]]).ok());
-        if found.all(|other| other == link) { Ok(link) } else { Err(BadLink::Several) }
+        let parts = bounds.windows(2).map(|part| Self::first_in(&text[part[0]..part[1]]));
+        let mut found: Vec<_> = parts.chain([link.clone()]).flatten().collect();
+        found.dedup();
+        if found.len() > 1 { Err(BadLink::Several) } else { link }
     }
 }
 
