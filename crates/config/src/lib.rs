@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tollgate_platform::files::{self, FileError, Problem};
+use tollgate_platform::text;
 use tollgate_protocol::{Endpoint, Network};
 use toml::{Table, Value};
 
@@ -14,8 +15,7 @@ use crate::network_file::LocalNetwork;
 
 /// Reads a configuration. An error names the file, the line and the key.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = std::fs::read_to_string(path).map_err(FileError::at(path))?;
-    toml::from_str(&text).map_err(invalid(path))
+    toml::from_str(&text::read(path)?).map_err(invalid(path))
 }
 
 /// Makes the relative paths of a configuration count from the folder of its `file`.

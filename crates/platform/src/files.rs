@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Digest, SecretKey, codec};
 
-use crate::os;
+use crate::{os, text};
 
 /// What went wrong with which file.
 #[derive(Debug, thiserror::Error)]
@@ -152,7 +152,7 @@ pub fn read_secret(path: &Path) -> Result<String, FileError> {
         if !os::is_private(path)? {
             return Err(Problem::Exposed);
         }
-        Ok(fs::read_to_string(path)?)
+        Ok(text::decode(&fs::read(path)?)?)
     };
     read().map_err(FileError::at(path))
 }

@@ -8,3 +8,4 @@ pub mod files;
 mod os;
 pub mod process;
 pub mod testing;
+pub mod text;
