@@ -57,7 +57,8 @@ struct Update {
     epoch: Epoch,
     /// The genesis alone. No edit of the addresses overrules the height.
     genesis: Option<Digest>,
-    #[serde(default)]
+    /// Format 1 wrote `height`, which counted the blocks of the log before the upgrade.
+    #[serde(default, rename = "block")]
     height: u64,
     endpoints: Vec<Endpoint>,
 }

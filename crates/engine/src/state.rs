@@ -85,7 +85,8 @@ impl EngineState {
     }
 
     pub(crate) fn genesis(network: NetworkId, founding: &Founding) -> Self {
-        let origin = Digest::of("tollgate/origin/1", &(network, founding.term_blocks()));
+        let origin =
+            Digest::of("tollgate/origin/2", &(network, founding.term_blocks(), founding.base()));
         let digest = Framed::genesis(origin.0).digest().0;
         let keys = founding.keys().clone();
         Self(Arc::new(State {

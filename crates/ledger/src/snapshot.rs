@@ -33,7 +33,7 @@ pub enum BadSnapshot {
 }
 
 /// Raise the engine's `FORMAT` with it, so that a log with no snapshot yet is refused too.
-const HEADER: [u8; 16] = *b"tollgate/state12";
+const HEADER: [u8; 16] = *b"tollgate/state13";
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Snapshot {

@@ -156,6 +156,12 @@ impl Statement for Checkpoint {
 }
 
 impl Checkpoint {
+    /// The height by which to put checkpoints in order. An upgrade from format 1 begins a new log under
+    /// the same key, so the old log's checkpoints stay valid, and all come before the new log's first block.
+    pub fn rank(&self) -> u64 {
+        if self.version == Version::FORMAT_1 { 0 } else { self.height }
+    }
+
     /// The epoch that has ended and is not settled, if there is one.
     pub fn closing(&self) -> Option<Epoch> {
         self.epoch.previous().filter(|ended| self.settled < Some(*ended))

@@ -18,5 +18,5 @@ message! {
 }
 
 impl Statement for ValidatorList {
-    const DOMAIN: &'static str = "tollgate/validator-list/2";
+    const DOMAIN: &'static str = "tollgate/validator-list/3";
 }

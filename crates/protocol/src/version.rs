@@ -57,10 +57,12 @@ pub struct UnknownVersion {
 }
 
 impl Version {
-    /// Every network begins with this one.
-    pub const FIRST: Self = Self(1);
-    /// The newest that this program knows. It knows all earlier ones too.
-    pub const NEWEST: Self = Self(1);
+    /// That of epochs which were settled in storage format 1. This program audits them, and settles none.
+    pub const FORMAT_1: Self = Self(1);
+    /// Every log begins with this one.
+    pub const FIRST: Self = Self(2);
+    /// The newest that this program knows. It executes every version from [`Self::FIRST`] to this.
+    pub const NEWEST: Self = Self(2);
 
     /// The one after.
     pub fn next(self) -> Self {

@@ -424,7 +424,7 @@ mod tests {
 
     #[test]
     fn a_session_speaks_the_older_ends_version() {
-        for (relay, client, common) in [(1, 2, 1), (2, 1, 1), (2, 2, 2), (255, 17, 17), (0, 2, 1)] {
+        for (relay, client, common) in [(2, 3, 2), (3, 2, 2), (3, 3, 3), (255, 17, 17), (0, 3, 2)] {
             let answer = session_answer(Version(relay));
             assert_eq!(answer.headers()[VERSION_HEADER].len(), 2);
             assert_eq!(common_version(&answer, Version(client)), Version(common));

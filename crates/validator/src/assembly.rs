@@ -71,7 +71,8 @@ impl Validator {
             setup;
         let id = key.id();
         let (kept, loaded) = newest_sound(&network, &*disk, versions.known)?;
-        let (resume, InitialState { ledger, carried }) = resume_from(loaded, genesis)?;
+        let (resume, InitialState { ledger, carried, is_placeholder }) =
+            resume_from(loaded, genesis)?;
         let Carried { draw, catalogue, uncertified } = carried;
         let store = Arc::new(BatchStore::open(disk.clone()));
         let adapter = Arc::new(EngineAdapter::default());
@@ -149,6 +150,7 @@ impl Validator {
             nullifiers: validator.nullifiers.clone(),
             snapshots: validator.snapshots.clone(),
             draws: validator.draws.clone(),
+            awaits_snapshot: is_placeholder,
         };
         let stop = context.stop.clone();
         context.spawn(async move {
@@ -168,7 +170,7 @@ pub(crate) fn resume_from<O: Into<InitialState>, E>(
         return Ok((None, genesis()?.into()));
     };
     let carried = Carried { draw, catalogue, uncertified: Vec::new() };
-    Ok((Some(engine_state), InitialState { ledger, carried }))
+    Ok((Some(engine_state), InitialState { carried, ..ledger.into() }))
 }
 
 /// The snapshots worth keeping, and the last one's state. One of another format, or of a version that is not

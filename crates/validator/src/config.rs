@@ -31,7 +31,9 @@ use crate::sync::epochs::History;
 use crate::validator::Validator;
 
 /// The engine's part of the data folder.
-const ENGINE: &str = "engine";
+pub(crate) const ENGINE: &str = "engine";
+/// The state that an upgraded network's log began from.
+pub(crate) const BASE: &str = "upgrade/base.bin";
 
 /// A validator's configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +173,10 @@ impl Config {
     }
 
     fn genesis(&self, network: &Network) -> Result<InitialState, StartError> {
+        if let Some(base) = self.founding()?.base() {
+            let file = Folder::of(network, &self.data).path(BASE);
+            return Ok(InitialState::upgraded(network, base, &file));
+        }
         if network.genesis().snapshot.is_none() {
             return Ok(Ledger::new(network).into());
         }

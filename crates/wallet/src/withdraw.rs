@@ -351,7 +351,7 @@ impl Core {
         checkpoint: Checkpoint,
         withdrawal: Option<u64>,
     ) {
-        let version = (checkpoint.height, account.next_nonce, account.balance);
+        let version = (checkpoint.rank(), account.next_nonce, account.balance);
         if let Some(last) = &state.reading {
             if version < last.version {
                 return;

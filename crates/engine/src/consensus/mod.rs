@@ -56,7 +56,7 @@ type Marshal = marshal::core::Mailbox<Scheme, Standard<Framed>>;
 
 /// Begins the name of every storage partition, and so versions them all. Raise it too when an application's
 /// rules change with no new protocol version, since an old log must not be replayed by them.
-pub(crate) const FORMAT: &str = "v2";
+pub(crate) const FORMAT: &str = "v3";
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 const MAILBOX: NonZeroUsize = NZUsize!(256);
 

@@ -61,7 +61,7 @@ impl Scheme {
 
 /// The namespace under which a network's votes are signed.
 pub fn vote_namespace(network: NetworkId) -> Vec<u8> {
-    [&b"tollgate/vote/1"[..], &network.0].concat()
+    [&b"tollgate/vote/2"[..], &network.0].concat()
 }
 
 fn contradicts<D: Digest>(subject: &Subject<'_, D>, cast: &Vote) -> bool {

@@ -15,6 +15,7 @@ pub struct Founding {
     term_blocks: NonZeroU64,
     keys: Arc<Keys>,
     public: Vec<ThresholdKey>,
+    base: Option<Digest>,
 }
 
 /// Why there is no founding.
@@ -25,13 +26,23 @@ pub enum BadFounding {
     Founders,
     #[error("the founding file is damaged")]
     Damaged,
+    #[error(
+        "the founding file is in format 1; run `tollgate validator upgrade`, or, if the network has been \
+         upgraded, copy the file from one of its validators"
+    )]
+    Format1,
+    #[error(
+        "this disk has no snapshot with the keys of the present committee; run the network on the earlier \
+         release for two more epochs, and export again"
+    )]
+    OtherCommittee,
     #[error("the founding file is unreadable: {0}")]
     Unreadable(#[from] codec::DecodeError),
 }
 
 impl Founding {
-    const VERSION: u8 = 1;
-    const MAX_BYTES: usize = 4 << 20;
+    const VERSION: u8 = 2;
+    pub(super) const MAX_BYTES: usize = 4 << 20;
     /// A committee can change about every 40 s on an idle log. Each term's end costs a round trip.
     const TERM_BLOCKS: NonZeroU64 = NonZeroU64::new(256).expect("it is not zero");
 
@@ -86,21 +97,23 @@ impl Founding {
 
     /// The file's content.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let content = (self.term_blocks, &self.keys);
-        codec::encode(&(Self::VERSION, content, Digest::of("tollgate/founding/1", &content)))
+        let content = (self.term_blocks, &self.keys, self.base);
+        codec::encode(&(Self::VERSION, content, Digest::of("tollgate/founding/2", &content)))
     }
 
     /// Reads the file's content.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadFounding> {
-        if let Some(&version) = bytes.first().filter(|&&version| version != Self::VERSION) {
-            return Err(codec::DecodeError::Version(version).into());
+        match bytes.first() {
+            Some(&Self::VERSION) | None => {}
+            Some(1) => return Err(BadFounding::Format1),
+            Some(&version) => return Err(codec::DecodeError::Version(version).into()),
         }
-        let (_, content, checksum): (u8, (NonZeroU64, Arc<Keys>), Digest) =
+        let (_, content, checksum): (u8, (NonZeroU64, Arc<Keys>, _), Digest) =
             codec::decode(bytes, Self::MAX_BYTES)?;
-        if checksum != Digest::of("tollgate/founding/1", &content) {
+        if checksum != Digest::of("tollgate/founding/2", &content) {
             return Err(BadFounding::Damaged);
         }
-        let founding = Self::new(content.1).ok_or(BadFounding::Damaged)?;
+        let founding = Self::new(content.1, content.2).ok_or(BadFounding::Damaged)?;
         Ok(founding.with_term_blocks(content.0.get()))
     }
 
@@ -109,19 +122,24 @@ impl Founding {
     }
 
     pub(super) fn conclude(round: &Round, dealings: &Dealings) -> Option<Self> {
-        Self::new(Arc::new(Keys::conclude(round, dealings)?))
+        Self::new(Arc::new(Keys::conclude(round, dealings)?), None)
     }
 
-    fn new(keys: Arc<Keys>) -> Option<Self> {
+    pub(super) fn new(keys: Arc<Keys>, base: Option<Digest>) -> Option<Self> {
         let public = keys.sharings()?.iter().map(|sharing| (*sharing.public()).into()).collect();
-        Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public })
+        Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public, base })
     }
 
     /// Whether this is the ceremony that made a network's keys.
     pub fn founded(&self, network: &Network) -> bool {
         let genesis = network.genesis();
         (self.key(), self.mint()) == (genesis.key, genesis.mint.clone())
-            && self.keys.holders().is(&genesis.validators)
+            && (self.base.is_some() || self.keys.holders().is(&genesis.validators))
+    }
+
+    /// For an [upgraded](Self::upgrade) network, the digest of the state that its log begins from.
+    pub fn base(&self) -> Option<Digest> {
+        self.base
     }
 
     pub(crate) fn term_blocks(&self) -> NonZeroU64 {

@@ -12,6 +12,7 @@
 
 mod ceremony;
 mod dealer;
+mod format1;
 mod founding;
 mod reshare;
 mod round;

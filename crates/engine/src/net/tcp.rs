@@ -138,7 +138,7 @@ fn config(
     let handshakes = NZU32!(preauth::MAX_HANDSHAKES as u32);
     lookup::Config {
         handshake: Cups::new(Introduced(preauth, sake), cups::Version::V1),
-        namespace: [b"tollgate/peers/4", namespace].concat(),
+        namespace: [b"tollgate/peers/5", namespace].concat(),
         listen,
         allow_private_ips: true,
         allow_dns: true,

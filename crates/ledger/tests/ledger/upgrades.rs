@@ -9,7 +9,7 @@ use tollgate_protocol::*;
 use crate::world::params;
 
 const NOTICE_EPOCHS: u64 = 5;
-const SECOND: Version = Version(2);
+const SECOND: Version = Version(3);
 
 /// Seven members, so a quorum is five.
 struct Committee {
@@ -84,19 +84,19 @@ impl Committee {
 #[test]
 fn a_switch_that_all_want_is_announced_for_one_epoch_and_no_epoch_has_two_versions() {
     let mut committee = Committee::new();
-    assert_eq!(committee.epoch(0..7), (1, Some(2)));
-    assert_eq!(committee.epoch(0..7), (2, None));
-    assert_eq!(committee.epoch(0..7), (2, None));
-    assert_eq!(Vec::from_iter(committee.settled.iter().map(|epoch| epoch.version.0)), [1, 1, 2]);
+    assert_eq!(committee.epoch(0..7), (2, Some(2)));
+    assert_eq!(committee.epoch(0..7), (3, None));
+    assert_eq!(committee.epoch(0..7), (3, None));
+    assert_eq!(Vec::from_iter(committee.settled.iter().map(|epoch| epoch.version.0)), [2, 2, 3]);
 }
 
 #[test]
 fn liars_cannot_prevent_a_switch_and_those_who_lag_get_the_whole_notice() {
     let mut committee = Committee::new();
     for _ in 0..NOTICE_EPOCHS {
-        assert_eq!(committee.epoch(0..5), (1, Some(NOTICE_EPOCHS + 1)));
+        assert_eq!(committee.epoch(0..5), (2, Some(NOTICE_EPOCHS + 1)));
     }
-    assert_eq!(committee.epoch(0..5), (2, None));
+    assert_eq!(committee.epoch(0..5), (3, None));
 }
 
 #[test]
@@ -105,15 +105,15 @@ fn less_than_a_quorum_forces_nothing_whoever_else_signals() {
     for _ in 0..2 * NOTICE_EPOCHS {
         committee.signal(7..20, SECOND);
         committee.signal(0..2, Version(u8::MAX));
-        assert_eq!(committee.epoch(2..4), (1, None));
+        assert_eq!(committee.epoch(2..4), (2, None));
     }
 }
 
 #[test]
 fn versions_come_one_at_a_time() {
     let mut committee = Committee::new();
-    for expected in [(1, Some(2)), (2, None), (2, Some(4)), (3, None), (3, None)] {
-        committee.signal(0..7, Version(3));
+    for expected in [(2, Some(2)), (3, None), (3, Some(4)), (4, None), (4, None)] {
+        committee.signal(0..7, Version(4));
         assert_eq!(committee.epoch(0..0), expected);
     }
 }
@@ -121,10 +121,10 @@ fn versions_come_one_at_a_time() {
 #[test]
 fn a_downgrade_in_the_last_epoch_turns_haste_into_the_whole_notice() {
     let mut committee = Committee::new();
-    assert_eq!(committee.epoch(0..7), (1, Some(2)));
+    assert_eq!(committee.epoch(0..7), (2, Some(2)));
     committee.signal(0..7, SECOND);
     committee.signal(6..7, Version::FIRST);
-    assert_eq!(committee.epoch(0..0), (1, Some(NOTICE_EPOCHS + 1)));
+    assert_eq!(committee.epoch(0..0), (2, Some(NOTICE_EPOCHS + 1)));
 }
 
 #[test]
@@ -133,8 +133,8 @@ fn a_quorum_that_falls_silent_calls_the_switch_off_and_the_notice_starts_again()
     for _ in 0..NOTICE_EPOCHS {
         committee.epoch(0..5);
     }
-    assert_eq!(committee.epoch(0..4), (1, None));
-    assert_eq!(committee.epoch(0..5), (1, Some(2 * NOTICE_EPOCHS + 2)));
+    assert_eq!(committee.epoch(0..4), (2, None));
+    assert_eq!(committee.epoch(0..5), (2, Some(2 * NOTICE_EPOCHS + 2)));
 }
 
 #[test]
@@ -142,13 +142,13 @@ fn a_member_that_leaves_takes_its_signal_and_the_next_committee_must_be_ready_to
     let mut committee = Committee::new();
     committee.signal(0..5, SECOND);
     committee.members = ids(1..8);
-    assert_eq!(committee.epoch(0..0), (1, None));
+    assert_eq!(committee.epoch(0..0), (2, None));
 
     committee.incoming = ids(1..9);
-    assert_eq!(committee.epoch(1..6), (1, None), "five are no quorum of eight");
+    assert_eq!(committee.epoch(1..6), (2, None), "five are no quorum of eight");
     assert_eq!(
         committee.epoch(1..8),
-        (1, Some(NOTICE_EPOCHS + 3)),
+        (2, Some(NOTICE_EPOCHS + 3)),
         "the newcomer has not signalled"
     );
 }
@@ -159,14 +159,14 @@ fn a_snapshot_keeps_the_count() {
     committee.epoch(0..7);
     committee.signal(0..7, SECOND);
     committee.ledger = Ledger::restore(&committee.network, &*committee.snapshot().0).unwrap().0;
-    assert_eq!(committee.epoch(0..0), (2, None));
+    assert_eq!(committee.epoch(0..0), (3, None));
 }
 
 #[test]
 fn a_restarted_network_keeps_its_version_and_its_new_founders_get_a_new_notice() {
     let mut committee = Committee::new();
     for _ in 0..2 + NOTICE_EPOCHS {
-        committee.signal(0..7, Version(3));
+        committee.signal(0..7, Version(4));
         committee.signal(5..7, SECOND);
         committee.epoch(0..0);
     }
@@ -174,6 +174,6 @@ fn a_restarted_network_keeps_its_version_and_its_new_founders_get_a_new_notice()
     let (bytes, digest) = committee.snapshot();
     let genesis = Genesis { snapshot: Some(digest), ..committee.network.genesis().clone() };
     committee.ledger = Ledger::inherit(&Network::new(genesis).unwrap(), &*bytes).unwrap();
-    committee.signal(0..5, Version(3));
-    assert_eq!(committee.epoch(0..0), (2, Some(2 * NOTICE_EPOCHS + 3)));
+    committee.signal(0..5, Version(4));
+    assert_eq!(committee.epoch(0..0), (3, Some(2 * NOTICE_EPOCHS + 3)));
 }

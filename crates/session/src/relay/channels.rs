@@ -165,7 +165,8 @@ impl Sessions {
 
     /// Whether the ledger may know more of this channel than the relay does.
     pub fn is_in_doubt(&self, credentials: &Credentials) -> bool {
-        let Checkpoint { height, settled, .. } = credentials.checkpoint;
+        let Checkpoint { settled, .. } = credentials.checkpoint;
+        let height = credentials.checkpoint.rank();
         match self.channels.get(&credentials.state.terms.id) {
             Some(channel) if channel.is_closed => false,
             Some(channel) => !channel.is_confirmed || settled.max(channel.checked) < self.unplaced,

@@ -45,6 +45,8 @@ pub struct Executor {
     pub nullifiers: Arc<NullifierStore>,
     pub snapshots: Arc<Snapshots>,
     pub draws: Arc<Draws>,
+    /// Whether the ledger is a placeholder, which the log does not follow.
+    pub awaits_snapshot: bool,
 }
 
 /// An executor and its place in the log.
@@ -163,6 +165,9 @@ impl Cursor<'_> {
     /// A peer's snapshot for a validator that has none, even though the whole log is still to be had.
     async fn shortcut(&mut self) -> Option<(Manifest, Loaded)> {
         let Executor { context, snapshots, .. } = self.executor;
+        if self.executor.awaits_snapshot {
+            return Some(rescue(self.executor).await);
+        }
         if context.tip().height > 0 {
             return None;
         }

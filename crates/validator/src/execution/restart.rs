@@ -8,7 +8,9 @@
 //! The new network has new keys, so nothing that the old committee signs afterwards counts in it.
 //! `docs/operations.md` has the procedure.
 
+use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,12 +32,14 @@ use crate::storage::segment::Damaged;
 use crate::sync::epochs::{self, History};
 use crate::wire::batch::Payload;
 
-const HEADER: [u8; 19] = *b"tollgate/handover/5";
+const HEADER: [u8; 19] = *b"tollgate/handover/6";
 
 /// The state from which a network's log begins.
 pub struct InitialState {
     pub(crate) ledger: Ledger,
     pub(crate) carried: Carried,
+    /// The real state is not on this disk, so no block may be executed before a peer's snapshot has come.
+    pub(crate) is_placeholder: bool,
 }
 
 /// What a validator needs beside the ledger, to go on where an earlier log ended.
@@ -76,7 +80,7 @@ pub enum ExportError {
 
 impl From<Ledger> for InitialState {
     fn from(ledger: Ledger) -> Self {
-        Self { ledger, carried: Carried::default() }
+        Self { ledger, carried: Carried::default(), is_placeholder: false }
     }
 }
 
@@ -90,7 +94,23 @@ impl InitialState {
             return Err(BadSnapshot::NotTheGenesis);
         }
         handover.checkpoint.version.check_known(Version::NEWEST)?;
-        Ok(Self { ledger: Ledger::inherit(network, from)?, carried: handover.carried })
+        Ok(Self { carried: handover.carried, ..Ledger::inherit(network, from)?.into() })
+    }
+
+    /// The state with the digest `base`, which an upgrade left in `file`, or else a placeholder.
+    pub(crate) fn upgraded(network: &Network, base: Digest, file: &Path) -> Self {
+        let read = || {
+            let mut from = BufReader::new(File::open(file).ok()?);
+            let handover = Handover::read(&mut from).ok().filter(|head| head.digest() == base)?;
+            let (ledger, digest) = Ledger::restore(network, from).ok()?;
+            (digest == handover.ledger).then(|| Self { carried: handover.carried, ..ledger.into() })
+        };
+        read().unwrap_or_else(|| {
+            tracing::info!(
+                "this disk lacks the state that the log began from, and waits for a snapshot"
+            );
+            Self { is_placeholder: true, ..Ledger::new(network).into() }
+        })
     }
 }
 
@@ -189,10 +209,13 @@ impl Handover {
 pub(crate) fn export(
     network: &Network,
     disk: &Arc<dyn Disk>,
-    InitialState { mut ledger, mut carried }: InitialState,
+    InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
     mut log: Replay,
     history: History,
 ) -> Result<(Handover, Snapshot), ExportError> {
+    if is_placeholder {
+        return Err(ExportError::Empty);
+    }
     // The new ledger would stop at the first lookup in a page that nobody has.
     carried.catalogue.repair(&**disk)?;
     let store = BatchStore::open(disk.clone());

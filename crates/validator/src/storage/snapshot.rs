@@ -20,7 +20,7 @@ use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR as DIR, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {
@@ -39,8 +39,8 @@ pub enum OtherRelease {
     #[error(transparent)]
     Version(#[from] UnknownVersion),
     #[error(
-        "the data folder was written by a release with another format, and is left as it is; run that \
-         release again, or, to join a network of this one, keep the key and use an empty folder"
+        "the data folder was written by a release with another format, and is left as it is; see \
+         `tollgate validator upgrade --help`, or run that release again"
     )]
     Format,
 }
@@ -61,7 +61,7 @@ pub struct Manifest {
 }
 
 impl Statement for SnapshotDigest {
-    const DOMAIN: &'static str = "tollgate/snapshot/2";
+    const DOMAIN: &'static str = "tollgate/snapshot/3";
 }
 
 impl SnapshotDigest {

@@ -1,4 +1,4 @@
-//! Rolling upgrades under payments. Version 2 has the rules of version 1 here, and only the validators
+//! Rolling upgrades under payments. The next version has the same rules here, and only the validators
 //! that are told so know it. `scripts/try-upgrade` runs two programs that really differ.
 
 use std::cell::Cell;
