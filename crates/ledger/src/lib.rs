@@ -35,6 +35,7 @@ mod clock;
 mod disclosure;
 mod earnings;
 mod execute;
+mod format1;
 mod ledger;
 mod measurement;
 mod notes;

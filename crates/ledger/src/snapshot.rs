@@ -70,18 +70,18 @@ impl Ledger {
 
     /// Reads a snapshot, to the reader's end. Believe it only if the digest is one that you trust.
     pub fn restore(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
-        let mut from = BufReader::with_capacity(BUFFER_BYTES, Hashing::new(from));
-        if <[u8; 16]>::deserialize_reader(&mut from)? != HEADER {
-            return Err(BadSnapshot::Format);
-        }
-        let state: State = borsh::from_reader(&mut from)?;
+        let (state, digest) = read(HEADER, from)?;
+        Ok((Self::from_state(network, state)?, digest))
+    }
+
+    pub(crate) fn from_state(network: &Network, state: State) -> Result<Self, BadSnapshot> {
         if !state.is_balanced() {
             return Err(BadSnapshot::Unbalanced);
         }
         state.accounts.build_index();
         state.notes.nullifiers.build_index();
         state.channels.build_index();
-        Ok((Self { network: network.clone(), state }, from.get_ref().digest()))
+        Ok(Self { network: network.clone(), state })
     }
 
     /// The ledger before the first block, for a network whose genesis names a snapshot.
@@ -98,6 +98,19 @@ impl Ledger {
         ledger.state.install_founders(network);
         Ok(ledger)
     }
+}
+
+/// The state that follows `header`, and the digest of both.
+pub(crate) fn read<S: BorshDeserialize>(
+    header: [u8; 16],
+    from: impl Read,
+) -> Result<(S, Digest), BadSnapshot> {
+    let mut from = BufReader::with_capacity(BUFFER_BYTES, Hashing::new(from));
+    if <[u8; 16]>::deserialize_reader(&mut from)? != header {
+        return Err(BadSnapshot::Format);
+    }
+    let state = borsh::from_reader(&mut from)?;
+    Ok((state, from.get_ref().digest()))
 }
 
 /// Hashes all that passes through.

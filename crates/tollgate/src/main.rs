@@ -8,6 +8,8 @@ mod prober;
 mod relay;
 mod status;
 #[cfg(feature = "validator")]
+mod upgrade;
+#[cfg(feature = "validator")]
 mod validator;
 mod verify;
 

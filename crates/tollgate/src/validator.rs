@@ -51,6 +51,7 @@ enum Command {
         #[arg(long, default_value = "handover.bin", value_name = "FILE")]
         out: PathBuf,
     },
+    Upgrade(crate::upgrade::Arguments),
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -66,6 +67,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             serve(config).await
         }
         Command::Export { config, out } => export(Config::load(&config)?, out, output).await,
+        Command::Upgrade(arguments) => crate::upgrade::run(&arguments, output),
     }
 }
 

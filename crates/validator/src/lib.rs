@@ -34,6 +34,7 @@ mod metrics;
 mod signing;
 mod storage;
 mod sync;
+mod upgrade;
 mod validator;
 pub mod wire;
 
@@ -46,4 +47,5 @@ pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
 pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
+pub use upgrade::{Upgrade, UpgradeError};
 pub use validator::{Status, Validator};

@@ -56,12 +56,12 @@ pub(crate) struct Carried {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Handover {
     /// Of the network that stopped.
-    genesis: Genesis,
+    pub(crate) genesis: Genesis,
     /// After the last block that was executed.
-    checkpoint: Checkpoint,
+    pub(crate) checkpoint: Checkpoint,
     /// The digest of the snapshot.
-    ledger: Digest,
-    carried: Carried,
+    pub(crate) ledger: Digest,
+    pub(crate) carried: Carried,
 }
 
 /// Why a disk gave no handover.

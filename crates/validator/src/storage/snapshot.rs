@@ -101,13 +101,7 @@ impl Manifest {
 
     /// The state that it describes, or `None` if that is damaged. Certified bytes that do not decode are not.
     pub fn load(&self, network: &Network, disk: &dyn Disk) -> Result<Option<Loaded>, OtherRelease> {
-        let mut from = Chunks {
-            disk,
-            manifest: self,
-            next: 0,
-            rest: io::Cursor::default(),
-            is_damaged: false,
-        };
+        let mut from = Chunks::new(disk, self.height(), self.chunks.clone());
         match decode(network, &mut from) {
             None if !from.is_damaged => Err(OtherRelease::Format),
             loaded => Ok(loaded),
@@ -147,7 +141,7 @@ pub fn delete_before(disk: &dyn Disk, oldest: u64) {
     heights(&disk.list(DIR)).range(..oldest).for_each(|&height| delete(disk, height));
 }
 
-fn heights(names: &[String]) -> BTreeSet<u64> {
+pub fn heights(names: &[String]) -> BTreeSet<u64> {
     names.iter().filter_map(|name| name.split('.').next()?.parse().ok()).collect()
 }
 
@@ -178,7 +172,7 @@ pub fn state_name(height: u64) -> String {
     format!("{DIR}/{height}.state")
 }
 
-fn manifest_name(height: u64) -> String {
+pub fn manifest_name(height: u64) -> String {
     format!("{DIR}/{height}.manifest")
 }
 
@@ -216,20 +210,28 @@ impl Write for Chunker<'_> {
     }
 }
 
-struct Chunks<'a> {
+/// Reads a state, and checks each chunk against its hash.
+pub struct Chunks<'a> {
     disk: &'a dyn Disk,
-    manifest: &'a Manifest,
+    height: u64,
+    hashes: Vec<Digest>,
     next: usize,
     rest: io::Cursor<Vec<u8>>,
     is_damaged: bool,
 }
 
+impl<'a> Chunks<'a> {
+    pub fn new(disk: &'a dyn Disk, height: u64, hashes: Vec<Digest>) -> Self {
+        Self { disk, height, hashes, next: 0, rest: io::Cursor::default(), is_damaged: false }
+    }
+}
+
 impl Read for Chunks<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let used_up = self.rest.position() == self.rest.get_ref().len() as u64;
-        if used_up && self.next < self.manifest.chunks.len() {
-            let chunk = read_chunk(self.disk, self.manifest.height(), self.next);
-            let chunk = chunk.filter(|bytes| self.manifest.covers(self.next, bytes));
+        if used_up && self.next < self.hashes.len() {
+            let chunk = read_chunk(self.disk, self.height, self.next);
+            let chunk = chunk.filter(|bytes| hash(bytes) == self.hashes[self.next]);
             self.is_damaged |= chunk.is_none();
             self.rest = io::Cursor::new(chunk.ok_or(io::ErrorKind::InvalidData)?);
             self.next += 1;

@@ -1,0 +1,65 @@
+//! `tollgate validator upgrade`: carries a validator's disk over from storage format 1.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use serde_json::json;
+use tollgate_app::output::Output;
+use tollgate_platform::files;
+use tollgate_validator::{Config, Upgrade};
+
+use crate::found;
+
+/// Carry a stopped validator's data over from the release that had protocol version 1.
+#[derive(clap::Args)]
+#[command(after_help = "All validators stop, and each runs:
+  OLD/tollgate validator export --out upgrade.bin
+  tollgate validator upgrade --export upgrade.bin --dry-run
+If a quorum prints the same digest, each of those runs:
+  tollgate validator upgrade --export upgrade.bin
+Any other validator copies the founding file from one of them, and runs:
+  tollgate validator upgrade")]
+pub struct Arguments {
+    /// Its configuration.
+    #[arg(long, default_value = "validator.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// What the earlier release's `validator export` wrote from this disk.
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
+    /// Print the digest to compare with other validators, and change no file.
+    // Off by default, since it upgrades nothing. It shows unequal exports while the earlier release
+    // can still run. Use it before every upgrade. See journal/format-2.md.
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
+    let config = Config::load(&arguments.config)?;
+    let upgrade = Upgrade::prepare(&config, arguments.export.as_deref())?;
+    let digest = found::founding_digest(&upgrade.founding().to_bytes());
+    let settled = upgrade.checkpoint().and_then(|checkpoint| checkpoint.settled);
+    let value =
+        json!({ "digest": digest, "settled_epoch": settled, "upgraded": !arguments.dry_run });
+    if let Some(export) = upgrade.export() {
+        ensure!(
+            found::last_export(&config.key)? == Some(export),
+            "that is not what this validator has exported since it last ran, so it may lack confirmed payments; \
+             export again with the earlier release"
+        );
+    }
+    if arguments.dry_run {
+        let text = format!(
+            "The digest is {digest}.\nUpgrade only if a quorum of the validators has the same."
+        );
+        return output.show(&value, text);
+    }
+    if upgrade.export().is_some() {
+        files::write(&found::first_start_note(&config.key), &digest.0)?;
+    }
+    upgrade.apply()?;
+    let text = format!(
+        "Upgraded, with the digest {digest}. Start the validator.\nEvery later validator needs the new {}.",
+        config.founding.display()
+    );
+    output.show(&value, text)
+}
