@@ -5,7 +5,6 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -51,12 +50,10 @@ pub struct Devnet {
     nodes: Vec<Node>,
     /// The devnet itself, then each node that was started again.
     children: Vec<Child>,
-    _permit: Permit,
 }
 
 impl Devnet {
     pub fn start(flags: &[&str]) -> Self {
-        let permit = Permit::take();
         let folder = tempfile::tempdir().unwrap();
         let devnet = Command::new(env!("CARGO_BIN_EXE_tollgate"))
             .args(["devnet", "--epoch", &format!("{EPOCH_S}s"), "--dir"])
@@ -64,8 +61,7 @@ impl Devnet {
             .args(flags)
             .stdout(Stdio::null())
             .spawn();
-        let mut net =
-            Self { folder, nodes: Vec::new(), children: vec![devnet.unwrap()], _permit: permit };
+        let mut net = Self { folder, nodes: Vec::new(), children: vec![devnet.unwrap()] };
         let path = net.path("devnet.json");
         let listing = wait("devnet.json", || {
             assert_eq!(net.children[0].try_wait().unwrap(), None, "the devnet stopped");
@@ -155,27 +151,6 @@ impl Drop for Devnet {
                 child.wait().unwrap();
             }
         }
-    }
-}
-
-/// Leave to run a network. Each has twenty processes, and starved ones would measure the machine.
-struct Permit;
-
-static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
-
-impl Permit {
-    fn take() -> Self {
-        let most = std::thread::available_parallelism().unwrap().get().max(2);
-        let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
-        *RUNNING.1.wait_while(running, |running| *running >= most).unwrap() += 1;
-        Self
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        *RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
-        RUNNING.1.notify_one();
     }
 }
 
