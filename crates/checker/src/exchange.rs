@@ -1,11 +1,10 @@
 //! What a request and its reply put on record. An answer that does not verify is a liar's or a
 //! broken link's, and says nothing about the ledger.
 
-use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     Action, Checkpoint, Digest, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
-    Report, Reports, SignatureBatch, Spend, Timestamp, Transaction, TxResult,
+    Report, Reports, Row, SignatureBatch, Spend, Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, QueryId, ReadSource};
@@ -78,13 +77,13 @@ pub(crate) fn answered(
         (_, Response::Payouts(summary, rows)) => {
             let summary = summary.verify(network).ok()?;
             let table = Entry::Payouts(summary.epoch, rows.clone());
-            let covered = Tree::new(rows).root() == summary.payouts;
+            let covered = Row::tree(rows, summary.version).root() == summary.payouts;
             [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
         }
         (_, Response::Measurements(summary, rows)) => {
             let summary = summary.verify(network).ok()?;
             let table = Entry::Measurements(summary.epoch, rows.clone());
-            let covered = Tree::new(rows).root() == summary.probes;
+            let covered = Row::tree(rows, summary.version).root() == summary.probes;
             [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
         }
         (_, Response::Draw(draw)) => {

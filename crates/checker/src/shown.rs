@@ -63,6 +63,7 @@ pub(crate) fn of_payouts(rows: &[Payout]) -> Digest {
         fee: row.fee,
         capacity_bps: row.capacity_bps,
         measured_epoch: row.measured_epoch,
+        dealt_bps: row.dealt_bps,
     };
     digest(&rows.iter().map(show).collect::<Vec<_>>())
 }
@@ -113,6 +114,7 @@ struct PayoutRow {
     fee: Amount,
     capacity_bps: Option<Rate>,
     measured_epoch: Option<Epoch>,
+    dealt_bps: Option<Rate>,
 }
 
 #[derive(Deserialize, BorshSerialize)]

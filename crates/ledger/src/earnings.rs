@@ -206,6 +206,7 @@ impl RelayEarnings {
             fee,
             capacity_bps: score.map(|(capacity, _)| capacity),
             measured_epoch: score.map(|(_, epoch)| epoch),
+            dealt_bps: score.map(|(capacity, _)| capacity),
         }
     }
 }

@@ -170,5 +170,6 @@ pub fn payout(relay: RelayId, score: Option<Rate>, bytes: ByteCount) -> Payout {
         fee: Amount::ZERO,
         capacity_bps: score,
         measured_epoch: score.map(|_| Epoch(0)),
+        dealt_bps: score,
     }
 }

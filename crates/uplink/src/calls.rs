@@ -5,7 +5,6 @@ use std::time::Duration;
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
@@ -385,7 +384,7 @@ impl Uplink {
         epoch: Epoch,
     ) -> Option<(Vec<R>, EpochSummary)> {
         let summary = summary.verify(self.network()).ok()?.clone();
-        (summary.epoch == epoch && R::table(&summary) == Tree::new(&rows).root())
+        (summary.epoch == epoch && R::table(&summary) == R::tree(&rows, summary.version).root())
             .then_some((rows, summary))
     }
 

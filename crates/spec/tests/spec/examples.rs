@@ -267,6 +267,7 @@ impl Examples {
             fee: Amount(60_000_000),
             capacity_bps: Some(Rate::mbps(40)),
             measured_epoch: Some(EPOCH),
+            dealt_bps: Some(Rate::mbps(40)),
         }
     }
 

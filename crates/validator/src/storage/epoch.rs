@@ -4,14 +4,14 @@
 //! checksum lets a scrub find damage cheaply. What makes a file believable, from this disk or a peer's, is
 //! that its rows hash to the roots under the certificate. A *pruned* file ends after the summary.
 
-use std::io::Read;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Certified, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, RelayId, Row,
-    RowProof, codec,
+    RowProof, Version, codec,
 };
 
 const VERSION: u8 = 5;
@@ -64,9 +64,9 @@ impl Listed for Measurement {
 }
 
 impl<R: Row + Clone> Table<R> {
-    /// A table of these rows, which must be in order.
-    pub fn new(rows: Vec<R>) -> Self {
-        Self { tree: Tree::new(&rows), rows }
+    /// A table of these rows, which must be in order, in an epoch that `version` settled.
+    pub fn new(rows: Vec<R>, version: Version) -> Self {
+        Self { tree: R::tree(&rows, version), rows }
     }
 
     pub(crate) fn with_tree(rows: Vec<R>, tree: Tree) -> Self {
@@ -118,8 +118,15 @@ impl Settled {
     /// The file that holds it.
     pub fn to_file(&self) -> Vec<u8> {
         let mut file = head(&self.summary);
-        let rows = codec::encode(&(&self.payouts.rows, &self.probes.rows, self.draw.as_deref()));
-        zstd::stream::copy_encode(&*rows, &mut file, ZSTD_LEVEL).expect("memory takes any write");
+        let version = self.summary.unverified().version;
+        let mut pack = || {
+            let mut rows = Vec::new();
+            write_rows(&self.payouts.rows, version, &mut rows)?;
+            write_rows(&self.probes.rows, version, &mut rows)?;
+            self.draw.serialize(&mut rows)?;
+            zstd::stream::copy_encode(&*rows, &mut file, ZSTD_LEVEL)
+        };
+        pack().expect("memory takes any write");
         with_checksum(file)
     }
 
@@ -139,16 +146,17 @@ impl Settled {
         let unpacker = zstd::Decoder::with_buffer(packed).ok()?;
         let mut rows = Vec::new();
         unpacker.take(Self::MAX_BYTES as u64).read_to_end(&mut rows).ok()?;
-        let (payouts, probes, draw): (_, Vec<Measurement>, Option<DrawProof>) =
-            codec::decode(&rows, Self::MAX_BYTES).ok()?;
+        let version = summary.unverified().version;
+        let mut rest = &rows[..];
+        let payouts = Table::new(read_rows(version, &mut rest).ok()?, version);
+        let probes = Table::<Measurement>::new(read_rows(version, &mut rest).ok()?, version);
+        let draw: Option<DrawProof> = borsh::from_slice(rest).ok()?;
         let drawn = match &draw {
             Some(DrawProof { roster, beacon }) => {
                 roster.epoch == epoch && beacon.verify(network) == Ok(&roster.beacon())
             }
-            None => probes.iter().all(|row| row.committee.is_empty()),
+            None => probes.rows.iter().all(|row| row.committee.is_empty()),
         };
-        let payouts = Table::new(payouts);
-        let probes = Table::new(probes);
         let roots = summary.unverified();
         let covered = payouts.is_covered_by(roots) && probes.is_covered_by(roots);
         (covered && drawn).then(|| Self { summary, payouts, probes, draw: draw.map(Arc::new) })
@@ -173,6 +181,29 @@ impl Settled {
         let parts = file.split_first_chunk::<CHECKSUM_BYTES>();
         parts.is_some_and(|(checksum, content)| blake3::hash(content) == *checksum)
     }
+}
+
+/// Writes a table in the encoding of the version that settled it.
+pub(crate) fn write_rows<R: Row>(
+    rows: &[R],
+    version: Version,
+    to: &mut impl Write,
+) -> io::Result<()> {
+    if version == Version::FORMAT_1 {
+        return Vec::from_iter(rows.iter().cloned().map(R::V1::from)).serialize(to);
+    }
+    rows.serialize(to)
+}
+
+/// Reads what [`write_rows`] wrote.
+pub(crate) fn read_rows<R: Row + BorshDeserialize>(
+    version: Version,
+    from: &mut impl Read,
+) -> io::Result<Vec<R>> {
+    if version == Version::FORMAT_1 {
+        return Ok(Vec::<R::V1>::deserialize_reader(from)?.into_iter().map(Into::into).collect());
+    }
+    Vec::deserialize_reader(from)
 }
 
 type Head = ([u8; CHECKSUM_BYTES], u8, Certified<EpochSummary>);
@@ -200,7 +231,7 @@ fn split<'a>(
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Supply, Timestamp, Version};
+    use tollgate_protocol::{Supply, Timestamp};
 
     use super::*;
 
@@ -209,6 +240,7 @@ mod tests {
         let row: Payout = BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
         let table = Table::new(
             (0..=255).map(|byte| Payout { relay: RelayId([byte; 32]), ..row }).collect(),
+            Version::FIRST,
         );
         let found = ["", "a", " AB ", "aba", "abb", "xyz", &"0".repeat(65)]
             .map(|prefix| table.search(prefix).len());
@@ -230,8 +262,8 @@ mod tests {
             version: Version::FIRST,
         });
         let file = |rows| {
-            let payouts = Table::new(rows);
-            let probes = Table::new(Vec::new());
+            let payouts = Table::new(rows, Version::FIRST);
+            let probes = Table::new(Vec::new(), Version::FIRST);
             Settled { summary: summary.clone(), payouts, probes, draw: None }.to_file()
         };
         let read = |epoch, file: &[u8]| Settled::from_file(authority.network(), Epoch(epoch), file);

@@ -1,8 +1,10 @@
 //! A settled epoch: one certificate over what every relay scored and was paid.
 
-use borsh::BorshSerialize;
+mod format1;
 
-use crate::merkle::Path;
+use self::format1::Leaf;
+pub use self::format1::{HasV1, MeasurementV1, PayoutV1};
+use crate::merkle::{Path, Tree};
 use crate::{
     Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Measurement, Network, Predecessor,
     Rate, RelayId, Statement, Timestamp, Version,
@@ -58,6 +60,8 @@ document! {
         pub capacity_bps: Option<Rate>,
         /// The epoch that measured that score.
         pub measured_epoch: Option<Epoch>,
+        /// The figure by which the directory deals it. It is never over the score.
+        pub dealt_bps: Option<Rate>,
     }
 
     /// Where the money is. The parts always add up to what the genesis issued.
@@ -104,12 +108,17 @@ impl Supply {
 }
 
 /// A line in one of an epoch's tables.
-pub trait Row: BorshSerialize {
+pub trait Row: HasV1 {
     /// The root of the table that it belongs to.
     fn table(summary: &EpochSummary) -> Digest;
 
     /// Whom it is about.
     fn relay(&self) -> RelayId;
+
+    /// The Merkle tree over a table of an epoch that this version settled.
+    fn tree(rows: &[Self], version: Version) -> Tree {
+        Tree::new(&Vec::from_iter(rows.iter().map(|row| Leaf(row, version))))
+    }
 }
 
 impl Row for Payout {
@@ -149,7 +158,8 @@ impl<R: Row> RowProof<R> {
 
     /// The row and its epoch, if a quorum certified them.
     pub fn verify(&self, network: &Network) -> Result<(&R, &EpochSummary), BadCertificate> {
-        if !self.path.proves(&self.row, R::table(self.summary.unverified())) {
+        let summary = self.summary.unverified();
+        if !self.path.proves(&Leaf(&self.row, summary.version), R::table(summary)) {
             return Err(BadCertificate::NotCovered);
         }
         Ok((&self.row, self.summary.verify(network)?))
