@@ -46,6 +46,7 @@ pub use relays::roster::choice_weight;
 pub use session::Session;
 pub use status::{HopStatus, PathStatus, Status};
 pub use tollgate_session::paths::{Health, Hops, Stall};
+pub use treasury::Treasury;
 
 /// What the proxies read, for whoever tests it.
 pub mod wire {

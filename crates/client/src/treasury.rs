@@ -10,7 +10,9 @@ use tollgate_wallet::{ChannelSize, Gift, Wallet, WalletError};
 
 use crate::path::budget::TopUpPolicy;
 
-pub(crate) struct Treasury {
+/// A wallet, with a client's rules for its stock of notes and its gift.
+pub struct Treasury {
+    /// The wallet.
     pub wallet: Wallet,
     first_channel_bytes: ByteCount,
     /// Cancelled once any gift has been taken. Until then the wallet may look empty.
@@ -20,6 +22,7 @@ pub(crate) struct Treasury {
 }
 
 impl Treasury {
+    /// Spends nothing until it is [opened](Self::open).
     pub fn new(wallet: Wallet, first_channel_bytes: ByteCount) -> Self {
         Self {
             wallet,

@@ -13,7 +13,7 @@ use tollgate_platform::{clock, files};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
-    Locate, Rate, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
+    Locate, Params, Rate, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
 };
 use tollgate_uplink::{Announced, Backoff, CallError};
 
@@ -41,6 +41,16 @@ pub(crate) struct Registration {
     pub is_listed: bool,
 }
 
+/// How long a relay waits, this time, before it announces itself again.
+pub fn announce_pause(params: &Params) -> Duration {
+    longest_pause(params).mul_f32(tollgate_runtime::random_range(0.7..1.0))
+}
+
+/// A validator that has lost the directory gets it back within this time.
+fn longest_pause(params: &Params) -> Duration {
+    Duration::from_millis(params.epoch_ms / 4).min(Duration::from_secs(120))
+}
+
 /// Joins the network, and stays listed.
 pub(crate) async fn run(
     host: Host,
@@ -49,9 +59,8 @@ pub(crate) async fn run(
     mut status: watch::Receiver<Status>,
     registration: watch::Sender<Registration>,
 ) {
-    // A validator that has lost the directory gets it back within this time.
-    let epoch = Duration::from_millis(host.uplink.network().params().epoch_ms);
-    let pause = (epoch / 4).min(Duration::from_secs(120));
+    let params = host.uplink.network().params().clone();
+    let pause = longest_pause(&params);
     let ingress = Ingress::restore(&host, listening);
     let ip_prefix = last_prefix(&host.config);
     let serial = Serial::load(&host.config.data);
@@ -79,7 +88,7 @@ pub(crate) async fn run(
                 backoff = Backoff::default();
                 unanswered = patience.clone();
                 tokio::select! {
-                    () = sleep(pause.mul_f32(tollgate_runtime::random_range(0.7..1.0))) => {}
+                    () = sleep(announce_pause(&params)) => {}
                     _ = claim.changed() => {}
                     () = ingress.closed() => {}
                 }

@@ -39,6 +39,7 @@ macro_rules! metrics {
 metrics! {
     height: Gauge = "The last block executed",
     settled_epochs: Gauge = "How many epochs have settled",
+    settling_block_microseconds: Gauge = "Executing the block that last settled one",
     channels: Gauge = "Channels in the ledger",
     accounts: Gauge = "Accounts in the ledger",
     nullifiers: Gauge = "Nullifiers of notes issued and spent that are in memory",
@@ -71,7 +72,10 @@ impl Metrics {
     pub fn executed(&self, ledger: &Ledger, tip: &Checkpoint, transactions: usize, took: Duration) {
         let census = ledger.record_counts();
         self.height.set(tip.height as i64);
-        self.settled_epochs.set(tip.settled.map_or(0, |epoch| epoch.next().0 as i64));
+        let settled = tip.settled.map_or(0, |epoch| epoch.next().0 as i64);
+        if self.settled_epochs.set(settled) + 1 == settled {
+            self.settling_block_microseconds.set(took.as_micros() as i64);
+        }
         self.channels.set(census.channels as i64);
         self.accounts.set(census.accounts as i64);
         self.nullifiers.set(census.nullifiers as i64);

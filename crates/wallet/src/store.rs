@@ -12,12 +12,14 @@ use tollgate_protocol::{AccountId, Network, NetworkId};
 use crate::error::WalletError;
 use crate::record::WalletRecord;
 
+#[derive(Default)]
 pub(crate) struct Store {
     asked: AtomicU64,
     unsaved: AtomicBool,
-    file: Arc<tokio::sync::Mutex<File>>,
-    folder: PathBuf,
-    vouched: parking_lot::Mutex<Option<Flag>>,
+    /// Absent from a wallet that is kept in memory alone.
+    file: Option<Arc<tokio::sync::Mutex<File>>>,
+    folder: Option<PathBuf>,
+    vouched: parking_lot::Mutex<Option<Option<Flag>>>,
     /// The first write that the disk failed.
     failure: SetOnce<Arc<FileError>>,
 }
@@ -92,8 +94,8 @@ impl Store {
             Self {
                 asked: AtomicU64::new(0),
                 unsaved: AtomicBool::new(false),
-                file: Arc::new(file.into()),
-                folder: folder.into(),
+                file: Some(Arc::new(file.into())),
+                folder: Some(folder.into()),
                 vouched: Default::default(),
                 failure: SetOnce::new(),
             },
@@ -105,8 +107,9 @@ impl Store {
     pub fn vouch(&self, is_checked: bool) {
         let mut vouched = self.vouched.lock();
         if is_checked != vouched.is_some() {
+            let raise = |folder: &PathBuf| Flag::raise(&folder.join(Self::VOUCHED));
             *vouched =
-                is_checked.then(|| Flag::raise(&self.folder.join(Self::VOUCHED)).ok()).flatten();
+                is_checked.then(|| self.folder.as_ref().map(raise).transpose().ok()).flatten();
         }
     }
 
@@ -126,7 +129,7 @@ impl Store {
     }
 
     pub fn own_place(&self) -> Option<String> {
-        Self::place(&self.folder)
+        Self::place(self.folder.as_ref()?)
     }
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
@@ -159,9 +162,10 @@ impl Store {
     /// Returns once the record, as it is now or later, would survive a power cut. A failure leaves the
     /// previous file whole, so the caller has only to hold back what it was about to send.
     pub async fn save(&self, snapshot: impl FnOnce() -> WalletRecord) -> Result<(), WalletError> {
+        let Some(file) = &self.file else { return Ok(()) };
         let request = self.asked.fetch_add(1, SeqCst) + 1;
         // The guard goes with the write, so that dropping this call cannot let two writes overlap.
-        let mut file = self.file.clone().lock_owned().await;
+        let mut file = file.clone().lock_owned().await;
         if file.covered >= request {
             return Ok(());
         }
@@ -190,7 +194,8 @@ impl Store {
 
     /// Removes the file. Later saves write nothing.
     pub async fn remove(&self) -> Result<(), FileError> {
-        let mut file = self.file.lock().await;
+        let Some(file) = &self.file else { return Ok(()) };
+        let mut file = file.lock().await;
         file.covered = u64::MAX;
         match std::fs::remove_file(&file.path).map_err(FileError::at(&file.path)) {
             Err(error) if error.is_missing() => Ok(()),

@@ -88,7 +88,24 @@ impl Wallet {
         uplink: Uplink,
         account_uplink: Uplink,
     ) -> Result<Self, WalletError> {
-        let (store, mut record) = Store::open(folder, uplink.network(), key.id())?;
+        let (store, record) = Store::open(folder, uplink.network(), key.id())?;
+        Ok(Self::start(key, store, record, uplink, account_uplink))
+    }
+
+    /// A wallet that saves nothing, for load tests that run more wallets than a process has files.
+    /// What it owns when it is dropped has to be [restored](Self::restore) from its key.
+    pub fn in_memory(key: SecretKey, uplink: Uplink) -> Self {
+        let record = record::WalletRecord::new(uplink.network().genesis_hash(), key.id());
+        Self::start(key, Store::default(), record, uplink.clone(), uplink)
+    }
+
+    fn start(
+        key: SecretKey,
+        store: Store,
+        mut record: record::WalletRecord,
+        uplink: Uplink,
+        account_uplink: Uplink,
+    ) -> Self {
         record.doubt_notes();
         record.doubt_orders();
         let generation = record.cursors.last_key_value().map(|((generation, _), _)| *generation);
@@ -126,7 +143,7 @@ impl Wallet {
             stop: CancellationToken::new(),
         });
         tokio::spawn(core.stop.clone().run_until_cancelled_owned(maintenance::run(core.clone())));
-        Ok(Self { _maintenance: Arc::new(core.stop.clone().drop_guard()), core })
+        Self { _maintenance: Arc::new(core.stop.clone().drop_guard()), core }
     }
 
     /// The balance as last saved in a folder, which a running client may be using, with a fresh

@@ -45,7 +45,7 @@ impl LedgerProxy {
         }
         let request = read_body(body, MAX_LEDGER_REQUEST_BYTES).await?;
         self.charge(peer, request.len() as f64 / BYTES_A_REQUEST);
-        let reply = rpc::encode(&ask(&self.uplink, &request).await);
+        let reply = rpc::encode(&forward_request(&self.uplink, &request).await);
         self.charge(peer, reply.len() as f64 / BYTES_A_REQUEST);
         if reply.len() > MAX_LEDGER_REPLY_BYTES { Err(Denial::Oversized) } else { Ok(reply) }
     }
@@ -72,7 +72,8 @@ impl LedgerProxy {
     }
 }
 
-async fn ask(uplink: &Uplink, request: &[u8]) -> Reply {
+/// Answers a user's encoded request to the ledger, as a relay does once its rate limits allow it.
+pub async fn forward_request(uplink: &Uplink, request: &[u8]) -> Reply {
     let request =
         rpc::decode_request(request).map_err(|error| RpcError::Malformed(error.to_string()))?;
     let network = uplink.network();

@@ -33,6 +33,7 @@ pub(crate) use cover::Cover;
 pub use cover::check_cover;
 pub use egress::{Dial, Internet};
 pub(crate) use ledger::LedgerProxy;
+pub use ledger::forward_request;
 pub use meter::PayingClient;
 pub(crate) use overhead::Overhead;
 pub(crate) use own_network::{AddressGuard, record_public_address, recorded_public_address};
