@@ -11,6 +11,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tollgate_protocol::{Endpoint, Epoch, Timestamp, ValidatorId};
 
+use crate::libc_shim::true_time;
+use crate::scenario::Target;
+
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a validator says of itself.
@@ -27,6 +30,23 @@ pub struct Status {
     pub epoch_ends_ms: Timestamp,
     /// Who is making the next block.
     pub leader: Option<ValidatorId>,
+    /// Who votes, in the order in which they lead.
+    pub committee: Vec<ValidatorId>,
+    /// The last block executed.
+    pub height: u64,
+    /// That block's time.
+    pub time_ms: Timestamp,
+}
+
+impl Status {
+    /// Who will lead first after this epoch's end, if blocks keep the pace that they have had since `zero`.
+    fn next_leader(&self, zero: Timestamp, now: Timestamp) -> Option<ValidatorId> {
+        let place = self.committee.iter().position(|member| Some(*member) == self.leader)?;
+        let block_ms = self.time_ms.ms_since(zero).max(1) as f64 / self.height.max(1) as f64;
+        // The present turn is half over, on average.
+        let turns = (self.epoch_ends_ms.ms_since(now) as f64 / block_ms + 0.5).ceil() as usize;
+        Some(self.committee[(place + turns) % self.committee.len()])
+    }
 }
 
 /// What a validator says of itself, if it answers.
@@ -36,10 +56,24 @@ pub async fn status(validator: &Endpoint) -> Option<Status> {
 
 /// The place of the validator that is leading, by the first one to say.
 pub async fn leader(validators: &[Endpoint]) -> Option<usize> {
+    first_to_name(validators, |status| status.leader).await
+}
+
+/// The same for the leader that a target names, in a log that began at `zero`.
+pub async fn leader_for(validators: &[Endpoint], target: Target, zero: Timestamp) -> Option<usize> {
+    if target != Target::NextLeader {
+        return leader(validators).await;
+    }
+    first_to_name(validators, move |status| status.next_leader(zero, true_time())).await
+}
+
+async fn first_to_name(
+    validators: &[Endpoint],
+    pick: impl Fn(Status) -> Option<ValidatorId> + Copy,
+) -> Option<usize> {
     let ask = |validator| {
         Box::pin(async move {
-            let leader =
-                status(validator).await.filter(|status| status.caught_up).ok_or(())?.leader;
+            let leader = pick(status(validator).await.filter(|status| status.caught_up).ok_or(())?);
             validators.iter().position(|validator| Some(validator.id) == leader).ok_or(())
         })
     };
@@ -55,4 +89,27 @@ pub async fn get<T: DeserializeOwned>(validator: &Endpoint, path: &str) -> Optio
         serde_json::from_slice(&body.to_bytes()).ok()
     };
     tokio::time::timeout(TIMEOUT, fetch).await.ok()?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_leader_is_as_many_turns_on_as_blocks_fit_before_the_end() {
+        let committee: Vec<_> = (0..31).map(|byte| ValidatorId([byte; 32])).collect();
+        let status = Status {
+            caught_up: true,
+            backfilling: false,
+            epoch: Epoch(0),
+            epoch_ends_ms: Timestamp(61_000),
+            leader: Some(committee[28]),
+            committee: committee.clone(),
+            height: 300,
+            time_ms: Timestamp(60_000),
+        };
+        let next_at = |now_ms| status.next_leader(Timestamp(0), Timestamp(now_ms));
+        assert_eq!(next_at(60_000), Some(committee[3]));
+        assert_eq!(next_at(61_000), Some(committee[29]));
+    }
 }

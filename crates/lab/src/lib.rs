@@ -7,6 +7,7 @@
 mod api;
 pub mod attack;
 mod child;
+pub mod coordinator;
 pub mod crowd;
 mod disk;
 pub mod flood;

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Parser;
 use tollgate_lab::attack::Censor;
+use tollgate_lab::coordinator::Hosts;
 use tollgate_lab::crowd::Crowd;
 use tollgate_lab::flood::Flood;
 use tollgate_lab::rejoin::Rejoin;
@@ -67,6 +68,8 @@ struct Run {
     #[command(flatten)]
     live: live::Options,
     #[command(flatten)]
+    hosts: Hosts,
+    #[command(flatten)]
     placement: Placement,
 }
 
@@ -102,7 +105,7 @@ impl Run {
         let text = std::fs::read_to_string(&self.scenario).with_context(unreadable)?;
         let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
         match self.form {
-            Form::Live => live::run(text, self.changes, &self.live, &self.out),
+            Form::Live => live::run(text, self.changes, &self.live, &self.hosts, &self.out),
             Form::Full => full::run(
                 &scenario,
                 &self.live.tune,

@@ -9,7 +9,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::population::{Member, Population, headcount};
-use crate::scenario::{Event, EventKind, Party, Scenario, Target};
+use crate::scenario::{Event, EventKind, Party, Scenario};
 
 /// A scenario's faults, as they bear on settlement. Times are in epochs.
 pub struct Outages<'a> {
@@ -178,16 +178,16 @@ pub fn deal(
         .flat_map(|(side, parties)| parties.iter().map(move |party| (side, party)))
         .collect();
     parties.sort_by_key(|(_, party)| match party {
-        Party::Target(target) => u8::from(*target != Target::Leader),
+        Party::Target(target) => u8::from(!target.is_leader()),
         Party::Region(name) => 2 + u8::from(name == Party::REST),
     });
     let mut dealt = HashMap::new();
     for (side, party) in parties {
         let members = match (party, leader) {
-            (Party::Target(Target::Leader), Some(leader)) => vec![leader],
+            (Party::Target(target), Some(leader)) if target.is_leader() => vec![leader],
             (&Party::Target(target), _) => {
                 let mut pool = all.choose(scenario, place, target, Some(1.0));
-                let share = scenario.events[place].share.filter(|_| target != Target::Leader);
+                let share = scenario.events[place].share.filter(|_| !target.is_leader());
                 let count = headcount(target, share, pool.len());
                 pool.retain(|member| !dealt.contains_key(member));
                 pool.into_iter().take(count).collect()

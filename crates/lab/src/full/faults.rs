@@ -94,7 +94,7 @@ pub fn liars(Setup { scenario, all, .. }: &Setup) -> impl Iterator<Item = (usize
         let from = adversary.from;
         let relays = all.relays.len();
         let lies = Lies { name, from, acts, victim_share, relays };
-        let count = if adversary.target == Target::Leader { 1 } else { usize::MAX };
+        let count = if adversary.target.is_leader() { 1 } else { usize::MAX };
         let validators =
             group.iter().filter(|member| matches!(member, Member::Validator(_))).take(count);
         Some(validators.map(move |&member| (member.index(), lies.clone())))

@@ -19,7 +19,7 @@ use crate::disk;
 use crate::libc_shim::true_time;
 use crate::outages::deal;
 use crate::population::{Departure, Member, Population};
-use crate::scenario::{Event, EventKind, Party, Scenario, Target};
+use crate::scenario::{Event, EventKind, Party, Scenario};
 
 /// The founding users stand for people who have long been there, so their start is no test.
 const FOUNDERS_A_SECOND: f64 = 100.0;
@@ -57,7 +57,7 @@ pub fn schedule(testbed: &Arc<Testbed>, since: f64) {
         }
     }
     for (place, adversary) in scenario.adversaries.iter().enumerate() {
-        if adversary.target == Target::Leader {
+        if adversary.target.is_leader() {
             spawn(adversary.name.clone(), Box::new(move |testbed| turn_leader(testbed, place)));
         }
     }
@@ -68,7 +68,7 @@ pub fn schedule(testbed: &Arc<Testbed>, since: f64) {
 /// Everyone whom the event in this place may hit. Who will be leading is not known beforehand.
 pub fn at_risk(scenario: &Scenario, all: &Population, place: usize) -> Vec<Member> {
     match scenario.events[place].target {
-        Some(Target::Leader) => all.pool(Target::Leader),
+        Some(target) if target.is_leader() => all.pool(target),
         _ => all.victims(scenario, place),
     }
 }
@@ -174,8 +174,8 @@ impl Act<'_> {
     fn victims(&self) -> anyhow::Result<Vec<Member>> {
         let Self { testbed, place, event } = *self;
         let mut victims = testbed.setup.all.victims(&testbed.setup.scenario, place);
-        if event.target == Some(Target::Leader) {
-            let leader = testbed.leader(&format!("event {place}"))?;
+        if let Some(target) = event.target.filter(|target| target.is_leader()) {
+            let leader = testbed.leader(target, &format!("event {place}"))?;
             if !victims.contains(&leader) {
                 victims[0] = leader;
             }
@@ -339,9 +339,8 @@ impl Act<'_> {
     ) -> anyhow::Result<()> {
         let testbed = self.testbed;
         let timetable = self.testbed.timetable();
-        let names_leader =
-            sides.iter().flatten().any(|party| *party == Party::Target(Target::Leader));
-        let leader = names_leader.then(|| testbed.leader(&format!("sides {}", self.place)));
+        let occasion = format!("sides {}", self.place);
+        let leader = self.event.leader().map(|target| testbed.leader(target, &occasion));
         let scenario = &testbed.setup.scenario;
         let all = &testbed.setup.all;
         let sides = deal(scenario, all, self.place, sides, leader.transpose()?);
@@ -447,7 +446,7 @@ fn depart(testbed: &Arc<Testbed>, index: usize, departure: Departure) -> anyhow:
 fn turn_leader(testbed: &Arc<Testbed>, place: usize) -> anyhow::Result<()> {
     let adversary = testbed.setup.scenario.adversaries.get(place).context("no such adversary")?;
     testbed.reach(adversary.from)?;
-    let leader = testbed.leader(&format!("adversary {place}"))?;
+    let leader = testbed.leader(adversary.target, &format!("adversary {place}"))?;
     testbed.say(format!("{}: {leader}", adversary.name));
     testbed.recorder.record(Entry::Dishonest(testbed.setup.key(leader).public()));
     if let Some(machine) = testbed.machine(leader) {

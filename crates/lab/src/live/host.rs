@@ -17,12 +17,12 @@ use tollgate_checker::Entry;
 use tollgate_protocol::{ByteCount, codec};
 
 use super::address::Layout;
-use super::coordinator::Coordinator;
 use super::deal::Deal;
 use super::observation::Observations;
 use super::setup::{Plan, Spec};
 use super::{Observation, Setup, Testbed, Timetable, bulletin, events, speed};
-use crate::libc_shim::{self, true_time};
+use crate::coordinator::Coordinator;
+use crate::libc_shim::true_time;
 use crate::measures::quantile;
 use crate::population::Member;
 use crate::reading::Settled;
@@ -43,8 +43,7 @@ pub fn act(
     let progress =
         if spec.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
     let coordinator = Coordinator::open(&hosts, here)?;
-    let behind_ns = coordinator.first_hosts_lead_ns(libc_shim::true_time_ns)?;
-    libc_shim::set_host_behind_ns(libc_shim::host_behind_ns() + behind_ns);
+    let behind_ns = coordinator.set_clock()?;
     let began = true_time();
     let plan = coordinator.agree("plan", || Plan::found(spec.clone(), layout.hosts))?;
     anyhow::ensure!(
@@ -99,7 +98,7 @@ pub fn act(
         barrier(&testbed, "read", TIME_TO_FINISH)?;
         testbed.coordinator.agree("swept", || testbed.observer.sweep())?;
     } else {
-        testbed.coordinator.post(&reached("read", here), &())?;
+        testbed.coordinator.reach("read", here)?;
     }
     let observations = testbed.end();
     testbed.progress.finish_and_clear();
@@ -180,20 +179,10 @@ fn set_up(testbed: &Arc<Testbed>) -> anyhow::Result<Timetable> {
     Ok(timetable)
 }
 
-/// Keeps this host's clock with the first host's. Clocks drift apart by up to 3 ms a minute, which would
-/// lengthen round trips, and put receipts in the wrong epoch.
+/// Keeps the clocks of this host's nodes with the first host's.
 fn correct_drift(testbed: &Testbed) {
-    const EVERY: Duration = Duration::from_secs(20);
-    const TOLERATED_NS: i64 = 2_000_000;
     while !testbed.over() {
-        std::thread::sleep(EVERY);
-        let Ok(lead_ns) = testbed.coordinator.first_hosts_lead_ns(libc_shim::true_time_ns) else {
-            continue;
-        };
-        if lead_ns.abs() > TOLERATED_NS {
-            // A busy network gives a lopsided round trip, so no one reading moves the clock far.
-            let behind_ns = libc_shim::host_behind_ns() + lead_ns.signum() * TOLERATED_NS;
-            libc_shim::set_host_behind_ns(behind_ns);
+        if let Some(behind_ns) = testbed.coordinator.correct_drift() {
             for machine in testbed.machines() {
                 machine.change(|environment| environment.host_behind_ns = behind_ns);
             }
@@ -201,17 +190,8 @@ fn correct_drift(testbed: &Testbed) {
     }
 }
 
-/// Waits until every host has got this far, or none has for some time, and returns those that did not.
 fn barrier(testbed: &Testbed, point: &str, time: Duration) -> anyhow::Result<Vec<usize>> {
-    let name = |host| reached(point, host);
-    testbed.coordinator.post(&name(testbed.layout.here), &())?;
-    testbed
-        .coordinator
-        .agree(point, || Ok(testbed.coordinator.missing_hosts(testbed.layout.hosts, name, time)))
-}
-
-fn reached(point: &str, host: usize) -> String {
-    format!("{point} on host {host}")
+    testbed.coordinator.barrier(point, testbed.layout.hosts, testbed.layout.here, time)
 }
 
 /// Waits for a quiet epoch to settle, and for a second if honest relays' pay is still held.

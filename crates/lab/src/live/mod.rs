@@ -9,7 +9,6 @@
 mod active_transfers;
 pub mod address;
 mod bulletin;
-mod coordinator;
 mod counters;
 mod deal;
 mod events;
@@ -35,7 +34,6 @@ mod user;
 mod user_session;
 mod workload;
 
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::process::{Child, Command, ExitCode};
 
@@ -48,6 +46,7 @@ pub use self::setup::Setup;
 use self::setup::{Control, Spec};
 pub use self::testbed::Testbed;
 pub use self::timetable::Timetable;
+use crate::coordinator::Hosts;
 use crate::population::Population;
 use crate::scenario::{Changes, Nat, Scenario};
 use crate::{html, measures, tool};
@@ -76,15 +75,6 @@ pub struct Options {
     // question. See journal/forty-thousand.md.
     #[arg(long)]
     pub one_quiet_epoch: bool,
-    /// Share the run among these hosts. Start the same command on each; the first writes the report.
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "host_index")]
-    hosts: Vec<String>,
-    /// This host's place in `--hosts`, from 0.
-    #[arg(long, requires = "hosts")]
-    host_index: Option<usize>,
-    /// The hosts talk on this TCP and UDP port, and on the next three for control runs.
-    #[arg(long, default_value_t = 7400)]
-    port: u16,
     /// Act out only a control run, in a folder within `--out`, for `report` to find there.
     #[arg(long, conflicts_with = "no_control")]
     control: Option<Control>,
@@ -98,6 +88,7 @@ pub fn run(
     text: String,
     changes: Changes,
     options: &Options,
+    hosts: &Hosts,
     out: &Path,
 ) -> anyhow::Result<ExitCode> {
     let spec = Spec { text, changes, tuning: options.tune.clone(), control: options.control };
@@ -110,11 +101,12 @@ pub fn run(
     let out = options.part.map_or(out.clone(), |part| parts::folder(&out, part));
     std::fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
     let out = &out.canonicalize()?;
+    let here = hosts.here();
     // Another host first has to learn whether its folder is from this same run.
-    if options.host_index.unwrap_or(0) == 0 {
+    if here == 0 {
         clear(out);
     }
-    let mut hosts = options.addresses()?;
+    let mut hosts = hosts.addresses(options.control.map_or(0, |control| 1 + control as u16))?;
     let is_alone = hosts.is_empty();
     let parts = parts::count(&Population::of(&scenario), parts::most_files()?);
     if is_alone && parts > 1 {
@@ -144,8 +136,7 @@ pub fn run(
         controls.first().filter(|_| room).map(|&control| start_control(control)).transpose()?;
 
     let other_parts = if is_alone && parts > 1 { parts::start(parts)? } else { Vec::new() };
-    let seen =
-        host::act(spec, out, hosts, options.host_index.unwrap_or(0), options.one_quiet_epoch)?;
+    let seen = host::act(spec, out, hosts, here, options.one_quiet_epoch)?;
     for mut part in other_parts {
         // All that it saw has been handed in, or is reported as lost.
         part.kill().and_then(|()| part.wait())?;
@@ -212,23 +203,6 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
     std::fs::write(out.join("links.csv"), reports::links(&setup, &seen, &histories)?)?;
     html::write(&setup.scenario, &setup.all, &histories, &traffic, &report, out)?;
     Ok(code)
-}
-
-impl Options {
-    fn addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
-        ensure!(
-            self.host_index.is_none_or(|index| index < self.hosts.len()),
-            "--host-index is past the last host"
-        );
-        let port = self.port + self.control.map_or(0, |control| 1 + control as u16);
-        let resolve = |host: &String| {
-            let found = (host.as_str(), port).to_socket_addrs().ok();
-            found
-                .and_then(|mut addresses| addresses.find(SocketAddr::is_ipv4))
-                .with_context(|| format!("{host} has no IPv4 address"))
-        };
-        self.hosts.iter().map(resolve).collect()
-    }
 }
 
 fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {

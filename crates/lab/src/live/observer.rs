@@ -18,6 +18,7 @@ use crate::api;
 use crate::libc_shim::true_time;
 use crate::population::Member;
 use crate::reading::{Settled, audit, fetch, recorded_uplink, retry};
+use crate::scenario::Target;
 
 /// A reader on the lab's internet. The origins share its threads.
 pub struct Observer {
@@ -120,12 +121,16 @@ impl Observer {
         })?
     }
 
-    /// The place of the validator that is leading, by the first one to say.
-    pub fn leader(&self) -> anyhow::Result<usize> {
+    /// The place of the leader that a target names, in a log that began at `zero`.
+    pub fn leader(&self, target: Target, zero: Timestamp) -> anyhow::Result<usize> {
         let endpoints = self.endpoints.clone();
         self.run(async move {
-            retry(|| async { api::leader(&endpoints).await.context("no validator named a leader") })
-                .await
+            retry(|| async {
+                api::leader_for(&endpoints, target, zero)
+                    .await
+                    .context("no validator named a leader")
+            })
+            .await
         })?
     }
 

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use tollgate_protocol::SecretKey;
 
 use super::address::Layout;
-use super::coordinator::Coordinator;
+use crate::coordinator::Coordinator;
 
 const TRIAL: Duration = Duration::from_secs(3);
 

@@ -13,16 +13,17 @@ use tollgate_checker::Recorder;
 use tollgate_protocol::{Contact, RelayId, codec};
 
 use super::address::Layout;
-use super::coordinator::Coordinator;
 use super::counters::TrafficCounters;
 use super::machine::Machine;
 use super::net::{Net, Wire};
 use super::observer::Observer;
 use super::parts::{FILES_PER_NODE, FILES_PER_USER, most_files};
 use super::{Observation, Setup, Timetable, events, origin, workload};
+use crate::coordinator::Coordinator;
 use crate::disk::Disk;
 use crate::libc_shim::true_time;
 use crate::population::Member;
+use crate::scenario::Target;
 
 /// Everything that a host's threads share.
 pub struct Testbed {
@@ -244,10 +245,10 @@ impl Testbed {
         Ok(())
     }
 
-    /// The validator that is leading now, the same on every host that asks on this occasion.
-    pub fn leader(&self, occasion: &str) -> anyhow::Result<Member> {
+    /// The leader that a target names now, the same on every host that asks on this occasion.
+    pub fn leader(&self, target: Target, occasion: &str) -> anyhow::Result<Member> {
         self.coordinator.agree(&format!("leader at {occasion}"), || {
-            self.observer.leader().map(Member::Validator)
+            self.observer.leader(target, self.timetable().zero).map(Member::Validator)
         })
     }
 

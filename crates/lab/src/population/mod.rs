@@ -284,7 +284,7 @@ impl Population {
         for (place, adversary) in scenario.adversaries.iter().enumerate() {
             let target = adversary.target;
             let pool = self.pool(target);
-            if matches!(target, Target::Ring | Target::Leader) {
+            if target == Target::Ring || target.is_leader() {
                 self.groups.push(pool);
                 continue;
             }
@@ -310,7 +310,8 @@ impl Population {
 pub fn headcount(target: Target, share: Option<f64>, pool: usize) -> usize {
     match (share, target) {
         (Some(share), _) => portion(share, pool),
-        (None, Target::BusiestRelays | Target::RandomValidator | Target::Leader) => 1,
+        (None, Target::BusiestRelays | Target::RandomValidator) => 1,
+        (None, Target::Leader | Target::NextLeader) => 1,
         (None, _) => pool,
     }
 }

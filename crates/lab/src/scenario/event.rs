@@ -130,6 +130,17 @@ impl Event {
     pub const NEVER: f64 = 1e5;
     pub(super) const COMMON_KEYS: &[&str] = &["at", "offset_s", "for_epochs", "target", "share"];
 
+    /// The leader that it names, as its target or on a side of its partition.
+    pub fn leader(&self) -> Option<Target> {
+        let EventKind::Partition { sides, .. } = &self.kind else {
+            return self.target.filter(|target| target.is_leader());
+        };
+        sides.iter().flatten().find_map(|party| match party {
+            Party::Target(target) if target.is_leader() => Some(*target),
+            _ => None,
+        })
+    }
+
     /// When it happens, in epochs of this length.
     pub fn starts(&self, epoch_s: f64) -> f64 {
         self.at + self.offset_s / epoch_s

@@ -104,6 +104,10 @@ impl Scenario {
         if sides.len() == 1 {
             sides.push(vec![Party::Region(Party::REST.to_owned())]);
         }
+        let is_named = |target| sides.iter().flatten().any(|party| *party == Party::Target(target));
+        if is_named(Target::Leader) && is_named(Target::NextLeader) {
+            return Err("it names both the leader and the next".into());
+        }
         let regions = &self.network.regions;
         let is_strange = |party: &&Party| matches!(party, Party::Region(name) if name != Party::REST && !regions.contains(name));
         match sides.iter().flatten().find(is_strange) {

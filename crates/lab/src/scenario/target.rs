@@ -37,6 +37,9 @@ pub enum Target {
     /// The leader at that moment.
     #[serde(rename = "settlement:busiest")]
     Leader,
+    /// The validator that would lead first after the coming epoch's end, as near as can be told.
+    #[serde(rename = "settlement:next")]
+    NextLeader,
 }
 
 /// What a member is.
@@ -67,9 +70,16 @@ impl Target {
             Users | RingUsers => Some(Role::User),
             Relays | NewRelays | RingRelays | BusiestRelays => Some(Role::Relay),
             Probers | RingProbers => Some(Role::Prober),
-            AllValidators | RandomValidator | Leader | RingValidators => Some(Role::Validator),
+            AllValidators | RandomValidator | Leader | NextLeader | RingValidators => {
+                Some(Role::Validator)
+            }
             Ring => None,
         }
+    }
+
+    /// Whether it picks a validator by its turn to lead, which is known only when the time comes.
+    pub fn is_leader(self) -> bool {
+        matches!(self, Self::Leader | Self::NextLeader)
     }
 
     /// Whether it picks only what the ring owns.

@@ -6,15 +6,17 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
+
+use crate::libc_shim;
 
 /// How long a host keeps trying to reach the first. Once it has, it waits for as long as that lives.
 const TIMEOUT: Duration = Duration::from_secs(900);
@@ -23,6 +25,21 @@ const KEEPALIVE: Duration = Duration::from_secs(20);
 const TIME: &str = "time";
 const TIME_SAMPLES: usize = 64;
 const MAX_VALUE_BYTES: u64 = 1 << 30;
+
+/// The machines that share a run.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Many hosts")]
+pub struct Hosts {
+    /// Share the run among these hosts. Start the same command on each; the first writes the report.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "host_index")]
+    hosts: Vec<String>,
+    /// This host's place in `--hosts`, from 0.
+    #[arg(long, requires = "hosts")]
+    host_index: Option<usize>,
+    /// The first of the ports on which the hosts talk.
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+}
 
 /// One host's view of the store.
 #[derive(Debug)]
@@ -40,6 +57,29 @@ pub struct Store {
     changed: Condvar,
 }
 
+impl Hosts {
+    /// This host's place.
+    pub fn here(&self) -> usize {
+        self.host_index.unwrap_or(0)
+    }
+
+    /// Each host's address, with the port so many after the first. A run on one machine has none.
+    pub fn addresses(&self, port_offset: u16) -> anyhow::Result<Vec<SocketAddr>> {
+        ensure!(
+            self.host_index.is_none_or(|index| index < self.hosts.len()),
+            "--host-index is past the last host"
+        );
+        let port = self.port.checked_add(port_offset).context("--port is too high")?;
+        let resolve = |host: &String| {
+            let found = (host.as_str(), port).to_socket_addrs().ok();
+            found
+                .and_then(|mut addresses| addresses.find(SocketAddr::is_ipv4))
+                .with_context(|| format!("{host} has no IPv4 address"))
+        };
+        self.hosts.iter().map(resolve).collect()
+    }
+}
+
 impl Coordinator {
     /// The store of these hosts, for the one in this place. With no hosts, this one is alone.
     pub fn open(hosts: &[SocketAddr], here: usize) -> anyhow::Result<Self> {
@@ -54,9 +94,49 @@ impl Coordinator {
         Ok(Self::keep(listener, hosts))
     }
 
+    /// Puts this process's clocks with the first host's, and returns how far it moved them.
+    pub fn set_clock(&self) -> anyhow::Result<i64> {
+        let behind_ns = self.first_hosts_lead_ns(libc_shim::true_time_ns)?;
+        libc_shim::set_host_behind_ns(libc_shim::host_behind_ns() + behind_ns);
+        Ok(behind_ns)
+    }
+
+    /// Waits a while and compares the clocks again. If it has to move this host's, it returns how far
+    /// that is now put on. Clocks drift apart by up to 3 ms a minute, which would lengthen round trips,
+    /// and put receipts in the wrong epoch.
+    pub fn correct_drift(&self) -> Option<i64> {
+        const EVERY: Duration = Duration::from_secs(20);
+        const TOLERATED_NS: i64 = 2_000_000;
+        std::thread::sleep(EVERY);
+        let lead_ns = self.first_hosts_lead_ns(libc_shim::true_time_ns).ok()?;
+        (lead_ns.abs() > TOLERATED_NS).then(|| {
+            // A busy network gives a lopsided round trip, so no one reading moves the clock far.
+            let behind_ns = libc_shim::host_behind_ns() + lead_ns.signum() * TOLERATED_NS;
+            libc_shim::set_host_behind_ns(behind_ns);
+            behind_ns
+        })
+    }
+
+    /// Says that the host in this place has got to some point, and does not wait for the others.
+    pub fn reach(&self, point: &str, here: usize) -> anyhow::Result<()> {
+        self.post(&on_host(point, here), &())
+    }
+
+    /// Waits until so many hosts have got this far, or none has for some time, and returns those that did not.
+    pub fn barrier(
+        &self,
+        point: &str,
+        hosts: usize,
+        here: usize,
+        silence: Duration,
+    ) -> anyhow::Result<Vec<usize>> {
+        self.reach(point, here)?;
+        self.agree(point, || Ok(self.missing_hosts(hosts, |host| on_host(point, host), silence)))
+    }
+
     /// How far the first host's clock is ahead of this one, to within half the quickest round trip.
     /// Hosts' clocks differ by tens of milliseconds, which decide what epoch a receipt was given in.
-    pub fn first_hosts_lead_ns(&self, clock: impl Fn() -> i64) -> anyhow::Result<i64> {
+    fn first_hosts_lead_ns(&self, clock: impl Fn() -> i64) -> anyhow::Result<i64> {
         let Self::There(first) = *self else { return Ok(0) };
         let mut stream = open(first, TIME, &[])?;
         let mut sample = || {
@@ -175,7 +255,7 @@ impl Store {
         if name == TIME {
             stream.set_nodelay(true)?;
             while stream.read(&mut [0])? > 0 {
-                stream.write_all(&crate::libc_shim::true_time_ns().to_be_bytes())?;
+                stream.write_all(&libc_shim::true_time_ns().to_be_bytes())?;
             }
             return Ok(());
         }
@@ -186,6 +266,11 @@ impl Store {
         self.insert(&name, bytes);
         Ok(())
     }
+}
+
+/// The name under which one host posts its own value.
+pub fn on_host(name: &str, host: usize) -> String {
+    format!("{name} on host {host}")
 }
 
 fn ask(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
