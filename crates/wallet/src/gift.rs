@@ -29,7 +29,12 @@ impl Gift {
 
     /// A new gift. It is worth nothing until its [account](Self::account) has been paid.
     pub fn new(amount: Amount) -> Self {
-        Self { secret: tollgate_runtime::random(), amount }
+        Self::from_secret(tollgate_runtime::random(), amount)
+    }
+
+    /// The gift whose key follows from this secret, which must be unguessable.
+    pub fn from_secret(secret: [u8; 16], amount: Amount) -> Self {
+        Self { secret, amount }
     }
 
     /// What it is said to be worth.

@@ -25,6 +25,7 @@ mod gift;
 mod inspect;
 mod invitation;
 mod link;
+mod load_test;
 mod maintenance;
 mod park;
 mod pass;

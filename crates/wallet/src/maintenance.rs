@@ -27,6 +27,7 @@ const EPOCHS_UNASKED: u32 = 6;
 
 pub(crate) async fn run(core: Arc<Core>) {
     let epoch = Duration::from_millis(core.uplink.network().params().epoch_ms);
+    let epoch = epoch / core.load_test.users.get();
     let mut maintenance = Maintenance {
         core: &core,
         epoch,

@@ -15,6 +15,7 @@ use tollgate_protocol::{
 use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
+use crate::load_test::LoadTest;
 use crate::record::{Balance, ChangeTo, KeyChain, KeySlot, WalletRecord};
 use crate::size::ChannelSize;
 use crate::store::Store;
@@ -36,6 +37,7 @@ pub(crate) struct Core {
     pub uplink: Uplink,
     pub account_uplink: Uplink,
     pub store: Store,
+    pub load_test: LoadTest,
     pub state: Mutex<State>,
     /// Held while notes are fetched for a need, so that many needs make one withdrawal.
     pub account_lock: tokio::sync::Mutex<()>,
@@ -200,7 +202,7 @@ impl Core {
 
     /// The key of the channel, pass or account that a slot's note buys.
     pub fn key_of(&self, slot: KeySlot) -> SecretKey {
-        self.note_key(slot).bind(slot.generation)
+        self.load_test.key_of(slot).unwrap_or_else(|| self.note_key(slot).bind(slot.generation))
     }
 
     /// The key that spends a slot's note.

@@ -21,6 +21,7 @@ use tollgate_uplink::Uplink;
 use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::inspect::Inspection;
+use crate::load_test::LoadTest;
 use crate::pass::Pass;
 use crate::record::{self, Balance, ChangeTo, ChannelStage, GiftStage, Parity};
 use crate::size::ChannelSize;
@@ -52,7 +53,7 @@ use crate::{maintenance, spend, withdraw};
 /// ```
 #[derive(Clone)]
 pub struct Wallet {
-    core: Arc<Core>,
+    pub(crate) core: Arc<Core>,
     _maintenance: Arc<DropGuard>,
 }
 
@@ -89,22 +90,16 @@ impl Wallet {
         account_uplink: Uplink,
     ) -> Result<Self, WalletError> {
         let (store, record) = Store::open(folder, uplink.network(), key.id())?;
-        Ok(Self::start(key, store, record, uplink, account_uplink))
+        Ok(Self::start(key, store, record, uplink, account_uplink, LoadTest::default()))
     }
 
-    /// A wallet that saves nothing, for load tests that run more wallets than a process has files.
-    /// What it owns when it is dropped has to be [restored](Self::restore) from its key.
-    pub fn in_memory(key: SecretKey, uplink: Uplink) -> Self {
-        let record = record::WalletRecord::new(uplink.network().genesis_hash(), key.id());
-        Self::start(key, Store::default(), record, uplink.clone(), uplink)
-    }
-
-    fn start(
+    pub(crate) fn start(
         key: SecretKey,
         store: Store,
         mut record: record::WalletRecord,
         uplink: Uplink,
         account_uplink: Uplink,
+        load_test: LoadTest,
     ) -> Self {
         record.doubt_notes();
         record.doubt_orders();
@@ -114,6 +109,7 @@ impl Wallet {
             uplink,
             account_uplink,
             store,
+            load_test,
             state: Mutex::new(State {
                 record,
                 generation,
