@@ -2,7 +2,7 @@
 //! work on other threads.
 //!
 //! Each function here uses the operating system, unless the thread has [entered](host::enter) a
-//! simulated [`Host`](host::Host). Only the simulation implements one; the `tollgate` program has
+//! simulated [`Host`](host::Host). Only `tollgate-testkit` implements one; the `tollgate` program has
 //! none. The client, relay, tunnel, uplink, prober and node crates must call these functions and not
 //! what they wrap, which the workspace's `clippy.toml` enforces. Tokio's tasks, timers and channels
 //! need no wrapper.

@@ -8,8 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tollgate_client::Hops;
-
-use crate::net::{Access, Filter, Shape};
+use tollgate_testkit::net::{Access, Filter, Shape};
 
 /// The longest that a user may get nothing while it has no channel, and could buy one.
 pub const LOCKOUT_BOUND: Duration = Duration::from_secs(60);

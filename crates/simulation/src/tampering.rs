@@ -56,7 +56,7 @@ impl Dial for Tampering {
         client: PayingClient,
         target: &Target,
     ) -> Result<Box<dyn Transport>, Denial> {
-        if self.bug == Some(Bug::RelayNeedsQuorum) && !self.validators.has_quorum() {
+        if self.bug == Some(Bug::RelayNeedsQuorum) && !self.validators.chain.has_quorum() {
             return Err(Denial::Busy);
         }
         let onward = self.honest.dial(client, target).await?;

@@ -14,10 +14,10 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tollgate_client::Client;
 use tollgate_runtime::net::{TcpListener, TcpStream};
+use tollgate_testkit::libc_overrides::now;
 
 use crate::bugs::Bug;
 use crate::check::{Property, SharedRecord};
-use crate::libc_overrides::now;
 use crate::plan::Habit;
 
 pub const PORT: u16 = 443;

@@ -9,13 +9,13 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{Allocation, Amount, Params, SecretKey};
+use tollgate_testkit::libc_overrides::{self, now};
+use tollgate_testkit::machine::Machine;
+use tollgate_testkit::net::{MachineId, Network, SharedNetwork};
 use tollgate_wallet::Gift;
 
 use crate::bugs::Bug;
 use crate::check::{Record, Report, SharedRecord};
-use crate::libc_overrides::{self, now};
-use crate::machine::Machine;
-use crate::net::{MachineId, Network, SharedNetwork};
 use crate::nodes::{GIFT, Launch};
 use crate::plan::{Exit, Fault, Move, Node, Plan};
 use crate::traffic;
@@ -237,7 +237,7 @@ impl World {
                 }
             }
         }
-        self.validators.set_quorum(self.outages == 0);
+        self.validators.chain.set_quorum(self.outages == 0);
         self.note_reachability();
         // A user who has moved can be served at once, from its new address.
         if !matches!(fault, Fault::ChangeAddress(Node::User(_), _)) {
@@ -260,7 +260,7 @@ impl World {
             Fault::Restart(node, _) => self.release(node),
             Fault::ChangeAddress(..) | Fault::Lull(_) => {}
         }
-        self.validators.set_quorum(self.outages == 0);
+        self.validators.chain.set_quorum(self.outages == 0);
     }
 
     /// Days pass in a few thousand steps. At that pace no request is answered in time, as in an outage.

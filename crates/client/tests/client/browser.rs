@@ -9,9 +9,10 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tollgate_client::{Config, Hops};
+use tollgate_testkit::loopback::listen;
 use tollgate_transport::{Denial, Target};
 
-use crate::world::{Act, World, listen, signed};
+use crate::world::{Act, World, signed};
 
 const SCRIPT_BYTES: usize = 2_000_000;
 
@@ -74,7 +75,7 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
 
 /// Serves a page that only a whole, long script can complete.
 async fn site() -> u16 {
-    let listener = listen().await;
+    let listener = listen();
     let site = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let mut config = rustls::ServerConfig::builder_with_provider(
         rustls::crypto::aws_lc_rs::default_provider().into(),

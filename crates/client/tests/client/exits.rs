@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_client::ConnectError;
+use tollgate_testkit::simulated;
 use tollgate_transport::Denial;
 
 use crate::world::{Act, World};
@@ -16,7 +17,7 @@ async fn cautious_world() -> World {
     world
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_destination_that_both_paths_forbid_gets_a_path_of_its_own_and_nobody_is_blamed() {
     let mut world = cautious_world().await;
     world.allow_ports = vec![world.origin.port()];
@@ -29,7 +30,7 @@ async fn a_destination_that_both_paths_forbid_gets_a_path_of_its_own_and_nobody_
     assert_eq!(*world.departures.lock(), []);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_destination_that_no_exit_allows_is_refused_without_being_shown_to_any() {
     let world = cautious_world().await;
     let client = world.client(world.config(), 2).await;
@@ -39,7 +40,7 @@ async fn a_destination_that_no_exit_allows_is_refused_without_being_shown_to_any
     assert!(!format!("{:?}", asked.collect::<Vec<_>>()).contains("port: 81"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_destination_is_reached_by_whichever_one_open_path_can() {
     let world = World::new(&[true; 3]).await;
     let client = world.client(world.config(), 2).await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_protocol::RelayId;
+use tollgate_testkit::simulated;
 use tollgate_transport::Target;
 
 use crate::world::{World, until};
@@ -42,7 +43,7 @@ async fn exit_with_two_hops(world: &World, invited: [usize; 3], data: &str) -> R
     world.relays[if has_fetched(1) { 1 } else { 2 }].id()
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_wallet_command_never_dials_the_exit_of_a_client_that_was_started_with_two_hops() {
     let world = World::new(&[false, true]).await;
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
@@ -57,7 +58,7 @@ async fn a_wallet_command_never_dials_the_exit_of_a_client_that_was_started_with
     assert!(ask().await.is_err(), "only the exit could have answered");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_a_command_dialled_before_two_hops_were_chosen_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
     let config = invited_to(&world, &[1], "data", Hops::Auto);
@@ -66,7 +67,7 @@ async fn a_relay_that_a_command_dialled_before_two_hops_were_chosen_is_not_the_e
     assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "data").await, world.relays[2].id());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_a_command_dialled_beside_a_running_client_is_not_its_exit() {
     let world = World::new(&[false, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
@@ -86,7 +87,7 @@ async fn a_relay_that_a_command_dialled_beside_a_running_client_is_not_its_exit(
     assert!(client.wallet().channels().iter().all(|channel| channel.relay != exit));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_at_which_a_lost_folder_had_a_channel_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
     let config = invited_to(&world, &[1], "lost", Hops::One);
@@ -102,14 +103,14 @@ async fn a_relay_at_which_a_lost_folder_had_a_channel_is_not_the_exit() {
     assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "new").await, world.relays[2].id());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
     assert_a_dial_is_remembered(&world, "new").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
@@ -118,7 +119,7 @@ async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_e
 }
 
 /// Open: see `journal/bug-p8-forgotten-dials.md`.
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 #[should_panic(expected = "it saw the address")]
 async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {
     assert_a_dial_is_remembered(&World::new(&[false, true, true]).await, "new").await;
@@ -130,7 +131,7 @@ async fn assert_a_dial_is_remembered(world: &World, next_folder: &str) {
     assert_eq!(exit, world.relays[2].id(), "it saw the address");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_lost_folder_does_not_cost_a_user_her_only_exit() {
     let world = World::new(&[false, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
@@ -149,7 +150,7 @@ async fn a_lost_folder_does_not_cost_a_user_her_only_exit() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn an_exit_that_was_dialled_while_the_client_was_off_is_not_shown_its_channel_again() {
     let mut world = World::new(&[false, true]).await;
     let config = invited_to(&world, &[0, 1], "data", Hops::Two);
@@ -182,7 +183,7 @@ async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_c
     assert_eq!(world.exit_of(&client).id(), world.relays[2].id());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_running_command_does_not_dial_a_relay_that_has_since_become_the_exit() {
     let world = World::new(&[false, true]).await;
     let greeter = Access::find(&invited_to(&world, &[0], "other", Hops::Two), None, None).await;
@@ -199,7 +200,7 @@ async fn a_running_command_does_not_dial_a_relay_that_has_since_become_the_exit(
     assert!(command.uplink().tip().await.is_err(), "only the exit could have answered");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_command_that_knows_nothing_of_a_running_client_does_not_dial_its_exit() {
     let world = World::new(&[false, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
@@ -215,7 +216,7 @@ async fn a_command_that_knows_nothing_of_a_running_client_does_not_dial_its_exit
 }
 
 #[cfg(unix)]
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_command_in_another_folder_does_not_dial_the_exit_by_any_name_of_a_read_only_key() {
     let world = World::new(&[false, true]).await;
     let path = |name| world.folder.path().join(name);
@@ -244,7 +245,7 @@ async fn a_command_in_another_folder_does_not_dial_the_exit_by_any_name_of_a_rea
     world.fetch(&client, 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_client_leaves_an_exit_that_a_command_dials() {
     let world = World::new(&[false, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();

@@ -8,19 +8,20 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tollgate_client::{Access, Client, Config, Hooks, StartError};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Contact, NetworkId, Params, RelayId, SecretKey, Transaction};
+use tollgate_testkit::loopback::{TcpListener, listen};
+use tollgate_testkit::simulated;
 use tollgate_uplink::Route;
 use tollgate_wallet::{Gift, Introduction, Invitation, Wallet, WalletError};
 
-use crate::world::{GIFT, World, listen, until};
+use crate::world::{GIFT, World, until};
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn an_invited_user_can_invite_another_and_come_back_with_no_link() {
     let world = World::new(&[false, true, false]).await;
     let client = world.client(world.config(), 1).await;
@@ -39,7 +40,7 @@ async fn an_invited_user_can_invite_another_and_come_back_with_no_link() {
     assert!(balance.total().0 > GIFT.0 - (16 << 20), "{balance:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_wiped_client_finds_its_money_though_its_invitation_is_spent() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -56,7 +57,7 @@ async fn a_wiped_client_finds_its_money_though_its_invitation_is_spent() {
     assert!(balance.total().0 > GIFT.0 - (16 << 20), "{balance:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_spent_invitation_is_named() {
     let mut world = World::new(&[true]).await;
     let first = world.client(world.config(), 1).await;
@@ -72,7 +73,7 @@ async fn a_spent_invitation_is_named() {
     world.fetch(&first, 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_wallet_that_is_restored_with_no_credit_starts_with_a_spent_invitation() {
     let world = World::new(&[true]).await;
     let _first = world.client(world.config(), 1).await;
@@ -93,7 +94,7 @@ async fn a_wallet_that_is_restored_with_no_credit_starts_with_a_spent_invitation
     assert_eq!(restored.wallet().balance().total().0, 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_join_that_fails_leaves_its_key_to_another_client_that_has_found_it() {
     let world = World::new(&[true]).await;
     let _first = world.client(world.config(), 1).await;
@@ -117,7 +118,7 @@ async fn a_join_that_fails_leaves_its_key_to_another_client_that_has_found_it() 
     assert_eq!(other.wallet().account(), files::read_key(&key).unwrap().id());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_key_that_appears_during_a_join_is_kept_and_gets_the_gift() {
     let world = World::new(&[true]).await;
     let config = Config { key: world.folder.path().join("wallet.key"), ..world.config() };
@@ -135,7 +136,7 @@ async fn a_key_that_appears_during_a_join_is_kept_and_gets_the_gift() {
     world.fetch(&client, 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_join_that_brought_no_credit_leaves_the_folder_free_for_a_seed_phrase() {
     let world = World::new(&[true]).await;
     let first = world.client(world.config(), 1).await;
@@ -166,7 +167,7 @@ async fn a_join_that_brought_no_credit_leaves_the_folder_free_for_a_seed_phrase(
     assert_eq!(files::read_key(&key).unwrap().public(), world.key.public());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_foreign_invitation_is_named_and_costs_nothing() {
     let world = World::new(&[true]).await;
     let invite = world
@@ -183,7 +184,7 @@ async fn a_foreign_invitation_is_named_and_costs_nothing() {
     assert!(!config.data.exists());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_of_another_network_in_the_link_cannot_pass_its_genesis_or_its_ledger_off() {
     let world = World::new(&[true]).await;
     let other = World::new(&[true]).await;
@@ -208,7 +209,7 @@ impl Route for Liar {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn altered_answers_only_delay_a_newcomer() {
     let world = World::new(&[true, true]).await;
     let hooks = Hooks { route: Some(Arc::new(|route| Arc::new(Liar(route)))), ..Hooks::default() };
@@ -223,7 +224,7 @@ async fn altered_answers_only_delay_a_newcomer() {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_user_whose_relays_have_moved_comes_back_by_the_one_contact_that_still_works() {
     let mut world = World::new(&[true, false]).await;
     let client = world.client(world.config(), 1).await;
@@ -248,7 +249,7 @@ async fn a_user_whose_relays_have_moved_comes_back_by_the_one_contact_that_still
     world.fetch(&client, 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_client_with_credit_starts_without_the_ledger_whatever_gift_its_invitation_has() {
     let world = World::under(Params::for_epoch_ms(600_000), &[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -271,7 +272,7 @@ async fn a_client_with_credit_starts_without_the_ledger_whatever_gift_its_invita
     world.fetch(&client, 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_credit() {
     struct Down;
     #[async_trait]
@@ -297,7 +298,7 @@ async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_cre
     world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_key_is_not_set_aside_while_its_gifts_transfer_may_still_run() {
     struct Holding(Arc<dyn Route>, mpsc::UnboundedSender<Transaction>);
     #[async_trait]
@@ -329,7 +330,7 @@ async fn a_key_is_not_set_aside_while_its_gifts_transfer_may_still_run() {
     world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger() {
     let world = World::new(&[true]).await;
     let config = Config { key: world.folder.path().join("wallet.key"), ..world.config() };
@@ -362,10 +363,10 @@ fn dead_relays(world: &World, at: &TcpListener, numbers: Range<u8>) -> Vec<Intro
     numbers.map(|number| Introduction { contact: contact(number), exit: true }).collect()
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked() {
     let world = World::new(&[true]).await;
-    let blocked = listen().await;
+    let blocked = listen();
     let mut config = world.config();
     config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &blocked, 0..7));
     let network = world.chain.network().clone();
@@ -376,7 +377,7 @@ async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked() {
     futures::future::try_join_all((0..12).map(|_| command())).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_cut_off_from_it() {
     let world = World::new(&[true; 4]).await;
     world.relays[1..].iter().for_each(|member| member.is_cut_off.store(true, Relaxed));
@@ -389,11 +390,11 @@ async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_cut_off_fro
     futures::future::try_join_all((0..12).map(|_| command())).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_commands_invitation_does_not_name_only_relays_that_the_client_has_found_dead() {
     let world = World::new(&[true]).await;
     let mut config = world.config();
-    config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &listen().await, 0..7));
+    config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &listen(), 0..7));
     let client = world.client(config.clone(), 1).await;
     until("every dead relay to be tried", || client.status().avoided.len() == 7).await;
     world.fetch(&client, 1000).await.unwrap();
@@ -404,12 +405,12 @@ async fn a_commands_invitation_does_not_name_only_relays_that_the_client_has_fou
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn an_invitation_names_a_relay_that_works_among_many_that_are_untried() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     world.fetch(&client, 1000).await.unwrap();
-    let blocked = listen().await;
+    let blocked = listen();
     let mut config = world.config();
     config.invite.as_mut().unwrap().relays = dead_relays(&world, &blocked, 0..7);
     // The last place is then taken by the rule for port 443.

@@ -3,17 +3,19 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use futures::FutureExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 use tollgate_client::{Client, Config, Hops};
+use tollgate_testkit::loopback::{TcpStream, connect, listen};
+use tollgate_testkit::simulated;
 use tollgate_wallet::Invitation;
 
-use crate::world::{Act, World, content, listen, signed, until};
+use crate::world::{Act, World, content, signed, until};
 
 /// Sends the greeting, the request and `early` in one piece, and returns the reply's code.
 async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
-    let mut stream = TcpStream::connect(client.addresses().socks.unwrap()).await.unwrap();
+    let mut stream = connect(client.addresses().socks.unwrap()).await.unwrap();
     let request = [b"\x05\x01\x00\x05\x01\x00\x03\x09localhost", &port.to_be_bytes()[..], early];
     stream.write_all(&request.concat()).await.unwrap();
     let mut replies = [0; 12];
@@ -22,7 +24,7 @@ async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
 }
 
 async fn exchange(address: Option<SocketAddr>, request: &[u8]) -> Vec<u8> {
-    let mut stream = TcpStream::connect(address.unwrap()).await.unwrap();
+    let mut stream = connect(address.unwrap()).await.unwrap();
     let mut answer = Vec::new();
     stream.write_all(request).await.unwrap();
     stream.read_to_end(&mut answer).await.unwrap();
@@ -34,7 +36,7 @@ async fn get(address: Option<SocketAddr>, what: &str) -> String {
     String::from_utf8(exchange(address, request.as_bytes()).await).unwrap()
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_paid_for() {
     for optimistic in [true, false] {
         let world = World::new(&[true]).await;
@@ -63,14 +65,14 @@ async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_p
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn plain_requests_on_one_connection_each_reach_their_own_site_without_the_proxys_headers() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     let mut requests = String::new();
     let mut sites = Vec::new();
     for (name, last) in [("first", "keep-alive"), ("second", "close")] {
-        let site = listen().await;
+        let site = listen();
         let address = site.local_addr().unwrap();
         requests += &format!(
             "GET http://{address}/{name}?q HTTP/1.1\r\nHost: elsewhere\r\nProxy-Authorization: secret\r\nConnection: {last}\r\n\r\n"
@@ -97,7 +99,7 @@ async fn plain_requests_on_one_connection_each_reach_their_own_site_without_the_
     assert!(get(client.addresses().http, "/").await.starts_with("HTTP/1.1 400"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn a_refused_destination_is_a_reset_to_an_optimist_and_a_code_otherwise() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -113,7 +115,7 @@ async fn a_refused_destination_is_a_reset_to_an_optimist_and_a_code_otherwise() 
     assert!(get(client.addresses().http, "http://localhost:25/").await.starts_with("HTTP/1.1 403"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn padding_inside_tls_is_neither_delivered_nor_paid_for() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
@@ -131,7 +133,7 @@ async fn padding_inside_tls_is_neither_delivered_nor_paid_for() {
     assert!(signed(&client, Some(cheat.id())) <= 2 * 12);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn an_empty_wallet_is_named_by_both_proxies_and_the_status() {
     let world = World::new(&[true]).await;
     let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
@@ -142,7 +144,7 @@ async fn an_empty_wallet_is_named_by_both_proxies_and_the_status() {
     assert!(client.status().is_out_of_credit);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_wallet_that_is_topped_up_while_its_exit_is_down_is_not_called_empty() {
     let mut world = World::new(&[true, false]).await;
     let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
@@ -154,10 +156,10 @@ async fn a_wallet_that_is_topped_up_while_its_exit_is_down_is_not_called_empty()
     assert!(!status.is_out_of_credit, "{:?} with {:?}", status.trouble, status.balance);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_port_in_use_is_named_before_the_gift_is_touched() {
     let world = World::new(&[true]).await;
-    let taken = listen().await;
+    let taken = listen();
     let error = world
         .try_client(Config { socks: taken.local_addr().ok(), ..world.config() })
         .await
@@ -170,7 +172,7 @@ async fn a_port_in_use_is_named_before_the_gift_is_touched() {
     );
 }
 
-async fn read_head(stream: &mut TcpStream) -> String {
+async fn read_head(stream: &mut (impl AsyncRead + Unpin)) -> String {
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         head.push(stream.read_u8().await.unwrap());
@@ -180,9 +182,9 @@ async fn read_head(stream: &mut TcpStream) -> String {
 
 /// Sends the head of a plain request. Returns the application's socket, the site's, and the head that came there.
 async fn ask(client: &Client, method: &str, headers: &str) -> (TcpStream, TcpStream, String) {
-    let site = listen().await;
+    let site = listen();
     let address = site.local_addr().unwrap();
-    let mut application = TcpStream::connect(client.addresses().http.unwrap()).await.unwrap();
+    let mut application = connect(client.addresses().http.unwrap()).await.unwrap();
     let request = format!("{method} http://{address}/ HTTP/1.1\r\n{headers}\r\n");
     application.write_all(request.as_bytes()).await.unwrap();
     let mut site = site.accept().await.unwrap().0;
@@ -192,7 +194,7 @@ async fn ask(client: &Client, method: &str, headers: &str) -> (TcpStream, TcpStr
 
 const OK: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok";
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn a_plain_upload_arrives_whole_at_a_site_that_has_answered_already() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -286,7 +288,7 @@ async fn a_request_that_is_pipelined_behind_an_early_answer_is_answered() {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn a_device_that_is_away_for_100_s_keeps_its_idle_connection() {
-    if crate::apart::ran_apart(&["unshare", "--net"]) {
+    if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
         return;
     }
     let ip = |words: &str| {
@@ -296,7 +298,7 @@ async fn a_device_that_is_away_for_100_s_keeps_its_idle_connection() {
     ip("link set lo up");
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let site = listen().await;
+    let site = listen();
     let device = tokio::net::TcpSocket::new_v4().unwrap();
     device.bind(([127, 0, 0, 2], 0).into()).unwrap();
     let mut device = device.connect(client.addresses().http.unwrap()).await.unwrap();
@@ -316,7 +318,7 @@ async fn a_device_that_is_away_for_100_s_keeps_its_idle_connection() {
     assert_eq!(site.read_u8().await.unwrap(), 7);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn a_chunked_upload_keeps_its_codings_and_trailers_and_one_that_is_cut_resets_its_site() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -335,7 +337,7 @@ async fn a_chunked_upload_keeps_its_codings_and_trailers_and_one_that_is_cut_res
     site.read_u8().await.unwrap_err();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_half_close_after_a_plain_request_reaches_the_site_and_the_answer_still_comes() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -359,19 +361,19 @@ async fn assert_close_reaches_the_site(pipelined_requests: usize, within: Durati
     assert_eq!(end.expect("the site was not told").unwrap(), 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_close_behind_a_pipelined_request_reaches_a_site_that_has_not_answered() {
     assert_close_reaches_the_site(1, Duration::from_secs(30)).await;
 }
 
 // An open bug: journal/bug-n185-close-behind-a-pipelined-request.md.
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 #[should_panic(expected = "the site was not told")]
 async fn a_close_behind_many_pipelined_requests_reaches_a_site_that_has_not_answered() {
     assert_close_reaches_the_site(1000, Duration::from_secs(3)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_port_out_of_range_is_not_taken_for_port_80() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -380,26 +382,25 @@ async fn a_port_out_of_range_is_not_taken_for_port_80() {
     assert_eq!(*world.relays[0].conduct.targets.lock(), []);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_connect_with_content_is_refused() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let mut application = TcpStream::connect(client.addresses().http.unwrap()).await.unwrap();
+    let mut application = connect(client.addresses().http.unwrap()).await.unwrap();
     let request = format!("CONNECT {} HTTP/1.1\r\nContent-Length: 5\r\n\r\nhello", world.origin);
     application.write_all(request.as_bytes()).await.unwrap();
     let answer = read_head(&mut application).await;
     assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
 }
 
-/// It takes 80 s.
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn an_application_that_only_writes_learns_that_its_site_has_gone() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     let endless = "Content-Length: 1000000000000\r\n";
     let (plain, mut plain_site, _) = ask(&client, "POST", endless).await;
     plain_site.write_all(format!("HTTP/1.1 200 OK\r\n{endless}\r\n").as_bytes()).await.unwrap();
-    let listener = listen().await;
+    let listener = listen();
     let (_, tunnel) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
     let tunnel_site = listener.accept().await.unwrap().0;
     let flood = async |stream: &mut TcpStream| {
@@ -416,11 +417,11 @@ async fn an_application_that_only_writes_learns_that_its_site_has_gone() {
     assert_eq!(told, (true, true));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn plain_text_after_the_end_of_tls_is_delivered() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let site = listen().await;
+    let site = listen();
     let hello = [22, 3, 1, 0, 1, 1];
     let (_, mut application) = socks(&client, site.local_addr().unwrap().port(), &hello).await;
     let mut site = site.accept().await.unwrap().0;
@@ -433,7 +434,7 @@ async fn plain_text_after_the_end_of_tls_is_delivered() {
     assert_eq!(heard, said);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn connections_to_one_site_beyond_a_sessions_streams_take_another_path() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
@@ -445,11 +446,11 @@ async fn connections_to_one_site_beyond_a_sessions_streams_take_another_path() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn connections_that_only_their_sites_keep_open_give_way_and_no_others_do() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let listener = listen().await;
+    let listener = listen();
     let port = listener.local_addr().unwrap().port();
     let (_, mut idle) = socks(&client, port, b"").await;
     let mut idle_site = listener.accept().await.unwrap().0;
@@ -474,14 +475,14 @@ async fn connections_that_only_their_sites_keep_open_give_way_and_no_others_do()
 #[cfg(unix)]
 #[tokio::test(flavor = "multi_thread")]
 async fn a_connection_that_only_its_site_keeps_open_gives_way_when_no_file_is_left() {
-    if crate::apart::ran_apart(&[]) {
+    if tollgate_testkit::ran_apart(&[]) {
         return;
     }
     let world = World::new(&[true]).await;
     let files = rlimit::Resource::NOFILE;
     files.set(256, 512).unwrap();
     let client = world.client(world.config(), 1).await;
-    let listener = listen().await;
+    let listener = listen();
     let port = listener.local_addr().unwrap().port();
     let (_, mut idle) = socks(&client, port, b"").await;
     let mut idle_site = listener.accept().await.unwrap().0;
@@ -503,7 +504,7 @@ async fn a_connection_that_only_its_site_keeps_open_gives_way_when_no_file_is_le
 #[cfg(unix)]
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pipelined_request_does_not_keep_a_socket_that_has_to_give_way() {
-    if crate::apart::ran_apart(&[]) {
+    if tollgate_testkit::ran_apart(&[]) {
         return;
     }
     let world = World::new(&[true]).await;
@@ -535,7 +536,7 @@ async fn answered_early(client: &Client, is_plain: bool) -> (TcpStream, TcpStrea
         let (application, site, _) = ask(client, "POST", &length).await;
         (application, site)
     } else {
-        let listener = listen().await;
+        let listener = listen();
         let (_, application) = socks(client, listener.local_addr().unwrap().port(), b"").await;
         (application, listener.accept().await.unwrap().0)
     };
@@ -548,7 +549,7 @@ async fn answered_early(client: &Client, is_plain: bool) -> (TcpStream, TcpStrea
     (application, site)
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn a_stop_waits_for_an_upload_whose_application_has_had_a_whole_answer() {
     for is_plain in [false, true] {
         let world = World::new(&[true]).await;
@@ -577,8 +578,7 @@ async fn a_stop_waits_for_an_upload_whose_application_has_had_a_whole_answer() {
     }
 }
 
-/// It takes 14 s.
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn a_stop_waits_for_an_answered_upload_whose_site_has_paused() {
     let arrives = async |size: u64| {
         let world = World::new(&[true]).await;
@@ -607,7 +607,7 @@ async fn a_stop_waits_for_an_answered_upload_whose_site_has_paused() {
 }
 
 // An open bug: journal/bug-n202-a-stop-cuts-an-answered-upload.md.
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 #[should_panic(expected = "the application was not told")]
 async fn an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload() {
     let mut world = World::new(&[true]).await;
@@ -622,7 +622,7 @@ async fn an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_i
     assert!(application.read(&mut [0]).await.is_err(), "the application was not told");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn many_small_writes_wait_for_a_site_that_is_not_reading() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -647,7 +647,6 @@ async fn many_small_writes_wait_for_a_site_that_is_being_dialled() {
     let mut bystander = client.connect("localhost", world.origin.port()).await.unwrap();
     *world.relays[0].conduct.act.lock() = Act::Hesitate;
     let (_, mut application) = socks(&client, 80, b"").await;
-    application.set_nodelay(true).unwrap();
     for _ in 0..16_000 {
         // On a busy machine the dial may time out first.
         if application.write_u8(0).await.is_err() {
@@ -660,7 +659,7 @@ async fn many_small_writes_wait_for_a_site_that_is_being_dialled() {
     bystander.read_u8().await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn stray_bytes_after_an_early_answer_do_not_cut_the_upload() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -682,17 +681,34 @@ async fn stray_bytes_after_an_early_answer_do_not_cut_the_upload() {
     sent.and(read).unwrap();
 }
 
-/// It takes 95 s.
-#[tokio::test(flavor = "multi_thread")]
+/// An application's socket, whose site echoes all that it is sent.
+async fn to_an_echo(client: &Client) -> TcpStream {
+    let listener = listen();
+    let (_, application) = socks(client, listener.local_addr().unwrap().port(), b"").await;
+    let (mut heard, mut echoed) = tokio::io::split(listener.accept().await.unwrap().0);
+    tokio::spawn(async move { tokio::io::copy(&mut heard, &mut echoed).await });
+    application
+}
+
+/// Reads up to so many bytes after each pause, until the connection is reset. One that `uploads` does so
+/// meanwhile, as fast as it can.
+async fn sip(mut application: TcpStream, bytes: usize, pause: Duration, uploads: bool) {
+    // A reset socket has no peer, though it may still have bytes to read.
+    while application.peer_addr().is_ok() {
+        application.read(&mut vec![0; bytes]).now_or_never();
+        let upload = async {
+            while uploads && application.write(&[0; 8 << 10]).await.is_ok() {}
+            std::future::pending::<()>().await;
+        };
+        timeout(pause, upload).await.ok();
+    }
+}
+
+#[simulated(and_real)]
 async fn an_application_that_reads_slowly_is_not_taken_for_deadlocked() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let listener = listen().await;
-    let (_, tunnel) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
-    let (mut heard, mut echoed) = listener.accept().await.unwrap().0.into_split();
-    tokio::spawn(async move { tokio::io::copy(&mut heard, &mut echoed).await });
-    let (tunnel, mut upload) = tunnel.into_split();
-    tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut upload).await });
+    let tunnel = to_an_echo(&client).await;
 
     // A path of its own, which the echo does not fill.
     let world = World::new(&[true]).await;
@@ -703,33 +719,18 @@ async fn an_application_that_reads_slowly_is_not_taken_for_deadlocked() {
     plain.write_all(b"\r\n").await.unwrap();
     tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut site).await });
 
-    // A reset socket has no peer, though it may still have bytes to read.
-    let lasts = async |application: &TcpStream, bytes: usize| {
-        let reading = async {
-            while application.peer_addr().is_ok() {
-                application.try_read(&mut vec![0; bytes]).ok();
-                tokio::time::sleep(Duration::from_millis(250)).await;
-            }
-        };
+    let lasts = async |application, bytes, uploads| {
+        let reading = sip(application, bytes, Duration::from_millis(250), uploads);
         timeout(Duration::from_secs(95), reading).await.is_err()
     };
-    assert_eq!(tokio::join!(lasts(tunnel.as_ref(), 2000), lasts(&plain, 25)), (true, true));
+    assert_eq!(tokio::join!(lasts(tunnel, 2000, true), lasts(plain, 25, false)), (true, true));
 }
 
-/// It takes 5 minutes.
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn an_application_that_reads_too_slowly_to_open_its_window_is_not_reset() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let listener = listen().await;
-    let (_, tunnel) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
-    let (mut heard, mut echoed) = listener.accept().await.unwrap().0.into_split();
-    tokio::spawn(async move { tokio::io::copy(&mut heard, &mut echoed).await });
-    let (tunnel, mut upload) = tunnel.into_split();
-    tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut upload).await });
-    for _ in 0..300 {
-        assert!(tunnel.peer_addr().is_ok(), "it was reset while it was reading");
-        tunnel.try_read(&mut [0]).ok();
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
+    let reading = sip(to_an_echo(&client).await, 1, Duration::from_secs(1), true);
+    let lasted = timeout(Duration::from_secs(300), reading).await.is_err();
+    assert!(lasted, "it was reset while it was reading");
 }

@@ -3,6 +3,7 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_client::{Client, Config, Hops};
 use tollgate_protocol::RelayId;
+use tollgate_testkit::simulated;
 
 use crate::world::{World, content, signed, until};
 
@@ -47,7 +48,7 @@ async fn with_a_spare_first_hop(world: &World) -> Client {
     client
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_download_outlives_a_first_hop_that_is_killed() {
     let mut world = World::new(&[false, false, true]).await;
     let client = with_a_spare_first_hop(&world).await;
@@ -56,7 +57,7 @@ async fn a_download_outlives_a_first_hop_that_is_killed() {
     assert!(before[0] != after[0] && before[1] == after[1]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_download_outlives_a_first_hop_that_is_blocked() {
     let mut world = World::new(&[false, false, true]).await;
     let client = with_a_spare_first_hop(&world).await;
@@ -66,7 +67,7 @@ async fn a_download_outlives_a_first_hop_that_is_blocked() {
     assert!(before[0] != after[0] && before[1] == after[1]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_download_over_one_hop_outlives_a_connection_that_is_frozen_for_good() {
     let mut world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -77,7 +78,7 @@ async fn a_download_over_one_hop_outlives_a_connection_that_is_frozen_for_good()
     assert_eq!(*world.departures.lock(), []);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_download_ends_with_its_exit() {
     let mut world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;

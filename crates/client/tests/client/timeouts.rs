@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Config, FailureReason, Hooks, Hops};
+use tollgate_testkit::simulated;
 
 use crate::world::{Act, Member, World, until};
 
@@ -22,21 +23,21 @@ async fn ask_through_a_silence(world: &World, client: &Client, silent: &Member) 
     assert_eq!(world.why_left(silent), None);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_is_silent_on_one_connection_and_answers_another_is_waited_for() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     ask_through_a_silence(&world, &client, &world.relays[0]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_silent_second_hop_is_redialled_through_the_first() {
     let world = World::new(&[false, true]).await;
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
     ask_through_a_silence(&world, &client, &world.relays[1]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_second_hop_that_is_gone_is_not_waited_for_because_the_first_answers() {
     let world = World::new(&[false, true]).await;
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
@@ -48,7 +49,7 @@ async fn a_second_hop_that_is_gone_is_not_waited_for_because_the_first_answers()
     assert!(cut.elapsed() < Duration::from_secs(26), "it was given as long as a congested one");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_is_slow_to_shake_hands_is_passed_over_without_blame() {
     let world = World::new(&[true; 4]).await;
     let slow = &world.relays[0];
@@ -58,7 +59,7 @@ async fn a_relay_that_is_slow_to_shake_hands_is_passed_over_without_blame() {
     assert_eq!(world.why_left(slow), None);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_was_passed_over_and_never_answers_is_blamed_after_all() {
     let world = World::new(&[true; 4]).await;
     let blocked = &world.relays[0];
@@ -66,7 +67,7 @@ async fn a_relay_that_was_passed_over_and_never_answers_is_blamed_after_all() {
     until("the blame", || matches!(world.why_left(blocked), Some(FailureReason::Failed(_)))).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_funded_relay_that_is_very_slow_to_greet_and_to_take_the_channel_is_kept() {
     let world = World::new(&[true]).await;
     world.client(world.config(), 1).await.stop().await.unwrap();
@@ -86,7 +87,7 @@ async fn with_a_strained_relay(world: &World, act: Act) -> (Client, &Member) {
     (client, relay)
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_relay_that_says_it_is_overloaded_has_longer_to_bring_an_answer() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Ponder(LONG_SILENCE)).await;
@@ -97,7 +98,7 @@ async fn a_relay_that_says_it_is_overloaded_has_longer_to_bring_an_answer() {
     world.assert_nobody_is_blamed(&client);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_black_hole_that_says_it_is_overloaded_still_gets_no_more() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Swallow).await;
@@ -108,7 +109,7 @@ async fn a_black_hole_that_says_it_is_overloaded_still_gets_no_more() {
     world.fetch(&client, 1000).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_strained_relay_that_is_late_with_a_stream_is_not_asked_for_the_next() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Hesitate).await;

@@ -89,7 +89,7 @@ async fn neither_a_forbidden_port_nor_another_hosts_datagram_is_served() {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn the_flow_of_a_device_whose_close_was_lost_ends() {
-    if crate::apart::ran_apart(&["unshare", "--net"]) {
+    if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
         return;
     }
     let set_link = |state| {

@@ -1,15 +1,18 @@
 //! Honest users.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{BridgeSecret, Contact, Query, Transaction};
+use tollgate_testkit::loopback::listen;
+use tollgate_testkit::simulated;
 use tollgate_transport::{Denial, Ending, Rejection, Target, Tunnel, TunnelError, TunnelOptions};
 
 use crate::world::*;
 
-#[tokio::test]
+#[simulated(and_real)]
 async fn both_ends_count_the_same_bytes_in_both_directions() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -35,7 +38,7 @@ async fn both_ends_count_the_same_bytes_in_both_directions() {
 }
 
 /// The way beyond the relay may be too slow to bring a large frame in many seconds.
-#[tokio::test]
+#[simulated]
 async fn a_download_begins_with_small_frames() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -51,7 +54,7 @@ async fn a_download_begins_with_small_frames() {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_download_crosses_two_successors_unbroken() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -69,7 +72,7 @@ async fn a_download_crosses_two_successors_unbroken() {
     assert_eq!(relay.overview().statement.signed_bytes.0, moved);
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_cancelled_stream_is_paid_for_as_far_as_it_was_read_and_the_channel_goes_on() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -85,7 +88,7 @@ async fn a_cancelled_stream_is_paid_for_as_far_as_it_was_read_and_the_channel_go
     assert!(relay.overview().statement.unsigned_bytes.0 <= MB);
 }
 
-#[tokio::test]
+#[simulated(and_real)]
 async fn a_relay_holds_itself_to_its_limit() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
@@ -96,7 +99,7 @@ async fn a_relay_holds_itself_to_its_limit() {
     assert!(started.elapsed().as_millis() > 950);
 }
 
-#[tokio::test]
+#[simulated(and_real)]
 async fn on_a_paced_connection_no_download_waits_for_another_to_end() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
@@ -111,12 +114,12 @@ async fn on_a_paced_connection_no_download_waits_for_another_to_end() {
     }
 }
 
-#[tokio::test]
+#[simulated(and_real)]
 async fn on_a_paced_connection_an_upload_takes_turns_with_a_download() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
     let (tunnel, _) = world.user(&relay, 63 * MB).await;
-    let sink = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sink = listen();
     let mut upload = tunnel.open(&sink.local_addr().unwrap().into()).await.unwrap();
     let (mut arriving, _) = sink.accept().await.unwrap();
     tokio::spawn(async move { upload.write_all(&pattern(12 * MB)).await });
@@ -129,18 +132,18 @@ async fn on_a_paced_connection_an_upload_takes_turns_with_a_download() {
 }
 
 /// A second hop's whole connection is one such stream, its pongs included.
-#[tokio::test]
+#[simulated(and_real)]
 async fn on_a_paced_connection_the_two_directions_of_one_stream_take_turns() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
     let (tunnel, _) = world.user(&relay, 63 * MB).await;
-    let far = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let far = listen();
     let stream = tunnel.open(&far.local_addr().unwrap().into()).await.unwrap();
     let (mut answer, mut upload) = tokio::io::split(stream);
     let (mut far, _) = far.accept().await.unwrap();
     tokio::spawn(async move { upload.write_all(&pattern(12 * MB)).await });
     far.read_exact(&mut vec![0; MB as usize]).await.unwrap();
-    let (mut arriving, mut answering) = far.into_split();
+    let (mut arriving, mut answering) = tokio::io::split(far);
     tokio::spawn(async move { answering.write_all(&pattern(2 * MB)).await });
     let mut more = vec![0; 4 * MB as usize];
     let mut whole = vec![0; 2 * MB as usize];
@@ -150,7 +153,7 @@ async fn on_a_paced_connection_the_two_directions_of_one_stream_take_turns() {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_client_whose_cancelled_downloads_have_left_only_a_trickle_of_credit_is_told_so() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -167,7 +170,7 @@ async fn a_client_whose_cancelled_downloads_have_left_only_a_trickle_of_credit_i
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn the_default_policy_keeps_users_out_of_the_operators_network_by_any_name() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.exit.allow_private = false).await;
@@ -179,7 +182,7 @@ async fn the_default_policy_keeps_users_out_of_the_operators_network_by_any_name
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
     let world = World::new().await;
     let first = world.relay_with(0, |config| config.exit.enabled = false).await;
@@ -201,7 +204,7 @@ async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
     assert!((moved..moved * 101 / 100).contains(&signed(&outer)));
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_else() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -237,7 +240,7 @@ async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_e
     assert!(answers.contains(&Err(Denial::Busy.into())));
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_stopping_relay_lets_streams_finish_and_claims_their_receipts() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.drain_seconds = 60).await;
@@ -257,7 +260,7 @@ async fn a_stopping_relay_lets_streams_finish_and_claims_their_receipts() {
     assert_eq!(world.on_ledger(&funding).saved.0, 3 * MB + 8);
 }
 
-#[tokio::test]
+#[simulated(and_real)]
 async fn a_stopping_relay_waits_for_a_slow_reader_whose_stream_it_has_finished_sending() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.drain_seconds = 60).await;
@@ -275,7 +278,7 @@ async fn a_stopping_relay_waits_for_a_slow_reader_whose_stream_it_has_finished_s
     assert_eq!(world.on_ledger(&funding).saved.0, 300_008);
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_with_no_quota_left_takes_nobody() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -319,12 +322,12 @@ async fn uploads_to_sites_that_are_behind_hold_up_no_other_and_are_not_cut() {
     futures::future::join_all(sites.into_iter().map(read)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated(and_real)]
 async fn uploads_to_sites_that_have_gone_hold_up_no_other() {
     let world = World::new().await;
     let relay = world.relay().await;
     let (tunnel, _) = world.user(&relay, 63 * MB).await;
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = listen();
     let mut pairs = Vec::new();
     for _ in 0..100 {
         let mut stream = tunnel.open(&listener.local_addr().unwrap().into()).await.unwrap();
@@ -360,7 +363,7 @@ async fn uploads_to_sites_that_have_gone_hold_up_no_other() {
     tokio::time::timeout(Duration::from_secs(60), echoes).await.expect("the other is held up");
 }
 
-#[tokio::test]
+#[simulated]
 async fn the_end_of_an_upload_is_unconfirmed_until_a_later_ping_is_answered() {
     let world = World::new().await;
     let relay = world.relay().await;

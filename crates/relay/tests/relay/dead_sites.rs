@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::join_all;
+use tokio::time::Instant;
 use tollgate_relay::{Dial, PayingClient, Relay, RelayHooks};
+use tollgate_testkit::simulated;
 use tollgate_transport::{Denial, Target, Transport, Tunnel, TunnelError};
 
 use crate::world::*;
@@ -75,7 +77,7 @@ impl User {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_scan_is_limited_and_shuts_out_neither_the_web_nor_a_site_that_was_reached_before() {
     let user = User::new().await;
     user.open("live-shell", 22).await.unwrap();
@@ -87,14 +89,14 @@ async fn a_scan_is_limited_and_shuts_out_neither_the_web_nor_a_site_that_was_rea
     assert!(user.sites.0.load(Relaxed) <= allowed);
 }
 
-#[tokio::test]
+#[simulated]
 async fn retries_of_a_dead_web_site_shut_out_no_new_one() {
     let user = User::new().await;
     user.fail_until_limited(443, |_| "refusing".into()).await;
     user.open_amid(|_| "refusing".into(), 443, ("live", 443)).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn dials_that_hang_hold_up_no_live_site_and_leave_no_queue() {
     let user = User::new().await;
     user.open("live-shell", 22).await.unwrap();
@@ -113,7 +115,7 @@ async fn dials_that_hang_hold_up_no_live_site_and_leave_no_queue() {
 }
 
 // An open bug: journal/bug-n147-dead-destinations.md.
-#[tokio::test]
+#[simulated]
 #[should_panic(expected = "a live site was denied")]
 async fn a_scan_of_the_web_shuts_out_no_new_web_site() {
     let user = User::new().await;
@@ -122,7 +124,7 @@ async fn a_scan_of_the_web_shuts_out_no_new_web_site() {
 }
 
 // An open bug: journal/bug-n147-dead-destinations.md.
-#[tokio::test]
+#[simulated]
 #[should_panic(expected = "a live site was denied")]
 async fn retries_of_a_dead_site_shut_out_no_site_that_has_restarted() {
     let user = User::new().await;

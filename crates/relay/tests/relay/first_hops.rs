@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::Contact;
 use tollgate_relay::Relay;
+use tollgate_testkit::loopback::{connect, listen};
+use tollgate_testkit::simulated;
 use tollgate_transport::{Stream, Tunnel, TunnelOptions};
 
 use crate::world::*;
@@ -21,8 +23,8 @@ const LONGEST_QUEUE: u64 = MB / 4;
 async fn behind_a_slow_hop(world: &World, exit: &Relay) -> (Tunnel, Arc<AtomicU64>) {
     let (near, far) = tokio::io::duplex(1 << 16);
     let (from_client, to_client) = tokio::io::split(far);
-    let onward = TcpStream::connect(exit.contact().address).await.unwrap();
-    let (from_exit, to_exit) = onward.into_split();
+    let onward = connect(exit.contact().address).await.unwrap();
+    let (from_exit, to_exit) = tokio::io::split(onward);
     let passed = Arc::<AtomicU64>::default();
     pass_slowly(from_client, to_exit, passed.clone());
     pass_slowly(from_exit, to_client, passed.clone());
@@ -70,7 +72,7 @@ async fn assert_answered_soon(world: &World, tunnel: &Tunnel, passed: &AtomicU64
     assert!(ahead < LONGEST_QUEUE, "the answer waited behind {ahead} bytes");
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_connection_does_not_wait_behind_anothers_download_in_a_slow_first_hop() {
     let world = World::new().await;
     let exit = world.relay().await;
@@ -80,7 +82,7 @@ async fn a_connection_does_not_wait_behind_anothers_download_in_a_slow_first_hop
     assert_answered_soon(&world, &tunnel, &passed).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_cancelled_download_leaves_only_a_short_queue_in_a_slow_first_hop() {
     let world = World::new().await;
     let exit = world.relay().await;
@@ -90,13 +92,13 @@ async fn a_cancelled_download_leaves_only_a_short_queue_in_a_slow_first_hop() {
 }
 
 /// No receipt says that such bytes have come, and the window would stay shut for every other stream.
-#[tokio::test]
+#[simulated]
 async fn bytes_that_no_application_takes_are_acknowledged_through_a_first_hop() {
     let world = World::new().await;
     let exit = world.relay().await;
     let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
     // One stream that nobody reads is soon sent no more, so the bytes are spread over many.
-    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = listen();
     let mut paused = Vec::new();
     for _ in 0..200 {
         let stream = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
@@ -115,12 +117,12 @@ async fn bytes_that_no_application_takes_are_acknowledged_through_a_first_hop() 
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_request_does_not_wait_behind_uploads_in_a_slow_first_hop() {
     let world = World::new().await;
     let exit = world.relay().await;
     let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
-    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = listen();
     for _ in 0..5 {
         let mut upload = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
         tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(7), &mut upload).await });
@@ -129,12 +131,12 @@ async fn a_request_does_not_wait_behind_uploads_in_a_slow_first_hop() {
     assert_answered_soon(&world, &tunnel, &passed).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads() {
     let world = World::new().await;
     let exit = world.relay().await;
     let (tunnel, passed) = behind_a_slow_hop(&world, &exit).await;
-    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = listen();
     let mut uploads = Vec::new();
     for _ in 0..100 {
         let upload = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();
@@ -186,7 +188,7 @@ async fn assert_answered_on_a_fallen_uplink(resumptions: usize) {
     });
     let tunnel = Tunnel::connect(&contact, &TunnelOptions::default()).await.unwrap();
     tunnel.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
-    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = listen();
     let mut uploads = Vec::new();
     for _ in 0..100 {
         let upload = tunnel.open(&site.local_addr().unwrap().into()).await.unwrap();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{Contact, Digest, codec};
+use tollgate_testkit::simulated;
 use tollgate_transport::punch::PunchRequest;
 use tollgate_transport::{RelayConnection, Tunnel, TunnelOptions, wire};
 
@@ -19,7 +20,7 @@ async fn links(contact: &Contact, count: usize) -> Vec<RelayConnection> {
     links.into_iter().map(Result::unwrap).collect()
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -35,6 +36,7 @@ async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
     }
 }
 
+/// Computing takes no time in a simulation.
 #[tokio::test]
 async fn a_line_whose_unpaid_connections_have_had_their_time_gets_no_handshake_and_its_clients_go_on()
  {
@@ -74,7 +76,7 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
     let world = World::new().await;
     let relay = world.relay().await;

@@ -9,6 +9,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{ByteCount, Params, Receipt, SecretKey};
 use tollgate_relay::Relay;
+use tollgate_testkit::loopback::listen;
+use tollgate_testkit::simulated;
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
 use tollgate_transport::{Ending, Funding, Rejection, RelayConnection};
 
@@ -69,13 +71,13 @@ impl Cheater {
 }
 
 /// Behind a slow first hop, a client's receipts wait behind a minute of its own upload.
-#[tokio::test]
+#[simulated]
 async fn an_upload_goes_on_while_its_bytes_arrive_though_no_receipt_does() {
     let world = World::new().await;
     let relay = world.relay().await;
     let mut user = Cheater::connect(&relay).await;
     user.attach(user.offer(&world, &world.channel(relay.id(), 3 * MB))).await.unwrap();
-    let sink = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sink = listen();
     let (_answer, mut upload) = user.link.stream(&sink.local_addr().unwrap().into()).await.unwrap();
     let (mut arriving, _) = sink.accept().await.unwrap();
     for _ in 0..3 {
@@ -86,7 +88,7 @@ async fn an_upload_goes_on_while_its_bytes_arrive_though_no_receipt_does() {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn each_bad_message_ends_its_own_session_by_name_and_moves_no_money() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -117,7 +119,7 @@ async fn each_bad_message_ends_its_own_session_by_name_and_moves_no_money() {
     assert_eq!(world.on_ledger(&funding).saved.0, 500);
 }
 
-#[tokio::test]
+#[simulated]
 async fn each_false_credential_is_rejected_by_name() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -144,7 +146,7 @@ async fn each_false_credential_is_rejected_by_name() {
     assert_eq!(cheater.attach(honest).await, Err(Rejection::TooMany));
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_user_who_never_signs_takes_no_more_than_its_fee_however_often_it_connects() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -158,7 +160,7 @@ async fn a_user_who_never_signs_takes_no_more_than_its_fee_however_often_it_conn
     assert!(carried.0 > MB / 2 && carried <= world.network().params().open_fee.buys());
 }
 
-#[tokio::test]
+#[simulated]
 async fn connections_that_share_a_channel_have_one_credit_window_between_them() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -180,7 +182,7 @@ async fn connections_that_share_a_channel_have_one_credit_window_between_them() 
     assert!(carried.0 > MB / 2 && carried <= world.network().params().open_fee.buys());
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_user_who_runs_with_a_grown_window_gets_no_early_refund() {
     let world = World::new().await;
     let relay = world.relay().await;

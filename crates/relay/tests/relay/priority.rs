@@ -3,6 +3,7 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::*;
 use tollgate_relay::Relay;
+use tollgate_testkit::simulated;
 
 use crate::world::*;
 
@@ -56,7 +57,7 @@ async fn rivals_bytes(
     received
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn only_a_member_of_this_epochs_committee_goes_first_and_only_on_its_own_channel() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.claim_mbps = 24.0).await;

@@ -16,6 +16,7 @@ use tollgate_protocol::{
     Receipt, Reports, Signed, Timestamp, Transaction,
 };
 use tollgate_relay::{Config, Relay, RelayHooks};
+use tollgate_testkit::{Chain, simulated};
 use tollgate_transport::Funding;
 use tollgate_uplink::{Route, Uplink};
 
@@ -67,7 +68,7 @@ async fn move_with_no_quorum(to: [u8; 4], knows_prefix: bool) {
     assert!(news.await.is_ok(), "its new address was not announced");
 }
 
-#[tokio::test]
+#[simulated]
 async fn with_no_quorum_a_relay_announces_its_new_port() {
     move_with_no_quorum([127, 0, 0, 1], true).await;
 }
@@ -125,7 +126,7 @@ impl Route for Remembering {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_with_an_empty_disk_goes_on_from_its_own_serial_however_far_ahead_and_no_liars() {
     const AHEAD: u64 = 1 << 60;
     // A relay announces itself four times an epoch.
@@ -186,23 +187,23 @@ async fn outrank_the_last_descriptor(lost_files: &[&str], is_tip_older: bool) {
     assert!(first > last, "serial {first} came after {last}");
 }
 
-#[tokio::test]
+#[simulated]
 async fn with_no_quorum_a_relay_that_has_lost_its_disk_outranks_its_last_descriptor() {
     outrank_the_last_descriptor(&["channels", "accounts", "receipts", "serial"], false).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_killed_relay_outranks_a_descriptor_that_is_newer_than_the_halted_ledger() {
     outrank_the_last_descriptor(&["channels", "accounts"], true).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_that_has_lost_its_disk_outranks_a_descriptor_that_is_newer_than_the_halted_ledger()
 {
     outrank_the_last_descriptor(&["channels", "accounts", "receipts", "serial"], true).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn with_no_quorum_a_relay_announces_an_address_in_a_prefix_that_was_never_certified() {
     move_with_no_quorum([127, 9, 0, 1], false).await;
 }
@@ -233,7 +234,7 @@ impl Route for Down {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn one_liar_can_neither_hold_back_a_move_with_no_quorum_nor_choose_its_serial() {
     let to = IpAddr::from([127, 9, 0, 1]);
     let world = World::new().await;
@@ -256,7 +257,7 @@ async fn one_liar_can_neither_hold_back_a_move_with_no_quorum_nor_choose_its_ser
     assert!(serial < 1 << 41, "the serial is {serial}");
 }
 
-#[tokio::test]
+#[simulated]
 async fn receipts_on_an_old_disk_that_were_paid_long_ago_are_not_shown_as_lost() {
     let params = Params {
         channel_epochs: 3,
@@ -294,7 +295,7 @@ async fn receipts_on_an_old_disk_that_were_paid_long_ago_are_not_shown_as_lost()
     assert_eq!(until("the ledger's answer", answered).await.unknown_bytes.0, moved);
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_total_that_a_wiped_relay_had_forgotten_is_not_shown_as_newly_signed() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -316,7 +317,7 @@ async fn a_total_that_a_wiped_relay_had_forgotten_is_not_shown_as_newly_signed()
     assert_eq!(signed(), since);
 }
 
-#[tokio::test]
+#[simulated]
 async fn the_folder_of_another_network_or_key_is_refused_and_still_serves_its_own() {
     let trial = World::with(Params::for_epoch_ms(20_000)).await;
     let real = World::new().await;
@@ -358,7 +359,7 @@ impl Route for LosesAcknowledgements {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_receipt_whose_payout_overtakes_its_acknowledgement_is_shown_once() {
     let world = World::new().await;
     let validator = Arc::new(LosesAcknowledgements(world.chain.clone()));
@@ -436,17 +437,17 @@ async fn hand_over_a_saved_receipt(is_attached: bool, is_answered: bool) {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_receipt_that_a_prober_saves_an_epoch_before_it_hands_it_over_is_shown_once() {
     hand_over_a_saved_receipt(true, true).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_receipt_that_was_saved_before_its_channel_was_ever_offered_is_shown_once() {
     hand_over_a_saved_receipt(false, true).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_receipt_that_was_saved_before_is_shown_once_though_no_channel_can_be_looked_up() {
     hand_over_a_saved_receipt(true, false).await;
     hand_over_a_saved_receipt(false, false).await;
@@ -489,24 +490,24 @@ async fn recount_the_month(has_backup: bool, epochs_away: u64, is_cut_off: bool)
     assert!(counted() < 2 * before, "{before} and {since} were counted as {}", counted());
 }
 
-#[tokio::test]
+#[simulated]
 async fn an_empty_disk_gives_a_relay_no_new_quota() {
     recount_the_month(false, 5, false).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn an_old_disk_gives_a_relay_no_new_quota() {
     recount_the_month(true, 2, false).await;
 }
 
 // An open bug: journal/bug-n67-quota-after-a-lost-disk.md.
-#[tokio::test]
+#[simulated]
 #[should_panic(expected = "it has a new quota")]
 async fn an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger() {
     recount_the_month(false, 2, true).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_slows_down_before_its_quota_ends_with_pay_held() {
     let world = World::new().await;
     // Two seconds of this link are all but 1 MB of the quota.
@@ -573,9 +574,6 @@ impl Route for IsFetching {
             {
                 Err(RpcError::CatchingUp)
             }
-            Request::Measurement(epoch, relay) => {
-                Ok(rpc::encode(&self.0.measurement(epoch, relay)).into())
-            }
             _ => self.0.exchange(request).await,
         }
     }
@@ -595,7 +593,7 @@ impl Route for DeniesOrIsAway {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn one_validators_denial_of_a_row_gives_a_relay_no_new_quota() {
     let world = World::with(Params::for_epoch_ms(20_000)).await;
     let config = || Config { monthly_quota_gb: Some(100_000), ..world.config(0) };
@@ -644,12 +642,12 @@ impl Route for PrunedOrIsAway {
     }
 }
 
-#[tokio::test]
+#[simulated]
 async fn rows_that_only_some_validators_have_pruned_count_for_the_quota() {
     recount_beside_pruned_validators(false).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn pruned_rows_that_the_statement_went_on_without_count_for_the_quota() {
     recount_beside_pruned_validators(true).await;
 }
@@ -698,17 +696,17 @@ async fn recount_beside_pruned_validators(has_backup: bool) {
     until("the month's count", || (relay.overview().month_bytes.0 >= before).then_some(())).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_whose_missed_rows_were_pruned_goes_on_to_the_newest() {
     goes_on_to_the_newest(|chain| Arc::new(HasPruned(chain))).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_that_missed_a_lost_epoch_goes_on_to_the_newest() {
     goes_on_to_the_newest(|chain| Arc::new(HasLost(HasPruned(chain)))).await;
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_relay_that_waits_for_an_old_epoch_closes_probes_channels_and_shows_the_newest_meanwhile()
 {
     let world = World::new().await;

@@ -1,11 +1,12 @@
 //! Copies of one wallet on one channel, with no ledger to open another.
 
 use futures::future::join_all;
+use tollgate_testkit::simulated;
 use tollgate_transport::Ending;
 
 use crate::world::*;
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn three_copies_download_at_once_and_each_byte_is_signed_for_once() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.claim_mbps = 60.0).await;
@@ -25,7 +26,7 @@ async fn three_copies_download_at_once_and_each_byte_is_signed_for_once() {
     assert_eq!((channel.saved.0, channel.closed), (moved.iter().sum(), true));
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_copy_that_gives_the_channel_back_leaves_it_open_for_the_other() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -41,7 +42,7 @@ async fn a_copy_that_gives_the_channel_back_leaves_it_open_for_the_other() {
     assert_eq!((channel.saved.0, channel.closed), (moved, false));
 }
 
-#[tokio::test]
+#[simulated]
 async fn one_channel_cannot_hold_more_than_four_connections_open() {
     let world = World::new().await;
     let relay = world.relay().await;

@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 use tollgate_protocol::{BridgeSecret, Contact};
 use tollgate_relay::{Config, Relay, check_cover};
+use tollgate_testkit::loopback::{connect, listen};
+use tollgate_testkit::simulated;
 use tollgate_transport::tls::UnfitSite;
 use tollgate_transport::{Tunnel, TunnelError, TunnelOptions};
 
@@ -40,7 +41,7 @@ async fn tls_site(protocol: &[u8]) -> SocketAddr {
     .unwrap();
     config.alpn_protocols = vec![protocol.to_vec()];
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = listen();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
@@ -67,13 +68,13 @@ async fn recorded_session(world: &World, relay: &Relay) -> [Vec<u8>; 2] {
 }
 
 async fn recorded(relay: &Relay, work: impl AsyncFnOnce(&Tunnel)) -> [Vec<u8>; 2] {
-    let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tap = listen();
     let tapped = Contact { address: tap.local_addr().unwrap(), ..relay.contact() };
     let record = async {
         let mut sent = Vec::new();
         let mut received = Vec::new();
         let user = tap.accept().await.unwrap().0;
-        let far = TcpStream::connect(relay.contact().address).await.unwrap();
+        let far = connect(relay.contact().address).await.unwrap();
         let mut user = tokio_util::io::InspectReader::new(user, |bytes: &[u8]| sent.extend(bytes));
         let mut far =
             tokio_util::io::InspectReader::new(far, |bytes: &[u8]| received.extend(bytes));
@@ -104,7 +105,7 @@ fn first_record(stream: &[u8]) -> &[u8] {
 
 /// Sends these bytes, and returns all that comes back.
 async fn answer(server: SocketAddr, sent: &[u8]) -> Vec<u8> {
-    let mut stream = TcpStream::connect(server).await.unwrap();
+    let mut stream = connect(server).await.unwrap();
     stream.write_all(sent).await.unwrap();
     stream.shutdown().await.unwrap();
     let mut answer = Vec::new();
@@ -112,9 +113,9 @@ async fn answer(server: SocketAddr, sent: &[u8]) -> Vec<u8> {
     answer
 }
 
-#[tokio::test]
+#[simulated]
 async fn all_but_a_fresh_proof_crosses_to_the_site_unchanged() {
-    let echo = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let echo = listen();
     let site = echo.local_addr().unwrap();
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = echo.accept().await {
@@ -138,7 +139,7 @@ async fn all_but_a_fresh_proof_crosses_to_the_site_unchanged() {
         assert_eq!(answer(address, sent).await, sent);
     }
 
-    let mut stalled = TcpStream::connect(address).await.unwrap();
+    let mut stalled = connect(address).await.unwrap();
     stalled.write_all(&hello[..6]).await.unwrap();
     let mut told = Vec::new();
     stalled.read_to_end(&mut told).await.unwrap();
@@ -147,7 +148,7 @@ async fn all_but_a_fresh_proof_crosses_to_the_site_unchanged() {
 
 #[tokio::test]
 async fn once_the_site_has_closed_a_single_byte_is_answered_with_a_reset() {
-    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = listen();
     let world = World::new().await;
     let relay = relay_before(&world, site.local_addr().unwrap()).await;
     tokio::spawn(async move {
@@ -155,11 +156,11 @@ async fn once_the_site_has_closed_a_single_byte_is_answered_with_a_reset() {
             stream.read_u8().await.ok();
         }
     });
-    let mut probe = TcpStream::connect(relay.contact().address).await.unwrap();
+    let mut probe = connect(relay.contact().address).await.unwrap();
     probe.write_u8(0).await.unwrap();
     assert_eq!(probe.read(&mut [0]).await.unwrap(), 0);
     probe.write_u8(0).await.unwrap();
-    timeout(Duration::from_secs(20), probe.ready(Interest::ERROR)).await.unwrap().unwrap();
+    timeout(Duration::from_secs(20), probe.wait_for_reset()).await.unwrap();
 }
 
 #[cfg(target_os = "linux")]
@@ -167,9 +168,9 @@ async fn once_the_site_has_closed_a_single_byte_is_answered_with_a_reset() {
 #[tokio::test]
 async fn a_connection_to_the_site_keeps_the_systems_tcp_timers() {
     let world = World::new().await;
-    let site = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = listen();
     let relay = relay_before(&world, site.local_addr().unwrap()).await;
-    let mut probe = TcpStream::connect(relay.contact().address).await.unwrap();
+    let mut probe = connect(relay.contact().address).await.unwrap();
     probe.write_u8(0).await.unwrap();
     let _forwarded = loop {
         let (mut stream, _) = site.accept().await.unwrap();
@@ -189,7 +190,7 @@ async fn a_connection_to_the_site_keeps_the_systems_tcp_timers() {
     assert_eq!(user_timeout, Some(None));
 }
 
-#[tokio::test]
+#[simulated]
 async fn ledger_requests_and_their_answers_have_no_fixed_size() {
     let world = World::new().await;
     let relay = world.relay().await;
@@ -207,7 +208,7 @@ async fn ledger_requests_and_their_answers_have_no_fixed_size() {
     assert!(answers[answers.len() - 120..].iter().any(|size| *size > 450), "{answers:?}");
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_users_handshake_names_the_site_and_has_its_sizes() {
     let site = tls_site(b"h2").await;
     let world = World::new().await;
@@ -234,7 +235,7 @@ async fn a_users_handshake_names_the_site_and_has_its_sizes() {
     assert!(matches!(refused, Err(TunnelError::Handshake(_))));
 }
 
-#[tokio::test]
+#[simulated]
 async fn a_site_without_http_2_is_unfit() {
     let mut config = Config::default();
     config.exit.allow_private = true;
@@ -242,14 +243,14 @@ async fn a_site_without_http_2_is_unfit() {
     assert!(matches!(check_cover(&config).await, Err(UnfitSite::NoHttp2)));
 }
 
-#[tokio::test]
+#[simulated]
 async fn off_a_test_network_a_site_that_signs_its_own_certificate_is_no_cover() {
     let mut config = Config::default();
     cover_with(&mut config, tls_site(b"h2").await);
     assert!(matches!(check_cover(&config).await, Err(UnfitSite::Impostor)));
 }
 
-#[tokio::test]
+#[simulated]
 async fn users_are_served_while_the_site_is_down() {
     let world = World::new().await;
     let relay = relay_before(&world, ([127, 0, 0, 1], 1).into()).await;
@@ -257,7 +258,7 @@ async fn users_are_served_while_the_site_is_down() {
     assert!(received.len() > 10_000);
 }
 
-#[tokio::test]
+#[simulated]
 async fn with_no_site_a_replayed_session_gets_only_an_alert() {
     let world = World::new().await;
     let relay = world.relay().await;

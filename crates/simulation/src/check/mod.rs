@@ -15,11 +15,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ChannelId, Contact, Epoch, RelayId};
+use tollgate_testkit::libc_overrides::now;
+use tollgate_testkit::machine;
 
 use self::money::{Channel, Earnings};
 use self::service::{Transfer, User};
-use crate::libc_overrides::now;
-use crate::machine;
 use crate::plan::{Node, Plan};
 
 pub type SharedRecord = Arc<Mutex<Record>>;

@@ -6,11 +6,11 @@ use std::time::Duration;
 use tollgate_client::Hops;
 use tollgate_ledger::{Executed, Ledger, Settlement};
 use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, Transaction, TxResult};
+use tollgate_testkit::libc_overrides::now;
 use tollgate_wallet::ChannelRecord;
 
 use super::service::{PREPAID_EXIT_WAIT, Transfer};
 use super::{Property, Record};
-use crate::libc_overrides::now;
 
 /// A relay that is killed may lose the receipts of its last moments, which were not yet on disk.
 const DISK_LAG: Duration = Duration::from_secs(5);

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tollgate_client::Hops;
 use tollgate_protocol::RelayId;
+use tollgate_testkit::libc_overrides::now;
 
 use super::{Property, Record};
-use crate::libc_overrides::now;
 use crate::plan::{LOCKOUT_BOUND, Move, Node, UserPlan};
 
 /// The longest that a user with a funded, reachable path may get nothing. Building two hops anew

@@ -15,11 +15,10 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
+use tollgate_testkit::{Chain, Fate};
 use tollgate_transport::Funding;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{ChangeTo, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
-
-use crate::chain::{Chain, Fate};
 
 pub const EPOCH: Duration = Duration::from_secs(10);
 pub const GENERATION_EPOCHS: u32 = 40;

@@ -9,11 +9,11 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
+use tollgate_testkit::Fate;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Gift, Wallet, WalletError};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
-use crate::chain::Fate;
 
 async fn new_world(redeem_generations: u64) -> World {
     let params = Params {

@@ -14,11 +14,11 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::*;
+use tollgate_testkit::Fate;
 use tollgate_uplink::{Route, Uplink};
 use tollgate_wallet::{Balance, ChangeTo, Wallet};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
-use crate::chain::Fate;
 
 #[derive(Clone)]
 struct Dice {

@@ -357,8 +357,12 @@ impl Connection {
                 return None;
             }
         }
-        let must_send = std::mem::take(&mut self.owes_keepalive_ack) || is_keepalive;
+        let may_probe = self.may_probe;
         let segment = self.next_segment(now);
+        // As in Linux, a probe of a shut window carries no data.
+        let is_keepalive =
+            is_keepalive || (may_probe && segment.is_none() && !self.unsent.is_empty());
+        let must_send = std::mem::take(&mut self.owes_keepalive_ack) || is_keepalive;
         self.tune_receive_buffer(now);
         let window_end = self.bytes_read + self.receive_buffer;
         let has_window_news = window_end - self.advertised_window_end >= self.receive_buffer / 4;
@@ -468,7 +472,7 @@ impl Connection {
                 index
             }
             None => {
-                let content = self.next_content(now, is_probe)?;
+                let content = self.next_content(now)?;
                 if self.outstanding.is_empty() {
                     self.unanswered_since = now;
                     self.delivered.1 = now;
@@ -504,7 +508,7 @@ impl Connection {
         Some(Segment { stamp, content })
     }
 
-    fn next_content(&mut self, now: Duration, is_probe: bool) -> Option<Content> {
+    fn next_content(&mut self, now: Duration) -> Option<Content> {
         if self.next_serial == 0 {
             return Some(Content::Syn);
         }
@@ -518,13 +522,10 @@ impl Connection {
             self.has_sent_fin |= is_last;
             return is_last.then_some(Content::Fin);
         }
-        // A probe of a shut window carries one byte.
-        let has_room = self.bytes_sent + size as u64 <= self.peer_window_end;
-        if !has_room && !is_probe {
+        if self.bytes_sent + size as u64 > self.peer_window_end {
             self.timer_start.get_or_insert(now);
             return None;
         }
-        let size = if has_room { size } else { 1 };
         self.bytes_sent += size as u64;
         Some(Content::Data(self.unsent.split_to(size).freeze()))
     }

@@ -2,7 +2,8 @@
 //! no queues.
 //!
 //! A packet waits in its sender's uplink, crosses the core, and waits in its receiver's downlink.
-//! These are discrete events, timed to the nanosecond.
+//! These are discrete events, timed to the nanosecond. Each machine also has a loopback, for all of
+//! 127.0.0.0/8, with no rate, queue or loss.
 
 mod congestion;
 mod link;
@@ -24,25 +25,31 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tokio::sync::Notify;
 use tollgate_runtime::net::TcpInfo;
 
 use self::link::Link;
 pub use self::link::Shape;
-pub use self::socket::{connect, listen};
+pub(crate) use self::socket::{connect, listen};
 use self::tcp::{Connection, Packet, Phase};
 
 /// How long a closed socket goes on acknowledging, as in `FIN-WAIT-2` and `TIME-WAIT`.
 const LINGER: Duration = Duration::from_secs(60);
+const LOOPBACK_DELAY: Duration = Duration::from_micros(50);
 
+/// Every socket holds its network.
 pub type SharedNetwork = Arc<Mutex<Network>>;
 
+/// Machines are numbered as they are attached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MachineId(pub usize);
 
 /// How a machine is connected.
 #[derive(Clone, Copy, Debug)]
 pub struct Access {
+    /// From it to the core.
     pub up: Shape,
+    /// From the core to it.
     pub down: Shape,
     /// One way, between it and the core.
     pub delay: Duration,
@@ -62,11 +69,13 @@ impl Display for Access {
 /// What a firewall does to the packets between two machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Filter {
+    /// Drops them silently.
     Drop,
     /// Drops them, and sends a reset to both ends.
     Reset,
 }
 
+/// All machines' links and sockets.
 pub struct Network {
     now: Duration,
     rng: SmallRng,
@@ -77,7 +86,7 @@ pub struct Network {
     /// By pair of machines, the lower first. Faults overlap, so a pair may have several.
     filters: BTreeMap<(MachineId, MachineId), Vec<Filter>>,
     sockets: Vec<Option<Box<Socket>>>,
-    by_addresses: BTreeMap<(SocketAddr, SocketAddr), usize>,
+    by_addresses: BTreeMap<(MachineId, SocketAddr, SocketAddr), usize>,
     listeners: BTreeMap<(MachineId, u16), Backlog>,
     /// Each machine to which a SYN was sent, whether or not it arrived, with the sender.
     callers: BTreeSet<(MachineId, MachineId)>,
@@ -85,7 +94,7 @@ pub struct Network {
     exchanged: BTreeMap<(MachineId, MachineId), u64>,
     events: BinaryHeap<Scheduled>,
     events_scheduled: u64,
-    /// Of the time, addresses and size of every packet delivered.
+    has_earlier_event: Arc<Notify>,
     digest: DefaultHasher,
 }
 
@@ -123,6 +132,8 @@ enum Owner {
 
 #[derive(Default)]
 struct Backlog {
+    /// The loopback address that its listener is bound to, if any.
+    only_at: Option<IpAddr>,
     ready: VecDeque<usize>,
     acceptor: Option<Waker>,
 }
@@ -146,6 +157,7 @@ struct Scheduled {
 }
 
 impl Network {
+    /// A network with no machines. The seed decides which packets are lost.
     pub fn new(seed: u64) -> Self {
         Self {
             now: Duration::ZERO,
@@ -161,6 +173,7 @@ impl Network {
             exchanged: BTreeMap::new(),
             events: BinaryHeap::new(),
             events_scheduled: 0,
+            has_earlier_event: Arc::default(),
             digest: DefaultHasher::new(),
         }
     }
@@ -182,6 +195,7 @@ impl Network {
         machine
     }
 
+    /// A machine's public address just now.
     pub fn address(&self, machine: MachineId) -> IpAddr {
         self.interfaces[machine.0].address
     }
@@ -205,10 +219,12 @@ impl Network {
         down.shape.loss = access.down.loss + extra_loss;
     }
 
+    /// Puts a firewall between two machines.
     pub fn add_filter(&mut self, a: MachineId, b: MachineId, filter: Filter) {
         self.filters.entry((a.min(b), a.max(b))).or_default().push(filter);
     }
 
+    /// Takes one such firewall away.
     pub fn remove_filter(&mut self, a: MachineId, b: MachineId, filter: Filter) {
         if let Some(filters) = self.filters.get_mut(&(a.min(b), a.max(b)))
             && let Some(place) = filters.iter().position(|other| *other == filter)
@@ -217,6 +233,7 @@ impl Network {
         }
     }
 
+    /// The firewall that acts between two machines, if any.
     pub fn filter(&self, a: MachineId, b: MachineId) -> Option<Filter> {
         self.filters.get(&(a.min(b), a.max(b)))?.first().copied()
     }
@@ -228,6 +245,7 @@ impl Network {
         }
     }
 
+    /// Whether one machine has sent a SYN to another, even if it never arrived.
     pub fn has_dialled(&self, caller: MachineId, callee: MachineId) -> bool {
         self.callers.contains(&(callee, caller))
     }
@@ -242,10 +260,22 @@ impl Network {
         self.interfaces[machine.0].last_woken
     }
 
+    /// Of the time, addresses and size of every packet delivered.
     pub fn digest(&self) -> u64 {
         self.digest.finish()
     }
 
+    /// When something next happens.
+    pub fn next_event(&self) -> Option<Duration> {
+        self.events.peek().map(|next| next.key.0)
+    }
+
+    /// Is notified whenever [that](Self::next_event) becomes earlier.
+    pub fn has_earlier_event(&self) -> Arc<Notify> {
+        self.has_earlier_event.clone()
+    }
+
+    /// Makes all happen that is due by this time.
     pub fn advance_to(&mut self, time: Duration) {
         while self.events.peek().is_some_and(|next| next.key.0 <= time)
             && let Some(Scheduled { key: (due, _), event }) = self.events.pop()
@@ -273,12 +303,19 @@ impl Network {
     }
 
     fn schedule(&mut self, due: Duration, event: Event) {
+        if self.next_event().is_none_or(|next| due < next) {
+            self.has_earlier_event.notify_one();
+        }
         self.events_scheduled += 1;
         self.events.push(Scheduled { key: (due, self.events_scheduled), event });
     }
 
     fn send(&mut self, sender: MachineId, datagram: Datagram) {
         let Datagram { from, to, .. } = datagram;
+        if to.ip().is_loopback() {
+            let delivery = Event::Deliver(sender, Box::new(datagram));
+            return self.schedule(self.now + LOOPBACK_DELAY, delivery);
+        }
         let interface = &mut self.interfaces[sender.0];
         if interface.address != from.ip() {
             return;
@@ -308,13 +345,13 @@ impl Network {
     }
 
     fn deliver(&mut self, machine: MachineId, Datagram { from, to, packet }: Datagram) {
-        if self.address(machine) != to.ip() {
+        if self.address(machine) != to.ip() && !to.ip().is_loopback() {
             return;
         }
         (self.now, from, to, packet.wire_bytes()).hash(&mut self.digest);
-        let id = match self.by_addresses.get(&(to, from)) {
+        let id = match self.by_addresses.get(&(machine, to, from)) {
             Some(&id) => Some(id),
-            None if packet.opens() && self.listeners.contains_key(&(machine, to.port())) => {
+            None if packet.opens() && self.is_listening(machine, to) => {
                 Some(self.open(machine, to, from, Owner::Listener))
             }
             None => None,
@@ -330,6 +367,11 @@ impl Network {
         }
     }
 
+    fn is_listening(&self, machine: MachineId, at: SocketAddr) -> bool {
+        let backlog = self.listeners.get(&(machine, at.port()));
+        backlog.is_some_and(|backlog| backlog.only_at.is_none_or(|address| address == at.ip()))
+    }
+
     fn open(
         &mut self,
         machine: MachineId,
@@ -337,7 +379,7 @@ impl Network {
         peer: SocketAddr,
         owner: Owner,
     ) -> usize {
-        self.by_addresses.insert((local, peer), self.sockets.len());
+        self.by_addresses.insert((machine, local, peer), self.sockets.len());
         self.sockets.push(Some(Box::new(Socket {
             machine,
             local,
@@ -401,7 +443,7 @@ impl Network {
             _ => None,
         };
         if expiry.is_some_and(|expiry| expiry <= self.now) {
-            self.by_addresses.remove(&(from, to));
+            self.by_addresses.remove(&(machine, from, to));
             return;
         }
         if let Some(due) = expiry.or(connection.deadline(self.now))

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -27,11 +27,12 @@ pub struct Listener {
 pub async fn connect(
     network: SharedNetwork,
     machine: MachineId,
+    from: IpAddr,
     to: SocketAddr,
 ) -> io::Result<Stream> {
     let id = {
         let mut network = network.lock();
-        let local = SocketAddr::new(network.address(machine), next_port(&mut network, machine));
+        let local = SocketAddr::new(from, next_port(&mut network, machine));
         network.open(machine, local, to, Owner::Application)
     };
     let stream = Stream { network, id };
@@ -61,7 +62,8 @@ pub fn listen(
     if locked.listeners.contains_key(&(machine, address.port())) {
         return Err(ErrorKind::AddrInUse.into());
     }
-    locked.listeners.insert((machine, address.port()), Backlog::default());
+    let only_at = Some(address.ip()).filter(IpAddr::is_loopback);
+    locked.listeners.insert((machine, address.port()), Backlog { only_at, ..Backlog::default() });
     drop(locked);
     Ok(Listener { network, machine, address })
 }
@@ -156,6 +158,10 @@ impl host::Stream for Stream {
 
     fn peer_addr(&self) -> SocketAddr {
         self.with(|socket| socket.peer)
+    }
+
+    fn is_connected(&self) -> bool {
+        self.with(|socket| socket.connection.error.is_none())
     }
 
     fn set_resets_on_close(&self, resets: bool) {

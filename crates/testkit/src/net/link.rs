@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+/// What a link can carry.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
+    /// Its rate.
     pub mbps: f64,
     /// How long a full queue takes to drain.
     pub queue: Duration,

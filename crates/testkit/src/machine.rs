@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -27,8 +27,9 @@ use crate::net::{self, Access, MachineId, SharedNetwork};
 
 /// The true time when a simulation begins, since the Unix epoch.
 pub const START: Duration = Duration::from_secs(1_800_000_000);
-/// Every name resolves to this machine, which is the first to be attached.
+/// Every name but `localhost` and those under `.invalid` resolves to this machine, the first to be attached.
 pub const ORIGIN: MachineId = MachineId(0);
+const LOCALHOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 thread_local! {
     static RUNNING: Cell<Option<MachineId>> = const { Cell::new(None) };
@@ -39,7 +40,9 @@ pub fn running() -> Option<MachineId> {
     RUNNING.get()
 }
 
+/// A machine whose process runs only when it is [stepped](Self::step).
 pub struct Machine {
+    /// Its name in the network.
     pub id: MachineId,
     system: Rc<System>,
     process: Option<Process>,
@@ -58,7 +61,8 @@ struct Idle {
     waker: AtomicWaker,
 }
 
-struct System {
+/// What a machine has in place of an operating system.
+pub(crate) struct System {
     id: MachineId,
     network: SharedNetwork,
     rng: RefCell<SmallRng>,
@@ -69,12 +73,8 @@ struct System {
 impl Machine {
     /// Its wall clock is up to two minutes wrong.
     pub fn new(network: &SharedNetwork, access: Access, seed: u64) -> Self {
-        let id = network.lock().attach(access);
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let earliest = SystemTime::UNIX_EPOCH + START - Duration::from_secs(120);
-        let wall_start = earliest + Duration::from_millis(rng.random_range(0..240_000));
-        let system = System { id, network: network.clone(), rng: RefCell::new(rng), wall_start };
-        Self { id, system: Rc::new(system), process: None }
+        let system = Rc::new(System::new(network, access, seed));
+        Self { id: system.id, system, process: None }
     }
 
     /// Starts a process, which exits when `main` returns.
@@ -100,6 +100,7 @@ impl Machine {
         self.enter(|| drop(process));
     }
 
+    /// Whether it has a process.
     pub fn is_running(&self) -> bool {
         self.process.is_some()
     }
@@ -130,6 +131,16 @@ impl Machine {
     }
 }
 
+impl System {
+    pub fn new(network: &SharedNetwork, access: Access, seed: u64) -> Self {
+        let id = network.lock().attach(access);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let earliest = SystemTime::UNIX_EPOCH + START - Duration::from_secs(120);
+        let wall_start = earliest + Duration::from_millis(rng.random_range(0..240_000));
+        Self { id, network: network.clone(), rng: RefCell::new(rng), wall_start }
+    }
+}
+
 impl Host for System {
     fn wall_time(&self) -> SystemTime {
         self.wall_start + now()
@@ -144,16 +155,25 @@ impl Host for System {
         Duration::from_millis(self.rng.borrow_mut().random_range(1..20))
     }
 
-    fn local_ip(&self) -> IpAddr {
-        self.network.lock().address(self.id)
+    fn local_ip(&self, peer: IpAddr) -> IpAddr {
+        if peer.is_loopback() { LOCALHOST } else { self.network.lock().address(self.id) }
     }
 
-    fn resolve(&self, _: &str) -> Option<IpAddr> {
-        Some(self.network.lock().address(ORIGIN))
+    fn resolve(&self, name: &str) -> Option<IpAddr> {
+        match name {
+            "localhost" => Some(LOCALHOST),
+            _ if name.ends_with(".invalid") => None,
+            _ => Some(self.network.lock().address(ORIGIN)),
+        }
     }
 
-    fn connect(&self, to: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn host::Stream>>> {
-        let connecting = net::connect(self.network.clone(), self.id, to);
+    fn connect(
+        &self,
+        to: SocketAddr,
+        source: Option<IpAddr>,
+    ) -> BoxFuture<'static, io::Result<Box<dyn host::Stream>>> {
+        let from = source.unwrap_or_else(|| self.local_ip(to.ip()));
+        let connecting = net::connect(self.network.clone(), self.id, from, to);
         async { Ok(Box::new(connecting.await?) as _) }.boxed()
     }
 

@@ -12,11 +12,15 @@ pub fn ran_apart(wrapper: &[&str]) -> bool {
     }
     let done = Command::new("env")
         .args(wrapper)
-        .arg(std::env::current_exe().unwrap())
-        .args(["--exact", "--nocapture", std::thread::current().name().unwrap()])
+        .arg(std::env::current_exe().expect("the test program has a path"))
+        .args([
+            "--exact",
+            "--nocapture",
+            std::thread::current().name().expect("a test's thread has its name"),
+        ])
         .env(MARK, "1")
         .output()
-        .unwrap();
+        .expect("`env` should run");
     let [said, complained] = [&done.stdout, &done.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(done.status.success() && said.contains(" 1 passed"), "{said}{complained}");
     true

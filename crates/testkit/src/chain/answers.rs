@@ -1,0 +1,194 @@
+//! What a [`Chain`] answers to each request.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tollgate_ledger::Ledger;
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::{
+    Certified, Descriptor, Epoch, EpochSummary, IpPrefix, Listing, NetworkFile, NoteRequest,
+    Payout, Proof, RelayId, Row, RowProof, Signed, Timestamp, Transaction,
+};
+
+use super::{Chain, Pace, Settled, State, is_bonded};
+
+impl Chain {
+    /// Answers a request from this address, sealed or not, as a validator would.
+    pub async fn reply(&self, request: Request, from: IpAddr) -> Reply {
+        let epoch = self.ledger(Ledger::checkpoint).map_or(Epoch(0), |tip| tip.epoch);
+        self.authority.gateway(epoch, request, |request| self.answer(request, from)).await
+    }
+
+    /// What it answers to a relay that it sees at this address.
+    pub fn sight(&self, relay: RelayId, from: IpAddr) -> Response {
+        self.authority.sight(relay, from, self.time(&self.state.lock()))
+    }
+
+    async fn answer(&self, request: Request, from: IpAddr) -> Reply {
+        Ok(match request {
+            Request::Network => {
+                let genesis = self.network().genesis().clone();
+                Response::Network(Box::new(NetworkFile { genesis, endpoints: Vec::new() }))
+            }
+            Request::Tip => {
+                let state = &mut *self.state.lock();
+                // At these paces the newest block may be old, and validators' never is.
+                if self.pace != Pace::Batched && state.has_quorum {
+                    state.skipped_ms += u64::from(self.pace == Pace::Manual);
+                    self.make_block(state, None);
+                }
+                Response::Tip(self.tip(state))
+            }
+            Request::Submit(transaction) => Response::Proof(self.include(transaction).await?),
+            Request::Mint(notes) => {
+                self.quorum().await?;
+                let state = self.state.lock();
+                let mint = |(generation, blinded)| {
+                    let denomination = state.ledger.issued_note(generation, &blinded)?;
+                    Some(self.authority.mint(NoteRequest { denomination, blinded }))
+                };
+                Response::Minted(notes.into_iter().map(mint).collect())
+            }
+            Request::Epoch(epoch) => Response::Epoch(self.summary(&*self.settled(epoch).await?)),
+            Request::Payout(epoch, relay) => {
+                let proof = self.payout(&*self.settled(epoch).await?, relay);
+                Response::Payout(proof.ok_or(RpcError::NotFound)?.into())
+            }
+            Request::Measurement(epoch, relay) => {
+                let settled = self.settled(epoch).await?;
+                let tables = &settled.tables;
+                let proof =
+                    self.prove(&settled, &tables.measurements, &tables.measurement_tree, relay);
+                Response::Measurement(proof.ok_or(RpcError::NotFound)?.into())
+            }
+            Request::Payouts(epoch) => {
+                let settled = self.settled(epoch).await?;
+                Response::Payouts(self.summary(&settled), settled.tables.payouts.clone())
+            }
+            Request::Measurements(epoch) => {
+                let settled = self.settled(epoch).await?;
+                Response::Measurements(self.summary(&settled), settled.tables.measurements.clone())
+            }
+            Request::Draw(epoch) => {
+                let find = |state: &State| match state.draws.get(&epoch) {
+                    None if state.settled.contains_key(&epoch) => Some(Err(RpcError::NotFound)),
+                    draw => draw.cloned().map(Ok),
+                };
+                Response::Draw(self.wait_for(find).await??)
+            }
+            Request::IpPrefix => {
+                let prefix = IpPrefix::of(from);
+                if !self.state.lock().prefixes.contains(&prefix.routed()) {
+                    self.quorum().await?;
+                    self.state.lock().prefixes.push(prefix.routed());
+                }
+                Response::IpPrefix(prefix, self.authority.certify(prefix.routed()))
+            }
+            Request::Sighting(relay) => self.sight(relay, from),
+            Request::Announce(descriptor) => {
+                let state = &mut *self.state.lock();
+                let now = self.time(state);
+                state.directory.announce(
+                    descriptor,
+                    |relay| is_bonded(&state.ledger, relay),
+                    now,
+                )?;
+                Response::Announced
+            }
+            Request::Discover(pass) => {
+                self.list(|state, now| state.directory.discover(&pass, now))?
+            }
+            Request::FindRendezvous(request) => self.list(|state, now| {
+                state.directory.meet(&request, |relay| is_bonded(&state.ledger, relay), now)
+            })?,
+            Request::Locate(request) => self.list(|state, _| {
+                let is_drawn = |prober, epoch, relay| {
+                    let draw = state.ledger.draw().filter(|draw| draw.roster().epoch == epoch);
+                    draw.is_some_and(|draw| draw.place(prober, relay).is_some())
+                };
+                state.directory.locate(&request, is_drawn)
+            })?,
+            _ => return Err(RpcError::NotFound),
+        })
+    }
+
+    async fn include(&self, transaction: Transaction) -> Result<Proof, RpcError> {
+        let proof = if self.pace != Pace::Batched && self.has_quorum() {
+            self.submit(transaction)
+        } else {
+            let (submitter, proof) = oneshot::channel();
+            self.state.lock().mempool.push((transaction, submitter));
+            self.hold(proof).await?.map_err(|_| RpcError::NotYet)?
+        };
+        let latency = *self.latency.lock();
+        if !latency.is_zero() {
+            sleep(latency).await;
+        }
+        Ok(proof)
+    }
+
+    fn list(
+        &self,
+        pick: impl FnOnce(&State, Timestamp) -> Result<Vec<Signed<Descriptor>>, RpcError>,
+    ) -> Reply {
+        let state = self.state.lock();
+        let newest = state.settled.values().next_back();
+        let listing = |descriptor: Signed<Descriptor>| {
+            let payout = newest.and_then(|settled| self.payout(settled, descriptor.signer()));
+            Listing { descriptor, payout }
+        };
+        Ok(Response::Listings(pick(&state, self.time(&state))?.into_iter().map(listing).collect()))
+    }
+
+    fn summary(&self, settled: &Settled) -> Certified<EpochSummary> {
+        let certify = || self.authority.certify(settled.tables.summary.clone());
+        settled.summary.get_or_init(certify).clone()
+    }
+
+    fn payout(&self, settled: &Settled, relay: RelayId) -> Option<RowProof<Payout>> {
+        self.prove(settled, &settled.tables.payouts, &settled.tables.payout_tree, relay)
+    }
+
+    fn prove<R: Row + Clone>(
+        &self,
+        settled: &Settled,
+        rows: &[R],
+        tree: &Tree,
+        relay: RelayId,
+    ) -> Option<RowProof<R>> {
+        let place = rows.iter().position(|row| row.relay() == relay)?;
+        Some(RowProof::new(rows[place].clone(), tree.path(place)?, self.summary(settled)))
+    }
+
+    async fn quorum(&self) -> Result<(), RpcError> {
+        self.wait_for(|state| state.has_quorum.then_some(())).await
+    }
+
+    async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
+        self.wait_for(|state| state.settled.get(&epoch).cloned()).await
+    }
+
+    async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, RpcError> {
+        let mut blocks = self.blocks.subscribe();
+        self.hold(async {
+            loop {
+                if let Some(found) = find(&self.state.lock()) {
+                    return found;
+                }
+                blocks.changed().await.ok();
+            }
+        })
+        .await
+    }
+
+    /// Holds a request until its answer comes, for as long as a validator would. At a manual pace nothing
+    /// comes by itself, so nothing is held.
+    async fn hold<T>(&self, answer: impl Future<Output = T>) -> Result<T, RpcError> {
+        let longest_ms = if self.pace == Pace::Manual { 0 } else { rpc::WAIT_MS };
+        timeout(Duration::from_millis(longest_ms), answer).await.map_err(|_| RpcError::NotYet)
+    }
+}

@@ -1,0 +1,25 @@
+//! What Tollgate's tests and its seeded simulation run on.
+//!
+//! - [`Chain`] stands in for the validators. It runs the real ledger and directory, with no consensus.
+//! - [`net`] and [`machine`] stand in for the network and the operating system.
+//! - [`#[simulated]`](simulated) runs an async test on one such machine, on virtual time. Its nodes,
+//!   proxies and sites meet on that machine's [`loopback`].
+//!
+//! No program that people run depends on this crate.
+
+mod apart;
+mod chain;
+pub mod libc_overrides;
+pub mod loopback;
+pub mod machine;
+pub mod net;
+#[cfg(feature = "virtual-time")]
+mod run;
+
+#[cfg(feature = "virtual-time")]
+pub use tollgate_testkit_macros::simulated;
+
+pub use crate::apart::ran_apart;
+pub use crate::chain::{Chain, Fate, Pace};
+#[cfg(feature = "virtual-time")]
+pub use crate::run::{run_real, run_simulated};
