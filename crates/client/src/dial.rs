@@ -20,20 +20,11 @@ use crate::path::{Paths, Slot};
 use crate::proxy::framing;
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
+use crate::timers;
 
-/// How long a connection waits for there to be a path: a dial that times out, and then another.
-const PATH_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(4);
-/// How long it may take in all, on however many paths: that wait, and as long again. Its session may
-/// then go silent for an idle timeout, and the application has heard nothing all the while.
-const CONNECT_TIMEOUT: Duration = PATH_TIMEOUT.saturating_mul(2);
 /// How many of its timeouts a path gets to reach a destination, when there is another to try: one
 /// each for the relay, the name and the destination.
 const ANSWER_TIMEOUTS: u32 = 3;
-/// While every path is full, half-closed connections that have been silent for this long are reset before
-/// another path is paid for. It is Linux's `tcp_fin_timeout`.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-/// How long another path has to open, before one that has been silent only for as long is reset too.
-pub(crate) const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
 const ATTEMPTS: usize = 4;
 
 /// What an application says before the relay has answered. It is sent on at once, which saves a
@@ -117,7 +108,7 @@ impl Dialer {
     ) -> Result<Connection, ConnectError> {
         let span = debug_span!("connection", id = self.dialled.fetch_add(1, Relaxed));
         let tries = self.try_paths(target, early_data).instrument(span.clone());
-        let outcome = waking_timeout(CONNECT_TIMEOUT, tries).await;
+        let outcome = waking_timeout(timers::CONNECT, tries).await;
         outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {
             debug!(parent: &span, %error, "failed");
             if !matches!(error, ConnectError::Application(_)) {
@@ -209,7 +200,7 @@ impl Dialer {
         let has_path = || self.paths.has_path(Some(to), &[]).then_some(());
         if has_path().is_none() && !self.paths.knows_exit_for(to) {
             self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await?;
-            timeout(PATH_TIMEOUT, self.directory.discover(Discovery::Ask)).await.ok();
+            timeout(timers::PATH, self.directory.discover(Discovery::Ask)).await.ok();
             if !self.paths.knows_exit_for(to) {
                 return Err(ConnectError::NoExit);
             }
@@ -229,17 +220,17 @@ impl Dialer {
     /// Frees streams for a connection that is waiting. An application that closes its socket looks like
     /// one that has only finished sending, so a site that never closes would keep their streams for ever.
     async fn make_room(&self, to: &Destination) -> Infallible {
-        self.paths.evict(Some(to), ABANDONED_AFTER, usize::MAX);
+        self.paths.evict(Some(to), timers::ABANDONED_AFTER, usize::MAX);
         loop {
-            sleep(EVICT_AFTER).await;
-            self.paths.evict(Some(to), EVICT_AFTER, 1);
+            sleep(timers::EVICT_AFTER).await;
+            self.paths.evict(Some(to), timers::EVICT_AFTER, 1);
         }
     }
 
     /// The same on any path, for a proxy that can accept no more. Such streams keep their sockets too.
     pub fn free_sockets(&self) {
-        self.paths.evict(None, EVICT_AFTER, 1);
-        self.paths.evict(None, ABANDONED_AFTER, usize::MAX);
+        self.paths.evict(None, timers::EVICT_AFTER, 1);
+        self.paths.evict(None, timers::ABANDONED_AFTER, usize::MAX);
     }
 
     /// Has a path built without delay, until `find` finds one. An empty wallet is not waited for.
@@ -257,7 +248,7 @@ impl Dialer {
             let hopeless = || empty().filter(|_| self.wallet.balance().channels.0 == 0);
             find().map(Ok).or_else(|| hopeless().map(Err))
         });
-        match self.tasks.stopping.run_until_cancelled(timeout(PATH_TIMEOUT, outcome)).await {
+        match self.tasks.stopping.run_until_cancelled(timeout(timers::PATH, outcome)).await {
             Some(Ok(outcome)) => outcome,
             Some(Err(_)) => Err(self.paths.trouble(&self.wallet).unwrap_or(ConnectError::NoRelay)),
             None => Err(ConnectError::Stopped),

@@ -32,6 +32,7 @@ mod relays;
 mod session;
 mod status;
 mod tasks;
+mod timers;
 mod treasury;
 
 pub use client::{Addresses, Client};

@@ -23,12 +23,7 @@ use crate::reachability::{Host, Ingress, last_prefix, observed_prefix};
 use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
 use crate::status::Status;
-
-/// A registration that takes longer than this does not hold up the relay's announcement.
-const SLOW_LEDGER: Duration = Duration::from_secs(2);
-/// Nor does a certificate. This allows for the 3 s that a silent validator is waited for, since an
-/// uncertified address is not probed, and new users do not take it.
-const SLOW_CERTIFICATE: Duration = Duration::from_secs(6);
+use crate::timers;
 
 /// How far a relay has got with joining.
 #[derive(Clone, Debug, Default)]
@@ -136,7 +131,8 @@ impl Registrar {
             Some(held) if *registered == Some((claim, held.tag())) => held,
             held => {
                 // The directory needs no quorum, and a relay that is bonded already must stay within reach.
-                let patience = if held.is_some() { SLOW_LEDGER } else { SLOW_CERTIFICATE };
+                let patience =
+                    if held.is_some() { timers::SLOW_LEDGER } else { timers::SLOW_CERTIFICATE };
                 let mut meanwhile = pin!(maybe_done(async {
                     sleep(patience).await;
                     let certificate = held_certificate(host, ip_prefix);

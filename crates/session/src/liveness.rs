@@ -79,6 +79,15 @@ impl Liveness {
     pub const IDLE_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(8);
     /// A relay keeps a download's queue to seconds, so a pong this late means that the way has slowed.
     pub const CRAWL_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(3);
+    /// For connecting to a relay. It is enough for three lost SYNs on a long path.
+    pub const DIAL_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(2);
+    /// For either end's half of a handshake. Whoever took the connection is there, and may be overloaded.
+    pub const HANDSHAKE_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(6);
+    /// A relay gives up a client or a site that has been silent for three keepalives.
+    pub const GIVE_UP_AFTER: Duration = Self::KEEPALIVE.saturating_mul(3);
+    /// By then an exit has given up a site that takes nothing, and has said so.
+    pub const LONGEST_UPLOAD_PAUSE: Duration =
+        Self::GIVE_UP_AFTER.saturating_add(Self::MAX_TIMEOUT);
     const TICKS_PER_TIMEOUT: u32 = 2;
 
     /// The first ping is due at once, so that there is a sample before the session is needed.

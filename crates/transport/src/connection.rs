@@ -62,10 +62,6 @@ enum Route {
 }
 
 impl RelayConnection {
-    /// Enough for three lost SYNs on a long path.
-    const DIAL_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
-    /// Whoever took the connection is there, and may be overloaded. Callers try others meanwhile.
-    const HANDSHAKE_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(6);
     /// The relay's credit window is what really limits a stream, so these only have to be larger.
     const STREAM_WINDOW: u32 = 32 << 20;
     const CONNECTION_WINDOW: u32 = 128 << 20;
@@ -75,7 +71,7 @@ impl RelayConnection {
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         let transport = Self::dial(contact, source, None).await?;
-        Self::start(transport, contact.into(), Route::Direct, Self::HANDSHAKE_TIMEOUT).await
+        Self::start(transport, contact.into(), Route::Direct, Liveness::HANDSHAKE_TIMEOUT).await
     }
 
     /// A byte stream to a relay, on which nothing has been said yet. A relay that dials for its
@@ -88,7 +84,7 @@ impl RelayConnection {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
             Some(rendezvous) => waking_timeout(
-                Self::DIAL_TIMEOUT,
+                Liveness::DIAL_TIMEOUT,
                 Self::punch(contact, rendezvous, source, forwarder),
             )
             .await
@@ -127,12 +123,12 @@ impl RelayConnection {
     /// Reaches a relay that serves as a rendezvous.
     pub async fn meet(rendezvous: Rendezvous, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         let transport = Self::dial_tcp(rendezvous.address, source).await?;
-        Self::start(transport, rendezvous.into(), Route::Direct, Self::DIAL_TIMEOUT).await
+        Self::start(transport, rendezvous.into(), Route::Direct, Liveness::DIAL_TIMEOUT).await
     }
 
     /// Speaks to a relay at the far end of a first hop's stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
-        Self::start(transport, contact.into(), Route::ThroughFirstHop, Self::HANDSHAKE_TIMEOUT)
+        Self::start(transport, contact.into(), Route::ThroughFirstHop, Liveness::HANDSHAKE_TIMEOUT)
             .await
     }
 
@@ -247,7 +243,7 @@ impl RelayConnection {
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
         tls::seed_keys();
-        let stream = waking_timeout(Self::DIAL_TIMEOUT, TcpStream::connect(to, source))
+        let stream = waking_timeout(Liveness::DIAL_TIMEOUT, TcpStream::connect(to, source))
             .await
             .map_err(|_| TunnelError::Unreachable("timed out".into()))?
             .map_err(|error| TunnelError::Unreachable(error.to_string()))?;
@@ -263,7 +259,7 @@ impl RelayConnection {
     ) -> Result<Leg, TunnelError> {
         let heard = self.heard.clone();
         let (mut leg, _) =
-            Self::handshake(transport, contact.into(), route, heard, Self::HANDSHAKE_TIMEOUT)
+            Self::handshake(transport, contact.into(), route, heard, Liveness::HANDSHAKE_TIMEOUT)
                 .await?;
         leg.follow(&self.openings);
         Ok(Leg { transport: Box::new(leg), is_forwarded: route == Route::ThroughFirstHop })

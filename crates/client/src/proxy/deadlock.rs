@@ -14,6 +14,8 @@ use std::time::Duration;
 use tokio::time::{Sleep, sleep};
 use tollgate_runtime::net::TcpStream;
 
+use crate::timers;
+
 /// Runs while nothing can be written to the application, and its upload is not taken either.
 #[derive(Default)]
 pub(super) struct DeadlockTimer(Option<Wait>);
@@ -26,8 +28,6 @@ struct Wait {
 }
 
 impl DeadlockTimer {
-    /// How long an application that has paused may still come for the rest of its answer.
-    const TIMEOUT: Duration = Duration::from_secs(80);
     const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
     pub fn stop(&mut self) {
@@ -54,7 +54,7 @@ impl DeadlockTimer {
             } else {
                 Duration::ZERO
             };
-            if wait.still >= Self::TIMEOUT && is_site_gone {
+            if wait.still >= timers::PAUSED_APPLICATION && is_site_gone {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             wait.next_look.set(sleep(Self::LOOK_INTERVAL));

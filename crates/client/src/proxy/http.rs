@@ -20,11 +20,12 @@ use tokio::io::AsyncWriteExt;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
+use super::Accepted;
 use super::exchange::exchange;
 use super::http_socket::{Ends, HttpSocket};
-use super::{Accepted, REQUEST_TIMEOUT};
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
+use crate::timers;
 
 type Answer = Response<Either<Incoming, Full<Bytes>>>;
 
@@ -39,7 +40,7 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
     });
     let mut connection = server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_TIMEOUT)
+        .header_read_timeout(timers::REQUEST)
         .half_close(true)
         // Behind an early answer, hyper may write a head while it still holds that answer's end. Only with
         // a single buffer does it keep the two in order.

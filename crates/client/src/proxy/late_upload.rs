@@ -3,17 +3,12 @@
 //! Such an application has already read a clean end, so no reset can tell it that its upload was cut.
 //! A stop therefore waits for them.
 
-use std::time::Duration;
-
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tollgate_transport::{Tunnel, TunnelStatus};
 
 use crate::connection::Connection;
-
-/// An exit acknowledges a session's uploads together, and never the rest of one that was reset. So a
-/// backlog that has not moved for this long is no longer waited for. An exit gives up on a site after 75 s.
-const STILL_TIMEOUT: Duration = Duration::from_secs(80);
+use crate::timers;
 
 /// Follows a connection's upload, without keeping the connection.
 pub(super) struct LateUpload {
@@ -36,7 +31,7 @@ impl LateUpload {
         while !is_done(&status) {
             let backlog = status.backlog;
             let moved = self.tunnel.wait_for(|status| is_done(status) || status.backlog != backlog);
-            let Ok(newer) = timeout(STILL_TIMEOUT, moved).await else { return };
+            let Ok(newer) = timeout(timers::STILL_UPLOAD, moved).await else { return };
             status = newer;
         }
     }

@@ -26,14 +26,10 @@ use tollgate_transport::Target;
 
 use self::late_upload::LateUpload;
 use crate::connection::Connection;
-use crate::dial::{Dialer, EVICT_AFTER, EarlyData};
+use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
+use crate::timers;
 
-/// How long an application may take to say where it wants to go.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long another device may be away. A UDP flow may be idle for as long.
-const VANISHED_AFTER: Duration = Duration::from_secs(120);
-const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 /// For each of the two proxies.
 const MAX_CONNECTIONS: usize = 4096;
 /// Both proxies' connections, and as much again for UDP, relays and the disk.
@@ -66,7 +62,7 @@ pub(crate) async fn serve<F>(
             },
         };
         if is_full && Instant::now() >= next_eviction {
-            next_eviction = Instant::now() + EVICT_AFTER;
+            next_eviction = Instant::now() + timers::EVICT_AFTER;
             dialer.free_sockets();
         }
         sleep(Duration::from_millis(100)).await;
@@ -78,8 +74,7 @@ fn watch_if_remote(application: &TcpStream) {
     if let (Ok(peer), Ok(local)) = (application.peer_addr(), application.local_addr())
         && peer.ip() != local.ip()
     {
-        // One interval passes before the first probe, and one after the last.
-        application.probe_when_idle(PROBE_INTERVAL, VANISHED_AFTER + 2 * PROBE_INTERVAL);
+        application.probe_when_idle(timers::DEVICE_PROBE, timers::SILENT_DEVICE);
     }
 }
 

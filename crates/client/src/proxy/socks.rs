@@ -9,9 +9,10 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::address::{encode_address, read_address, read_counted};
-use super::{Accepted, REQUEST_TIMEOUT, socks4, udp};
+use super::{Accepted, socks4, udp};
 use crate::dial::Dialer;
 use crate::error::ConnectError;
+use crate::timers;
 
 const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
@@ -45,7 +46,7 @@ enum Reply {
 pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
     let (target, is_socks4) =
-        match timeout(REQUEST_TIMEOUT, read_request(&mut application)).await?? {
+        match timeout(timers::REQUEST, read_request(&mut application)).await?? {
             Ok(Request::Associate) => return associate(application.into_inner(), dialer).await,
             Ok(Request::Connect(target)) => (target, false),
             Ok(Request::Socks4(Some(target))) => (target, true),

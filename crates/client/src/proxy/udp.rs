@@ -20,15 +20,12 @@ use tollgate_transport::{Target, wire};
 
 use super::address::read_address;
 use crate::dial::{Dialer, EarlyData};
+use crate::timers;
 
 /// Half of the streams that one relay allows, so that flows cannot crowd out connections.
 pub(crate) const MAX_FLOWS: usize = wire::MAX_STREAMS as usize / 2;
 /// Datagrams that may wait for a flow's stream. More are dropped.
 const QUEUE: usize = 128;
-/// As long as a NAT must keep a mapping (RFC 4787, REQ-5).
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A resolver takes a new port for each query, and has retried or given up by now.
-const DNS_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const DNS_PORT: u16 = 53;
 
 /// A datagram from the application.
@@ -103,7 +100,7 @@ pub(super) async fn associate(
                 application,
                 header: header.to_vec(),
                 target: Target::Datagrams { host, port },
-                idle_timeout: if port == DNS_PORT { DNS_IDLE_TIMEOUT } else { IDLE_TIMEOUT },
+                idle_timeout: if port == DNS_PORT { timers::DNS_IDLE } else { timers::UDP_IDLE },
                 _permit: permit,
             };
             flows.spawn(flow.carry(dialer.clone(), frame, frames));

@@ -25,18 +25,13 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::tls::{ProvedHello, Recognition, Shape, TlsIdentity, UnfitSite};
 
+use crate::timers;
 use crate::{Config, CoverSite};
 
-/// On an overloaded link, either half of a handshake can be lost a dozen times.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A site may never hang up on half a handshake, but the relay does.
-const LONGEST_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Enough to read any browser's hello at once.
 const HELLO_BYTES: usize = 4096;
 /// A hello that takes longer than this is shown to the site as it comes, in case the site objects.
 const HELLO_GRACE: Duration = Duration::from_millis(200);
-/// For connecting to the site, and for measuring it.
-const SITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Certificates are renewed every few months, and stapled responses every few days.
 const MEASURE_EVERY: Duration = Duration::from_secs(3600);
 /// An ECDSA signature has three usual lengths, so one sample would look too steady.
@@ -84,7 +79,7 @@ impl Cover {
                 .then(|| RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }.into()),
             source: config.source,
             disguise: config.disguise(),
-            handshake_timeout: Mutex::new(HANDSHAKE_TIMEOUT),
+            handshake_timeout: Mutex::new(timers::HANDSHAKE),
             hellos: Mutex::default(),
             allowance: Mutex::new(Bucket::full(bytes_per_second, BURST_BYTES, Duration::ZERO)),
             started: Instant::now(),
@@ -114,7 +109,7 @@ impl Cover {
                 }
             }
             if let Ok(measured) = self.measure_handshake_timeout().await {
-                *self.handshake_timeout.lock() = measured.max(HANDSHAKE_TIMEOUT);
+                *self.handshake_timeout.lock() = measured.max(timers::HANDSHAKE);
             }
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
         }
@@ -130,7 +125,8 @@ impl Cover {
     pub(super) async fn imitate(&self, secret: BridgeSecret) -> Shape {
         // Just after a start, a short wait is better than a handshake that is not the site's.
         let mut shapes = self.shapes.subscribe();
-        let _ = timeout_at(self.started + SITE_TIMEOUT / 3, shapes.wait_for(Option::is_some)).await;
+        let _ = timeout_at(self.started + timers::COVER_SITE / 3, shapes.wait_for(Option::is_some))
+            .await;
         let chosen = shapes
             .borrow()
             .as_deref()
@@ -149,7 +145,7 @@ impl Cover {
         peer: &mut Monitored<impl Socket>,
         identity: &TlsIdentity,
     ) -> Option<ProvedHello> {
-        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        let deadline = Instant::now() + timers::HANDSHAKE;
         let mut early_dial = pin!(sleep(HELLO_GRACE).then(|()| self.dial()).fuse());
         let mut site: Option<BufReader<TcpStream>> = None;
         let mut received = Vec::with_capacity(HELLO_BYTES);
@@ -261,18 +257,18 @@ impl Cover {
 
     async fn measure(&self) -> Result<Shape, UnfitSite> {
         let measure = Shape::measure(|| self.dial(), self.disguise, &self.name, self.roots.clone());
-        let measured = timeout(SITE_TIMEOUT, measure).await;
+        let measured = timeout(timers::COVER_SITE, measure).await;
         measured.map_err(io::Error::from)?
     }
 
     async fn measure_handshake_timeout(&self) -> io::Result<Duration> {
         let site = self.dial().await?;
-        Shape::measure_handshake_timeout(site, self.disguise, LONGEST_HANDSHAKE_TIMEOUT).await
+        Shape::measure_handshake_timeout(site, self.disguise, timers::LONGEST_COVER_HANDSHAKE).await
     }
 
     async fn dial(&self) -> io::Result<TcpStream> {
         let address = self.address.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        timeout(SITE_TIMEOUT, net::connect_to_host(address, self.source)).await?
+        timeout(timers::COVER_SITE, net::connect_to_host(address, self.source)).await?
     }
 }
 

@@ -15,14 +15,11 @@ use tokio::time::{Instant, timeout};
 use tollgate_limit::rate::Bucket;
 use tollgate_transport::{Denial, Target};
 
+use crate::timers;
+
 const OPEN_DIALS: usize = 64;
 const FAILURES_PER_SECOND: f64 = 10.0;
 const FAILURE_BURST: f64 = 300.0;
-/// Without it, a queue behind dials that hang would come to hold all of the connection's streams.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A destination that has not answered two SYNs counts as failing, until it does.
-const FAILING_AFTER: Duration = Duration::from_secs(2);
-const FAILING_FOR: Duration = Duration::from_secs(30);
 /// Of the destinations that were reached, and again of those that failed.
 const REMEMBERED: usize = 256;
 const WEB_PORTS: [u16; 2] = [80, 443];
@@ -81,7 +78,7 @@ impl DialLimits {
         };
         let class = self.history.lock().class_of(destination, port);
         let ClassLimits { open, failures } = &self.limits[class as usize];
-        let turn = timeout(QUEUE_TIMEOUT, open.acquire()).await.ok()?.ok()?;
+        let turn = timeout(timers::DIAL_QUEUE, open.acquire()).await.ok()?.ok()?;
         if !failures.lock().is_open(self.created.elapsed()) {
             return None;
         }
@@ -91,8 +88,9 @@ impl DialLimits {
 
 impl History {
     fn class_of(&self, destination: u64, port: u16) -> Class {
-        let is_failing =
-            |&(failed, at): &(u64, Instant)| failed == destination && at.elapsed() < FAILING_FOR;
+        let is_failing = |&(failed, at): &(u64, Instant)| {
+            failed == destination && at.elapsed() < timers::FAILING_FOR
+        };
         if self.reached.contains(&destination) {
             Class::Reached
         } else if self.failed.iter().any(is_failing) {
@@ -118,7 +116,7 @@ impl Attempt<'_> {
         dial: impl Future<Output = Result<T, Denial>>,
     ) -> Result<T, Denial> {
         let mut dial = pin!(dial);
-        let dialled = match timeout(FAILING_AFTER, &mut dial).await {
+        let dialled = match timeout(timers::FAILING_AFTER, &mut dial).await {
             Ok(dialled) => dialled,
             Err(_) => {
                 self.note_failure();

@@ -21,6 +21,7 @@ use super::source_address::SourceAddresses;
 use crate::budget::Budget;
 use crate::reachability::CheckLimit;
 use crate::schedule::queue_bytes;
+use crate::timers;
 use crate::{Config, ExitConfig, PayingClient};
 
 /// Makes a relay's outgoing connections.
@@ -120,12 +121,12 @@ impl Internet {
         stream.limit_unsent(self.unsent_bytes);
         // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
         // one would otherwise wait a minute for its next try.
-        stream.limit_backoff(tcp::LONGEST_RTO, tcp::GIVE_UP_AFTER);
+        stream.limit_backoff(tcp::LONGEST_RTO, timers::SILENT_SITE);
         // A site may vanish without a word, and so may a NAT's mapping.
-        stream.keep_alive(tcp::GIVE_UP_AFTER / 5, tcp::GIVE_UP_AFTER);
+        stream.keep_alive(timers::SILENT_SITE / 5, timers::SILENT_SITE);
         let source = stream.local_addr().map_err(|_| Denial::Refused)?.ip();
         Ok(self.sources.tie(
-            SiteStream::new(stream, tcp::GIVE_UP_AFTER),
+            SiteStream::new(stream, timers::SILENT_SITE),
             source,
             net::has_lost_address,
         ))

@@ -6,7 +6,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use h2::server::SendResponse;
@@ -29,12 +28,8 @@ use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
 use super::small_frames::UploadQueue;
 use crate::budget::Budget;
 use crate::status::Status;
+use crate::timers;
 
-/// A client may ask for a stream before its channel has been answered for.
-const CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(15);
-/// For the end of an upload to leave, once its client has gone.
-const LAST_BYTES_TIMEOUT: Duration = Duration::from_secs(300);
 /// Larger reads save no more system calls worth having, and fall out of the cache.
 const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
 
@@ -154,14 +149,15 @@ impl Pipes {
             return Err(Denial::Resting);
         }
         let (attempt, _turn) = peer.dials.admit(&target).await.ok_or(Denial::Busy)?;
-        let client = timeout(CHANNEL_TIMEOUT, poll_fn(|cx| peer.meter.poll_client(cx))).await;
+        let client =
+            timeout(timers::STREAM_WITHOUT_CHANNEL, poll_fn(|cx| peer.meter.poll_client(cx))).await;
         let client = client.map_err(|_| Denial::Unpaid)?;
         let is_punched = matches!(&target, Target::Relay(next) if next.via.is_some());
         let streams = if is_punched { &self.punched_streams } else { &self.streams };
         let dialling = self.dials.try_enter(client.channel).ok_or(Denial::Busy)?;
         let permit = streams.try_enter(client.channel).ok_or(Denial::Busy)?;
         let onward = attempt.watch(self.dial.dial(client, &target));
-        let onward = dialling.during(timeout(DIAL_TIMEOUT, onward));
+        let onward = dialling.during(timeout(timers::DIAL, onward));
         let onward = permit.evicted.run_until_cancelled(onward).await.flatten();
         let onward = onward.ok_or(Denial::Busy)?;
         Ok((onward.map_err(|_| Denial::TimedOut)??, permit, attempt))
@@ -203,7 +199,7 @@ impl Drop for Pipe<'_> {
         {
             let mut onward = std::mem::replace(&mut self.onward, Box::new(tokio::io::empty()));
             runtime.spawn(async move {
-                let delivered = timeout(LAST_BYTES_TIMEOUT, onward.shutdown());
+                let delivered = timeout(timers::LAST_BYTES, onward.shutdown());
                 permit.evicted.run_until_cancelled(delivered).await;
                 drop(permit);
             });

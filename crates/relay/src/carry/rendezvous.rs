@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -32,14 +31,13 @@ use crate::Config;
 use crate::budget::Budget;
 use crate::identity::RotatingIdentity;
 use crate::status::Status;
+use crate::timers;
 
 /// Five times a fair share, if only one relay in fifty can be reached.
 const MAX_STANDBYS: usize = 256;
 /// For each standby relay. An evicted caller is forgotten a moment later, so more offers may be pending.
 const MAX_CALLERS: usize = 128;
 const MAX_PENDING_OFFERS: usize = 2 * MAX_CALLERS;
-const TIMEOUT: Duration = Duration::from_secs(4);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const LONGEST_REQUEST: usize = 256;
 /// What a call costs of its connection's rate limit on requests.
 const CALL_COST: f64 = 20.0;
@@ -103,7 +101,8 @@ impl RendezvousService {
             standby.filter(|(offers, _)| !offers.is_closed()).ok_or(Denial::Refused)?;
         let permit = callers.enter(peer.address);
         offers.try_send(offer).map_err(|_| Denial::Busy)?;
-        let answer = permit.during(timeout(TIMEOUT, answered)).await.ok_or(Denial::Busy)?;
+        let answer =
+            permit.during(timeout(timers::RENDEZVOUS_STEP, answered)).await.ok_or(Denial::Busy)?;
         let answer = answer.map_err(|_| Denial::TimedOut)?;
         Ok(codec::encode(&answer.map_err(|_| Denial::Refused)?))
     }
@@ -118,7 +117,10 @@ impl RendezvousService {
             tls::connect(stream, server).await.ok()
         };
         let permit = self.callbacks.enter(peer.address);
-        let connected = permit.during(timeout(TIMEOUT / 2, handshake)).await.ok_or(Denial::Busy)?;
+        let connected = permit
+            .during(timeout(timers::RENDEZVOUS_STEP / 2, handshake))
+            .await
+            .ok_or(Denial::Busy)?;
         let connected = connected.ok().flatten();
         connected.map(|_| Vec::new()).ok_or(Denial::Refused)
     }
@@ -135,7 +137,7 @@ impl RendezvousService {
         let mut next_message =
             async || tollgate_transport::next_message(&mut messages, &mut receive).await.ok();
         let ToRendezvous::Register(id, signature) =
-            timeout(TIMEOUT, next_message()).await.ok()??
+            timeout(timers::RENDEZVOUS_STEP, next_message()).await.ok()??
         else {
             return None;
         };
@@ -153,11 +155,14 @@ impl RendezvousService {
         let mut status = self.status.clone();
         loop {
             if let Some(outgoing) = outgoing {
-                timeout(TIMEOUT, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
+                timeout(timers::RENDEZVOUS_STEP, poll_fn(|cx| poll_drained(&mut send, cx)))
+                    .await
+                    .ok()?
+                    .ok()?;
                 send.send_data(wire::frame(&outgoing), false).ok()?;
             }
             outgoing = tokio::select! {
-                message = timeout(IDLE_TIMEOUT, next_message()) => match message.ok()?? {
+                message = timeout(timers::SILENT_STANDBY, next_message()) => match message.ok()?? {
                     ToRendezvous::Answer(number, answer) => {
                         if let Some(caller) = pending.remove(&number) {
                             let _ = caller.send(answer);
@@ -188,7 +193,8 @@ impl RendezvousService {
         if !self.ledger.admit(peer) {
             return false;
         }
-        let account = timeout(TIMEOUT / 2, self.uplink.account(id.account())).await.ok();
+        let account =
+            timeout(timers::RENDEZVOUS_STEP / 2, self.uplink.account(id.account())).await.ok();
         account
             .and_then(Result::ok)
             .is_none_or(|account| account.bonds.iter().any(|bond| bond.role == Role::Relay))

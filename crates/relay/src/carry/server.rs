@@ -32,7 +32,6 @@ use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
 use super::blocked_uploads::BlockedUploads;
-use super::cover::HANDSHAKE_TIMEOUT;
 use super::dial_limits::DialLimits;
 use super::meter::Meter;
 use super::overhead::Charged;
@@ -46,26 +45,17 @@ use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
+use crate::timers;
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a connection with no control stream is kept, like any web server's.
-const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(75);
 /// A stream takes no quantum while this much of its last is unwritten. What queues here is out of the
 /// scheduler's hands, and hides from it that the network is taking less than it grants.
 pub(super) const STREAM_QUEUE_BYTES: usize = 1024;
-/// Most users leave without a word, and TCP would send to each of them for over a minute more. So a
-/// connection that acknowledges nothing for this long is dropped. Its session can still be resumed.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
 /// Streams that a client may open and reset before the relay has looked at any, as when it moves a
 /// page's connections elsewhere during a silence. Beyond this, h2 ends the session as an attack
 /// (CVE-2023-44487). It is as many connections as a client's proxy takes.
 const MAX_RESET_STREAMS: usize = 16 * wire::MAX_STREAMS as usize;
-/// A reply that its client has not taken by now is thrown away.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(75);
 /// A `ServerHello` with a post-quantum key share, and TCP's own handshake.
 const HELLO_BYTES: usize = 1500;
-/// Time for the last frames to be written.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The relay's public server.
 pub(crate) struct Server {
@@ -213,7 +203,7 @@ impl Server {
         let identity = self.identity.current();
         let hello = Box::pin(self.cover.screen(&mut transport, &identity)).await?;
         // Anyone else could tell these settings from a web server's, by acknowledging nothing.
-        transport.tune(UNACKNOWLEDGED_TIMEOUT);
+        transport.tune(timers::UNACKNOWLEDGED);
         let shape = self.cover.imitate(identity.info.bridge_secret).await;
         let overhead = self.overhead.open(IpPrefix::of(address));
         let records = shape.flight.iter().chain(&shape.afterwards);
@@ -226,14 +216,14 @@ impl Server {
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
         let preamble = Box::pin(self.tickets.receive(stream, binding, carried, &self.scheduler));
-        let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, preamble).await.ok()??;
+        let (stream, ticket) = timeout(timers::HANDSHAKE, preamble).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_pending_accept_reset_streams(MAX_RESET_STREAMS)
             .max_header_list_size(16 << 10)
             .max_send_buffer_size(STREAM_QUEUE_BYTES)
             .handshake(Yielding::new(Charged::new(stream, overhead.clone())));
-        let connection = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.ok()?.ok()?;
+        let connection = timeout(timers::HANDSHAKE, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {
             meter: Meter::open(&self.sessions, overhead),
             ticket,
@@ -257,12 +247,12 @@ impl Server {
         // Each task yields whether the session is over.
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
         tasks
-            .push(sleep(UNAUTHENTICATED_TIMEOUT).map(|()| !peer.has_control.load(Relaxed)).boxed());
+            .push(sleep(timers::UNAUTHENTICATED).map(|()| !peer.has_control.load(Relaxed)).boxed());
         // A client that does not take the news of its session's end must not keep its place by that.
         let ended = async {
             peer.meter.ended().await;
             peer.slot.mark_closing();
-            sleep(SHUTDOWN_TIMEOUT).await;
+            sleep(timers::LAST_FRAMES).await;
             true
         };
         tasks.push(ended.boxed());
@@ -301,7 +291,7 @@ impl Server {
         peer.meter.with(|sessions, id| sessions.end(id, Ending::Stopped));
         peer.slot.mark_closing();
         connection.graceful_shutdown();
-        let _ = timeout(SHUTDOWN_TIMEOUT, poll_fn(|cx| connection.poll_closed(cx))).await;
+        let _ = timeout(timers::LAST_FRAMES, poll_fn(|cx| connection.poll_closed(cx))).await;
     }
 
     fn route<'a>(
@@ -367,7 +357,7 @@ async fn reply(
             if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
                 let _ = stream.send_data(body.into(), true);
                 // HTTP/2 does not say when a last frame has left. If it has, the reset sends nothing.
-                let _ = timeout(REPLY_TIMEOUT, poll_fn(|cx| stream.poll_reset(cx))).await;
+                let _ = timeout(timers::REPLY, poll_fn(|cx| stream.poll_reset(cx))).await;
                 stream.send_reset(h2::Reason::CANCEL);
             }
         }
@@ -389,7 +379,7 @@ pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<
         }
         Ok(whole)
     };
-    timeout(BODY_TIMEOUT, read).await.map_err(|_| Denial::TimedOut)?
+    timeout(timers::BODY, read).await.map_err(|_| Denial::TimedOut)?
 }
 
 #[cfg(test)]
@@ -410,7 +400,7 @@ mod tests {
         tokio::spawn(connection);
         let request = Request::post("https://localhost/").body(()).unwrap();
         let answer = requests.send_request(request, true).unwrap().0.await.unwrap();
-        let ending = timeout(2 * REPLY_TIMEOUT, answer.into_body().data()).await.unwrap();
+        let ending = timeout(2 * timers::REPLY, answer.into_body().data()).await.unwrap();
         assert!(ending.unwrap().unwrap_err().is_reset());
     }
 }

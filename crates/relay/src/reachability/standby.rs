@@ -1,7 +1,6 @@
 //! Waiting for calls at a rendezvous relay, and answering them. [`tollgate_transport::punch`] has the protocol.
 
 use std::net::IpAddr;
-use std::time::Duration;
 
 use h2::RecvStream;
 use tokio::sync::mpsc;
@@ -17,10 +16,7 @@ use tollgate_transport::{MessageSender, RelayConnection, TunnelError};
 
 use super::Host;
 use crate::budget::Budget;
-
-/// Often enough for any NAT, and to notice a dead rendezvous relay before a whole committee has.
-const PING_EVERY: Duration = Duration::from_secs(5);
-const TIMEOUT: Duration = Duration::from_secs(6);
+use crate::timers;
 
 /// A rate limit on datagrams to peers who have not answered. For a caller's address there is only the
 /// rendezvous's word, and for a next hop's only sightings of any age.
@@ -58,7 +54,8 @@ pub(super) async fn start(
         standby.send(ToRendezvous::Register(relay.key.id(), signature))?;
         standby.receive().await.map(|_| standby)
     };
-    let standby = timeout(TIMEOUT, handshake).await.map_err(|_| TunnelError::Silent)??;
+    let standby =
+        timeout(timers::STANDBY_ANSWER, handshake).await.map_err(|_| TunnelError::Silent)??;
     Ok(async move {
         let Err(error) = standby.run(&relay, rendezvous).await;
         tracing::info!(%error, "lost the rendezvous relay");
@@ -81,7 +78,7 @@ impl Standby {
         let calls = ConnectionCap::new(Budget::CALLS);
         let (picked_up, mut pick_ups) = mpsc::channel(Budget::CALLS);
         let mut heard = Instant::now();
-        let mut next_ping = Instant::now() + PING_EVERY;
+        let mut next_ping = Instant::now() + timers::STANDBY_PING;
         loop {
             tokio::select! {
                 message = self.receive() => {
@@ -100,10 +97,10 @@ impl Standby {
                 }
                 Some(pick_up) = pick_ups.recv() => self.send(pick_up)?,
                 () = sleep_until(next_ping) => {
-                    next_ping = Instant::now() + PING_EVERY.mul_f32(tollgate_runtime::random_range(0.5..1.0));
+                    next_ping = Instant::now() + timers::STANDBY_PING.mul_f32(tollgate_runtime::random_range(0.5..1.0));
                     self.send(ToRendezvous::Ping)?;
                 }
-                () = sleep_until(heard + PING_EVERY + TIMEOUT) => return Err(TunnelError::Silent),
+                () = sleep_until(heard + timers::STANDBY_PING + timers::STANDBY_ANSWER) => return Err(TunnelError::Silent),
             }
         }
     }

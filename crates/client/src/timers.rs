@@ -1,0 +1,43 @@
+//! How long a client waits for applications, paths and exits.
+//!
+//! Those that rest on what a relay does follow from [`Liveness`], which both ends share.
+
+use std::time::Duration;
+
+use tollgate_session::Liveness;
+
+// Paths.
+
+/// How long a connection waits for there to be a path: a dial that times out, and then another.
+pub const PATH: Duration = Liveness::DIAL_TIMEOUT.saturating_mul(2);
+/// How long it may take in all, on however many paths: that wait, and as long again. Its session may
+/// then go silent for an idle timeout, and the application has heard nothing all the while.
+pub const CONNECT: Duration = PATH.saturating_mul(2);
+/// While every path is full, half-closed connections that have been silent for this long are reset before
+/// another path is paid for. It is Linux's `tcp_fin_timeout`.
+pub const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// How long another path has to open, before one that has been silent only for as long is reset too.
+pub const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
+
+// Applications.
+
+/// How long an application may take to say where it wants to go.
+pub const REQUEST: Duration = Duration::from_secs(30);
+/// A UDP flow may be idle for as long as a NAT must keep a mapping (RFC 4787, REQ-5).
+pub const UDP_IDLE: Duration = Duration::from_secs(120);
+/// A resolver takes a new port for each query, and has retried or given up by now.
+pub const DNS_IDLE: Duration = Duration::from_secs(5);
+/// Between probes of an application on another device.
+pub const DEVICE_PROBE: Duration = Duration::from_secs(15);
+/// That device may be away for as long as a flow may be idle. One interval passes before the first probe,
+/// and one after the last.
+pub const SILENT_DEVICE: Duration = UDP_IDLE.saturating_add(DEVICE_PROBE.saturating_mul(2));
+/// How long an application that has paused may still come for the rest of its answer. A site may pause
+/// for as long.
+pub const PAUSED_APPLICATION: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
+
+// Stopping.
+
+/// An exit acknowledges a session's uploads together, and never the rest of one that was reset. So a
+/// backlog that has not moved for this long is no longer waited for.
+pub const STILL_UPLOAD: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
