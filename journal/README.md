@@ -49,6 +49,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
 | [restart](restart.md) | How does a network go on when its quorum is lost for good? |
 | [upgrades](upgrades.md) | How do the rules change while the network runs? |
+| [format-2](format-2.md) | How does a validator's disk from e217baac come through, when the rules, the wire and the state all change? |
 | [committee](committee.md) | Who becomes a validator, and what does a third of the votes cost? |
 | [spreading](spreading.md) | Should receipts travel in the leader's blocks, or in everyone's batches? |
 | [admission](admission.md) | Who gets into the log when everybody wants to? **Partly superseded:** when an epoch may close by [end-of-an-epoch](end-of-an-epoch.md), and who pays by [fees](fees.md). |

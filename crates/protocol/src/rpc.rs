@@ -19,7 +19,7 @@ use crate::{
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response. A new [`Version`](crate::Version) of the protocol
 /// leaves it as it is, and only adds variants.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole epoch's measurements.

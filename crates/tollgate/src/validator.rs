@@ -126,7 +126,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 fn start(config: &Config, is_first_start: bool) -> anyhow::Result<Handle> {
     let start = || Ok(tollgate_validator::start(config, Hooks::default())?);
     let (network, _) = tollgate_config::load_network(&config.network)?;
-    if is_first_start && let Some(stopped) = network.genesis().predecessors.last() {
+    // After an upgrade the log begins from the upgrade's state, and not from a restart's handover.
+    let is_upgraded = crate::upgrade::is_upgraded(config)?;
+    let stopped = network.genesis().predecessors.last().filter(|_| !is_upgraded);
+    if is_first_start && let Some(stopped) = stopped {
         ensure!(
             crate::found::may_take(&config.key, stopped)?,
             "this validator has run on the old network since its export, so the new one may lack confirmed payments; export again with the old configuration, and if the digest is not {}, hold a new ceremony",
@@ -134,7 +137,7 @@ fn start(config: &Config, is_first_start: bool) -> anyhow::Result<Handle> {
         );
         return start();
     }
-    let began_from = network.genesis().predecessors.last().map(|stopped| stopped.handover);
+    let began_from = stopped.map(|stopped| stopped.handover);
     let Some(earlier) = end_export(&config.key, began_from)? else { return start() };
     start().inspect_err(|_| _ = crate::found::note_export(&config.key, earlier))
 }

@@ -67,9 +67,18 @@ impl Devnet {
             assert_eq!(net.children[0].try_wait().unwrap(), None, "the devnet stopped");
             fs::read(&path).ok()
         });
-        let mut listing: Value = serde_json::from_slice(&listing).unwrap();
-        net.nodes = serde_json::from_value(listing["nodes"].take()).unwrap();
+        net.nodes = nodes_in(&listing);
         net
+    }
+
+    /// The devnet in this folder, with none of its nodes running.
+    pub fn stopped(folder: TempDir) -> Self {
+        let listing = fs::read(folder.path().join("devnet.json")).unwrap();
+        let mut nodes = nodes_in(&listing);
+        for node in &mut nodes {
+            node.command[0] = env!("CARGO_BIN_EXE_tollgate").into();
+        }
+        Self { folder, nodes, children: Vec::new() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -152,6 +161,11 @@ impl Drop for Devnet {
             }
         }
     }
+}
+
+fn nodes_in(listing: &[u8]) -> Vec<Node> {
+    let mut listing: Value = serde_json::from_slice(listing).unwrap();
+    serde_json::from_value(listing["nodes"].take()).unwrap()
 }
 
 /// Waits for something that must come. The limit only tells a hang from a slow machine.

@@ -17,4 +17,5 @@ mod main_job;
 mod pages;
 mod pruned;
 mod restart;
+mod upgrade;
 mod user;

@@ -1,0 +1,230 @@
+//! What e217baac stored opens whole. `tests/format1/write.py` says what each archive holds.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::devnet::{Devnet, Node, tollgate, total, wait};
+use crate::origin::{Origin, Proxy};
+use crate::promises;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tollgate");
+/// The most that a start may spend on a pass and on opening channels.
+const FEES: u64 = 10_000_000;
+
+/// What the old programs said before they were killed.
+#[derive(Deserialize)]
+struct Expected {
+    invitation: String,
+    /// The second client's.
+    phrase: String,
+    answers: BTreeMap<String, Value>,
+    issued: u64,
+    balances: [u64; 2],
+    saved: BTreeMap<String, u64>,
+    /// With the bytes that relays had not claimed.
+    moved: u64,
+}
+
+#[test]
+fn a_network_of_format_1_loses_nothing() {
+    in_own_network(|| loses_nothing("founded"));
+}
+
+#[test]
+fn a_network_of_format_1_that_was_restarted_loses_nothing() {
+    in_own_network(|| loses_nothing("restarted"));
+}
+
+#[test]
+fn an_upgrade_that_is_killed_at_any_step_can_be_run_again() {
+    let whole = unpack("founded");
+    json(upgrade(Command::new(PROGRAM), &whole.path().join("validator-1")));
+    let expected = files_in(&whole.path().join("validator-1"));
+    for sync in 1.. {
+        let folder = unpack("founded");
+        let validator = folder.path().join("validator-1");
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-e", &format!("inject=fsync:signal=KILL:when={sync}"), PROGRAM]);
+        if upgrade(strace, &validator).status.success() {
+            assert!(sync > 8, "it was killed only {sync} times");
+            break;
+        }
+        assert!(sync < 200, "it never succeeds under strace");
+        upgrade(Command::new(PROGRAM), &validator);
+        let found = files_in(&validator);
+        for (name, content) in &expected {
+            assert!(found.get(name) == Some(content), "{name:?}, after a kill at sync {sync}");
+        }
+    }
+}
+
+#[test]
+fn an_export_that_is_damaged_or_another_validators_is_refused_and_no_file_changes() {
+    let folder = unpack("founded");
+    let validator = folder.path().join("validator-1");
+    let own = fs::read(validator.join("upgrade.bin")).unwrap();
+    let earlier = fs::read(folder.path().join("validator-4/upgrade.bin")).unwrap();
+    for (export, message) in [
+        (&earlier[..], "not what this validator has exported"),
+        (&own[..own.len() - 1], "the export cannot be used"),
+        (&[], "the export cannot be used"),
+    ] {
+        fs::write(validator.join("upgrade.bin"), export).unwrap();
+        let before = files_in(&validator);
+        let done = upgrade(Command::new(PROGRAM), &validator);
+        let said = String::from_utf8_lossy(&done.stderr);
+        assert!(!done.status.success() && said.contains(message), "{said}");
+        assert!(files_in(&validator) == before);
+    }
+}
+
+fn loses_nothing(archive: &str) {
+    let mut net = Devnet::stopped(unpack(archive));
+    let expected = fs::read(net.path("expected.json")).unwrap();
+    let expected: Expected = serde_json::from_slice(&expected).unwrap();
+
+    // The fourth stopped early, so its export is of no use.
+    let mut validators = net.all("validator");
+    let behind = validators.remove(3);
+    for validator in &validators {
+        json(upgrade(Command::new(PROGRAM), &net.path(&validator.name)));
+    }
+    let config = |node: &Node| tollgate_validator::Config::load(node.command[4].as_ref()).unwrap();
+    fs::copy(config(&validators[0]).founding, config(&behind).founding).unwrap();
+    json(tollgate(&["--json", "validator", "upgrade", "--config", &behind.command[4]]));
+    validators.push(behind);
+    validators.iter().for_each(|validator| net.restart(validator));
+    for node in [net.all("prober"), net.all("relay")].concat() {
+        net.restart(&node);
+    }
+
+    for validator in &validators {
+        for (path, old) in &expected.answers {
+            let new = validator.read(path);
+            assert!(extends(&new, old), "{path} of {} was {old}, and is {new}", validator.name);
+        }
+        for (path, &saved) in &expected.saved {
+            assert!(total([&validator.read(path)], "saved_bytes") >= saved, "{path}");
+        }
+        assert_eq!(validator.read("/v1/supply")["issued"], expected.issued);
+    }
+
+    let origin = Origin::start();
+    let user = net.client();
+    net.restart(&user);
+    let used = wait("a download", || origin.try_download(&user, Proxy::Socks, 2_000_000).ok());
+    let rows = promises::hold_through(&net, net.settle(3));
+    assert!(promises::earned(&rows) >= expected.moved + used);
+    let balance = json(tollgate(&["--json", "wallet", "balance", "--config", &user.command[4]]));
+    let spent = expected.balances[0] - total([&balance], "total");
+    assert!((used..used + FEES).contains(&spent), "she used {used}, and spent {spent}");
+
+    let network = net.path("network.toml").display().to_string();
+    let found = restore(&expected.phrase, &net.path("restored"), &network);
+    assert!(expected.balances[1] - found < FEES, "the phrase finds {found}");
+
+    let folder = net.path("invited").display().to_string();
+    let mut command = vec![PROGRAM, "client", "--invite", &expected.invitation, "--dir", &folder];
+    command.extend(["--no-browser", "--socks", "127.0.0.1:1080"]);
+    if archive == "restarted" {
+        command.extend(["--network", &network]);
+    }
+    let invited = Node {
+        name: "invited".into(),
+        command: command.into_iter().map(String::from).collect(),
+        log: net.path("invited.log"),
+        socks: Some("127.0.0.1:1080".into()),
+        ..user
+    };
+    net.add(invited.clone());
+    wait("the invitation to work", || origin.try_download(&invited, Proxy::Socks, 1_000).ok());
+}
+
+/// The old ledgers name fixed ports, so the calling test starts again in a network namespace.
+fn in_own_network(test: impl FnOnce()) {
+    const INSIDE: &str = "TOLLGATE_TEST_IN_NAMESPACE";
+    if std::env::var_os(INSIDE).is_some() {
+        return test();
+    }
+    let done = Command::new("unshare")
+        .args(["--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "-"])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", std::thread::current().name().unwrap()])
+        .env(INSIDE, "1")
+        .stderr(Stdio::inherit())
+        .output()
+        .expect("this test needs unshare, and root");
+    let said = String::from_utf8_lossy(&done.stdout);
+    assert!(done.status.success() && said.contains("1 passed"), "{said}");
+}
+
+fn unpack(name: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = format!("{}/tests/format1/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["xJf", &archive, "-C"]).arg(folder.path()).status();
+    assert!(tar.unwrap().success());
+    for (file, content) in files_in(folder.path()) {
+        if file.extension().is_some_and(|kind| kind == "toml" || kind == "json") {
+            let text = String::from_utf8(content).unwrap();
+            let moved =
+                text.replace(&format!("/tmp/format1/{name}"), folder.path().to_str().unwrap());
+            fs::write(folder.path().join(file), moved).unwrap();
+        }
+    }
+    folder
+}
+
+/// Every file under `folder`, by its path from there.
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = BTreeMap::new();
+    let mut pending = vec![folder.to_owned()];
+    while let Some(path) = pending.pop() {
+        if path.is_dir() {
+            pending.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            files.insert(path.strip_prefix(folder).unwrap().to_owned(), fs::read(&path).unwrap());
+        }
+    }
+    files
+}
+
+fn upgrade(mut program: Command, validator: &Path) -> Output {
+    program.args(["--json", "validator", "upgrade", "--export", "upgrade.bin"]);
+    program.current_dir(validator).output().unwrap()
+}
+
+/// The credit that a bare phrase finds.
+fn restore(phrase: &str, folder: &Path, network: &str) -> u64 {
+    let wallet = ["--json", "wallet", "--dir", folder.to_str().unwrap(), "--network", network];
+    let mut command = Command::new(PROGRAM);
+    command.args(wallet).arg("restore").stdin(Stdio::piped()).stdout(Stdio::null());
+    let mut restoring = command.spawn().unwrap();
+    writeln!(restoring.stdin.take().unwrap(), "{phrase}").unwrap();
+    assert!(restoring.wait().unwrap().success());
+    total([&json(tollgate(&[&wallet[..], &["balance"]].concat()))], "total")
+}
+
+fn json(done: Output) -> Value {
+    assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+    serde_json::from_slice(&done.stdout).unwrap()
+}
+
+/// Whether `new` says all that `old` said. It may have more fields.
+fn extends(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (Value::Object(new), Value::Object(old)) => {
+            old.iter().all(|(name, old)| new.get(name).is_some_and(|new| extends(new, old)))
+        }
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| extends(new, old))
+        }
+        _ => new == old,
+    }
+}

@@ -1,0 +1,192 @@
+"""Wrote the archives beside it: write.py E217BAAC/tollgate founded|restarted
+
+Each is a devnet of e217baac whose nodes were all killed in mid-epoch, after a fifth validator had
+joined. Its validators have exported, as the upgrade asks. `restarted` also lost its quorum earlier,
+and was restarted. `expected.json` has what the old programs said. Run this in a network namespace.
+"""
+
+import http.server
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import tomllib
+import urllib.request
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+Node = dict[str, Any]
+OLD, KIND = sys.argv[1:]
+FOLDER = Path("/tmp/format1", KIND)
+NETWORK = ["--network", str(FOLDER / "network.toml")]
+
+
+class Origin(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.send_header("Content-Length", self.path[1:])
+        self.end_headers()
+        self.wfile.write(bytes(int(self.path[1:])))
+
+
+def old(*arguments: str | Path) -> Any:
+    return json.loads(subprocess.check_output([OLD, "--json", *arguments]).splitlines()[-1])
+
+
+def get(node: Node, path: str) -> Any:
+    try:
+        return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(node["api"] + path))
+    except OSError:
+        return {}
+
+
+def wait(look: Callable[[], object]) -> None:
+    while not look():
+        time.sleep(0.3)
+
+
+def config(node: Node) -> Path:
+    return Path(node["command"][node["command"].index("--config") + 1])
+
+
+def configure(node: Node, **settings: str | Path) -> None:
+    text = config(node).read_text()
+    for key, value in settings.items():
+        text = f'{key} = "{value}"\n' + re.sub(rf"(?m)^{key} = .*\n", "", text)
+    config(node).write_text(text)
+
+
+def start(node: Node) -> None:
+    node["pid"] = subprocess.Popen(node["command"], stderr=subprocess.DEVNULL).pid
+
+
+def kill(nodes: list[Node]) -> None:
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    time.sleep(1)
+
+
+def download(client: Node, size: int) -> int:
+    command = ["curl", "-sf", "-m", "60", "--noproxy", "", "-o", os.devnull, "--socks5-hostname", client["socks"]]
+    wait(lambda: subprocess.call([*command, f"http://127.0.0.1:8000/{size}"]) == 0)
+    return size
+
+
+def settle(validator: Node, epochs: int) -> int:
+    def settled() -> int:
+        return int(get(validator, "/v1/status").get("settled_epoch") or 0)
+
+    goal = settled() + epochs
+    wait(lambda: settled() >= goal)
+    return goal
+
+
+def export(validators: list[Node], name: str) -> list[str]:
+    def one(node: Node) -> str:
+        return str(old("validator", "export", "--config", config(node), "--out", config(node).with_name(name))["digest"])
+
+    return [one(node) for node in validators]
+
+
+def restart_network(nodes: list[Node], validators: list[Node]) -> None:
+    kill(nodes)
+    assert len(set(export(validators, "handover.bin"))) == 1
+    handover = config(validators[0]).with_name("handover.bin")
+    plan = f'name = "devnet"\nrestart_from = "{handover}"\n'
+    for node in validators:
+        settings = tomllib.loads(config(node).read_text())
+        plan += f'[[founders]]\nid = "{node["id"]}"\npeers = "{settings["peers"]}"\napi = "{settings["api"]}"\n'
+    (FOLDER / "restart.toml").write_text(plan)
+
+    def attend(node: Node) -> None:
+        key, out = config(node).with_name("validator.key"), config(node).with_name("restart")
+        listen = tomllib.loads(config(node).read_text())["peers"]
+        old("found", "--key", key, "--plan", FOLDER / "restart.toml", "--out", out, "--listen", listen)
+        configure(node, network=out / "network.toml", founding=out / "founding.bin", genesis_snapshot=handover)
+
+    list(ThreadPoolExecutor(len(validators)).map(attend, validators))
+    shutil.copy(handover.with_name("restart") / "network.toml", FOLDER)
+    for node in nodes:
+        start(node)
+
+
+def admit(validators: list[Node]) -> Node:
+    folder, peers, api = FOLDER / "validator-5", "127.0.0.1:7000", "127.0.0.1:7001"
+    key = folder / "validator.key"
+    folder.mkdir()
+    like = config(validators[0])
+    shutil.copy(like, folder)
+    node: Node = json.loads(json.dumps(validators[0]).replace("validator-1", "validator-5"))
+    node |= {"id": old("found", "--key", key)["id"], "api": f"http://{api}"}
+    shutil.copy(like.parent / tomllib.loads(like.read_text())["founding"], folder)
+    configure(node, key=key, data=node["data"], founding=folder / "founding.bin", peers=peers, api=api)
+    configure(node, network=FOLDER / "network.toml")
+    start(node)
+    old("wallet", *NETWORK, "--key", FOLDER / "prober-1/prober.key", "send", node["id"], "1TB")
+    old("wallet", *NETWORK, "--key", key, "stake", "validator", "--peers", peers, "--api", api)
+    for member in validators[:3]:
+        old("wallet", *NETWORK, "--key", config(member).with_name("validator.key"), "approve", "validator", node["id"])
+    wait(lambda: node["id"] in get(node, "/v1/status").get("committee", []))
+    return node
+
+
+def main() -> None:
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 8000), Origin)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    sizes = ["--epoch", "15s", "--clients", "2", "--relays", "2", "--probers", "5"]
+    devnet = subprocess.Popen([OLD, "devnet", "--dir", str(FOLDER), *sizes])
+    listing = FOLDER / "devnet.json"
+    wait(listing.exists)
+    nodes: list[Node] = json.loads(listing.read_text())["nodes"]
+    validators = [node for node in nodes if node["role"] == "validator"]
+    others = [node for node in nodes if node not in validators]
+    user, absent = (node for node in nodes if node["role"] == "client")
+    moved = download(user, 3_000_000) + download(absent, 1_000_000)
+    settle(validators[0], 2)
+    if KIND == "restarted":
+        restart_network(nodes, validators)
+        moved += download(user, 1_000_000) + download(absent, 1_000_000)
+    validators.append(admit(validators))
+    listing.write_text(json.dumps({"nodes": validators + others}).replace(OLD, "tollgate"))
+
+    expected = {
+        "invitation": old("wallet", "gift", "1GB", "--invite", "--config", config(user))["link"],
+        "phrase": old("wallet", "backup", "--config", config(absent))["phrase"],
+    }
+    last = settle(validators[0], 2)
+    paths = [f"/v1/epochs/{epoch}{part}" for epoch in range(last + 1) for part in ("", "/payouts", "/probes")]
+    expected["answers"] = {path: get(validators[0], path) for path in paths}
+    expected["issued"] = get(validators[0], "/v1/supply")["issued"]
+    moved += download(user, 2_000_000)
+    time.sleep(4)
+    expected["balances"] = [old("wallet", "balance", "--config", config(node))["total"] for node in (user, absent)]
+    paths = [f"/v1/channels/{channel['id']}" for channel in get(user, "/v1/channels")]
+    expected["saved"] = {path: get(validators[0], path)["saved_bytes"] for path in paths}
+
+    # The fourth stops some blocks before the rest, and the relays keep receipts that no ledger has seen.
+    kill(validators[3:4])
+    time.sleep(3)
+    kill(validators[:3] + validators[4:])
+    expected["unclaimed"] = download(user, 1_000_000)
+    expected["moved"] = moved + expected["unclaimed"]
+    time.sleep(3)
+    kill(others)
+    digests = export(validators, "upgrade.bin")
+    assert digests.count(digests[0]) == 4 and digests[3] != digests[0], digests
+    devnet.terminate()
+    devnet.wait()
+    (FOLDER / "expected.json").write_text(json.dumps(expected))
+    for node in nodes:
+        Path(node["log"]).unlink()
+    archive = Path(__file__).with_name(f"{KIND}.tar.xz")
+    subprocess.check_call(["tar", "cJf", archive, "-C", FOLDER, "."])
+
+
+main()
