@@ -88,6 +88,8 @@ pub enum Entry {
     Probing { channel: ChannelId, prober: ProberId },
     /// The log acknowledged a prober's reports and disclosures in `epoch`. Each channel has the total that it gave.
     ReportsSaved { prober: ProberId, epoch: Epoch, channels: Vec<(ChannelId, ByteCount)> },
+    /// This relay's channels, and the reports on it, are on another record, and are checked there.
+    Elsewhere(RelayId),
 }
 
 /// Whose word a read is.

@@ -16,6 +16,7 @@ use crate::{Entry, EpochPart, QueryId, ReadSource, Span};
 #[derive(Default)]
 pub(crate) struct History {
     pub dishonest: HashSet<PublicKey>,
+    pub elsewhere: HashSet<RelayId>,
     pub partitions: Vec<Span>,
     pub all_down: Vec<Span>,
     pub outages: HashMap<RelayId, Vec<Span>>,
@@ -127,6 +128,7 @@ impl History {
     pub fn add(&mut self, recorder: RecorderId, heard: Timestamp, entry: Entry) {
         match entry {
             Entry::Dishonest(key) => _ = self.dishonest.insert(key),
+            Entry::Elsewhere(relay) => _ = self.elsewhere.insert(relay),
             Entry::Partition(span) => self.partitions.push(span),
             Entry::AllDown(span) => self.all_down.push(span),
             Entry::Outage(relay, span) => self.outages.entry(relay).or_default().push(span),

@@ -40,6 +40,8 @@ const QUERIES_AT_ONCE: usize = 32;
 pub struct Reader {
     network: Network,
     validators: Vec<Endpoint>,
+    /// Those whose JSON it reads.
+    watched: Vec<Endpoint>,
     recorder: Recorder,
     http: Client<HttpConnector, Empty<Bytes>>,
     uplinks: BTreeMap<ValidatorId, Uplink>,
@@ -54,12 +56,18 @@ impl Reader {
             let route = recorder.tap(&network, Arc::new(Direct::new(network.id(), endpoint, None)));
             uplinks.insert(endpoint.id, Uplink::new(network.clone(), vec![route]));
         }
-        Self { network, validators, recorder, http, uplinks }
+        Self { network, watched: validators.clone(), validators, recorder, http, uplinks }
+    }
+
+    /// Leaves the JSON of all but the validators in some places to other readers.
+    pub fn watching_only(self, is_watched: impl Fn(usize) -> bool) -> Self {
+        let places = (0..self.validators.len()).filter(|&place| is_watched(place));
+        Self { watched: places.map(|place| self.validators[place].clone()).collect(), ..self }
     }
 
     /// Reads until it is dropped, or the record cannot be read.
     pub async fn watch(&self) -> io::Result<()> {
-        try_join_all(self.validators.iter().map(|validator| self.follow(validator))).await.map(drop)
+        try_join_all(self.watched.iter().map(|validator| self.follow(validator))).await.map(drop)
     }
 
     /// Reads every epoch from every validator, and every channel and bond through the log. Call it
@@ -69,7 +77,9 @@ impl Reader {
             let Some(Some(settled)) = self.status(validator).await else { continue };
             for epoch in (0..=settled.0).map(Epoch) {
                 self.read_tables(validator, epoch).await?;
-                self.read_epoch(validator, epoch).await;
+                if self.watched.contains(validator) {
+                    self.read_epoch(validator, epoch).await;
+                }
             }
             self.recorder.record(Entry::Swept { by: validator.id, settled });
         }
@@ -135,6 +145,7 @@ impl Reader {
             .find_map(|settlement| settlement.measurements.as_ref())
             .into_iter()
             .flatten()
+            .filter(|row| !history.elsewhere.contains(&row.relay))
         {
             all.insert(row.relay.account());
             all.extend(row.committee.iter().map(|prober| prober.account()));

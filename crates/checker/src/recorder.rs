@@ -26,7 +26,10 @@ const ADDED_AT_ONCE: usize = 256;
 
 /// One process's handle on the record. Clones share it.
 #[derive(Clone)]
-pub struct Recorder(Arc<Inner>);
+pub struct Recorder(Arc<Inner>, Option<Filter>);
+
+/// Is given entries and when they were heard, and returns those to record.
+type Filter = Arc<dyn Fn(Timestamp, Vec<Entry>) -> Vec<Entry> + Send + Sync>;
 
 struct Inner {
     clock: fn() -> Timestamp,
@@ -65,6 +68,12 @@ impl Recorder {
         let own = Mutex::new(File::create_new(folder.join(name))?);
         let disk = Some(Disk { folder: folder.into(), own, read: Mutex::default() });
         Ok(Self::new(clock, disk))
+    }
+
+    /// Another handle on the same record, for a run that is too large for one. Its filter must pass whatever
+    /// it leaves out to the record that is kept [elsewhere](Entry::Elsewhere).
+    pub fn filtered(&self, filter: Filter) -> Self {
+        Self(self.0.clone(), Some(filter))
     }
 
     /// Makes room for so many more channels. Growing a table of millions holds up every caller for
@@ -112,7 +121,10 @@ impl Recorder {
     ///
     /// # Panics
     /// If the record cannot be written: a run with half a record proves nothing.
-    pub fn record_at(&self, heard: Timestamp, entries: Vec<Entry>) {
+    pub fn record_at(&self, heard: Timestamp, mut entries: Vec<Entry>) {
+        if let Some(filter) = &self.1 {
+            entries = filter(heard, entries);
+        }
         match &self.0.disk {
             _ if entries.is_empty() => {}
             Some(disk) => {
@@ -155,12 +167,8 @@ impl Recorder {
 
     fn new(clock: fn() -> Timestamp, disk: Option<Disk>) -> Self {
         let (waiting, left) = mpsc::sync_channel(if disk.is_some() { 0 } else { WAITING_AT_MOST });
-        Self(Arc::new(Inner {
-            clock,
-            disk,
-            waiting,
-            history: Mutex::new((History::default(), left)),
-        }))
+        let history = Mutex::new((History::default(), left));
+        Self(Arc::new(Inner { clock, disk, waiting, history }), None)
     }
 }
 

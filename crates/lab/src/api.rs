@@ -1,5 +1,6 @@
 //! Validators' own word on how they are doing, from their JSON API. Nothing certifies it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,29 @@ pub struct Status {
     pub height: u64,
     /// That block's time.
     pub time_ms: Timestamp,
+}
+
+/// A validator's metrics, without their prefix. Each is summed over its labels.
+#[derive(Clone, Debug, Default)]
+pub struct Metrics(BTreeMap<String, f64>);
+
+impl Metrics {
+    pub fn parse(text: &str) -> Self {
+        let mut sums = BTreeMap::new();
+        for line in text.lines().filter_map(|line| line.strip_prefix("tollgate_validator_")) {
+            let name = line.split(['{', ' ']).next();
+            let value = line.rsplit(' ').next().and_then(|value| value.parse::<f64>().ok());
+            if let Some((name, value)) = name.zip(value) {
+                *sums.entry(name.to_owned()).or_default() += value;
+            }
+        }
+        Self(sums)
+    }
+
+    /// One that has counted nothing yet may be missing, and is 0.
+    pub fn get(&self, name: &str) -> f64 {
+        self.0.get(name).copied().unwrap_or_default()
+    }
 }
 
 impl Status {
@@ -82,11 +106,21 @@ async fn first_to_name(
 
 /// The JSON at one of a validator's paths, if it answers.
 pub async fn get<T: DeserializeOwned>(validator: &Endpoint, path: &str) -> Option<T> {
+    serde_json::from_slice(&fetch(validator, path).await?).ok()
+}
+
+/// What a validator has counted, if it answers.
+pub async fn metrics(validator: &Endpoint) -> Option<Metrics> {
+    let metrics = Metrics::parse(str::from_utf8(&fetch(validator, "/metrics").await?).ok()?);
+    Some(metrics).filter(|metrics| !metrics.0.is_empty())
+}
+
+async fn fetch(validator: &Endpoint, path: &str) -> Option<Bytes> {
     let client = Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
     let fetch = async {
         let address = format!("http://{}{path}", validator.api).parse().ok()?;
         let body = client.get(address).await.ok()?.into_body().collect().await.ok()?;
-        serde_json::from_slice(&body.to_bytes()).ok()
+        Some(body.to_bytes())
     };
     tokio::time::timeout(TIMEOUT, fetch).await.ok()?
 }

@@ -1,53 +1,70 @@
 //! A blackout: a crowd of newcomers arrives at once, and each needs the mint before its first byte.
 //!
-//! Every wallet is modelled by itself, with the requests that the real one makes in its first minute.
-//! Meanwhile regular users go on replacing channels, each with its change in notes. Every transaction is
-//! really signed and every proof is verified. Notes are [not blinded](testing::unblinded) and requests are not
-//! sealed, and there are no receipts. The validators' free allowances are lifted, since the load could
-//! not do a million users' proofs of work.
+//! Each is the real wallet. It takes a gift, opens channels and buys a pass, in sealed requests that a relay
+//! forwards. Meanwhile regular users' wallets go on replacing channels, and collect the change of each.
+//! There are no receipts. The validators ask for no proof of work, since the load could not do a million
+//! users' proofs.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use futures::future::try_join_all;
+use anyhow::ensure;
+use futures::future::{join_all, try_join};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use rayon::prelude::*;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
-use tollgate_checker::Recorder;
-use tollgate_protocol::rpc::{Request, Response};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, AddressTag, Amount, Denomination, Discover, Epoch, Generation,
-    Note, NoteRequest, Params, Purpose, Query, Rate, Refusal, SecretKey, Signed, Spend,
-    Transaction, testing,
+    AddressTag, Allocation, Amount, ByteCount, ChannelTerms, Digest, Epoch, Network, Params, Rate,
+    RelayId, SecretKey,
 };
-use tollgate_uplink::{Answer, Uplink};
-use tollgate_wallet::ChannelSize;
+use tollgate_uplink::Uplink;
+use tollgate_wallet::{Gift, WalletError};
 
-use crate::measures::quantile;
+use crate::coordinator::Hosts;
+use crate::generator::{
+    Announcer, Cluster, Hop, Runtimes, Spawner, Strain, StrainMeter, UserWallet,
+};
+use crate::libc_shim::true_time;
+use crate::measures::{quantile, ratio};
 use crate::report::Report;
-use crate::rig::{Connections, GenesisSpec, Keys, Paths, Placement, Rig, RoundTrip, retry};
+use crate::rig::{Connections, GenesisSpec, Keys, Meter, Paths, Placement, Rig, retry};
 use crate::scenario::Targets;
-use crate::usage::GIB;
 
 const EPOCH: Duration = Duration::from_secs(600);
-/// From the first block until the first newcomer, by when every host is ready.
-const LEAD_IN: Duration = Duration::from_secs(12);
 /// How long after the last arrival the run goes on.
 const LEAD_OUT: Duration = Duration::from_secs(20);
 const GIFT: Amount = Amount(1 << 30);
-/// A channel's change once it is rounded up: a whole note, and three small ones.
-const CHANGE: Amount = Amount((64 << 20) + (1 << 20) + (256 << 10) + (64 << 10));
+/// As many as the directory weighs for one pass.
+const RELAYS: usize = 256;
+/// A regular's wallet replaces a channel this often. Driftway's users do so every half hour, so it stands
+/// for many of them.
+const REPLACEMENT_S: u32 = 10;
+const USERS_TO_A_WALLET: NonZeroU32 = NonZeroU32::new(1800 / REPLACEMENT_S).expect("it is not 0");
 /// Those of a first byte that do not involve the ledger: reaching the first relay, and then the origin.
 const OTHER_ROUND_TRIPS: u32 = 10;
 
 /// Who arrives.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Crowd {
+    #[command(flatten)]
+    size: Size,
+    /// Where the report and the logs go.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    hosts: Hosts,
+    #[command(flatten)]
+    placement: Placement,
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+struct Size {
     /// Newcomers a second.
     #[arg(long, default_value_t = 5000)]
     newcomers_per_s: u32,
@@ -57,296 +74,328 @@ pub struct Crowd {
     /// Channels that regular users replace in a second. The default is Driftway's.
     #[arg(long, default_value_t = 1400)]
     regulars_per_s: u32,
-    /// Take the whole stock of six notes from the gift, where a wallet takes the three that it needs first.
-    // Off by default, since wallets no longer do this and it is slower: at 2,000 newcomers a
-    // second, 95% had a first byte in 24.7 s, against 6.7 s. It gains only that comparison, so turn
-    // it on to repeat it. See journal/newcomers.md.
-    #[arg(long)]
-    whole_stock: bool,
+    /// For how long they do so before anything is measured. A new wallet has no small notes to round change up.
+    #[arg(long, default_value_t = 60)]
+    warm_up_s: u32,
+    /// How many validators there are.
+    #[arg(long, default_value_t = 4)]
+    validators: usize,
     /// The round trip from a user to a validator, by way of its relay.
     #[arg(long, default_value_t = 200)]
     user_rtt_ms: u64,
     /// The round trip between validators.
     #[arg(long, default_value_t = 140)]
     validator_rtt_ms: u64,
-    /// How many hosts share the load. Each reports on its own users.
-    #[arg(long, default_value_t = 1)]
-    load_hosts: usize,
-    /// Which of them this is, counted from 0.
-    #[arg(long, default_value_t = 0)]
-    load_index: usize,
-    /// Where the report and the logs go.
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
-    #[command(flatten)]
-    placement: Placement,
 }
 
 /// What this host's users share.
 struct Load {
-    crowd: Crowd,
+    size: Size,
+    cluster: Cluster,
     keys: Keys,
-    connections: Connections,
-    /// Any bonded relay will do.
-    relay: Purpose,
-    first_byte_s: Mutex<Vec<f64>>,
-    /// Until a newcomer had its second path and its whole stock.
-    stocked_s: Mutex<Vec<f64>>,
-    regular_s: Mutex<Vec<f64>>,
-    notes: AtomicU64,
+    network: Network,
+    spawner: Spawner,
+    relays: Vec<(RelayId, Uplink)>,
+    /// When the warm-up ends, and the first newcomer arrives.
+    start: Instant,
+    findings: Mutex<Findings>,
 }
 
-/// One user's wallet, as far as validators see it.
-struct Wallet {
-    load: Arc<Load>,
-    uplink: Uplink,
+/// How one host's users fared. The waits are of those who finished.
+#[derive(Default, Serialize, Deserialize)]
+struct Findings {
+    first_byte_s: Vec<f64>,
+    /// Until a newcomer had learnt of relays from its pass, and opened its second path.
+    stocked_s: Vec<f64>,
+    regular_s: Vec<f64>,
+    /// How many of the last there should be.
+    regulars: usize,
+    failures: Vec<String>,
+    strain: Strain,
 }
-
-type Cash = (Note, SecretKey);
 
 impl Crowd {
     /// Runs it, and writes the report.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        ensure!(self.load_index < self.load_hosts, "there is no such load host");
-        let keys = self.placement.keys();
+        let size = self.size;
+        ensure!(size.seconds > 0, "a crowd arrives for at least a second");
+        let job = format!("{size:?}");
+        let cluster = Cluster::join(&self.hosts, &self.placement, size.validators, &job)?;
+        let keys = cluster.placement.keys();
         let params = Params::for_epoch_ms(EPOCH.as_millis() as u64);
-        let spec = GenesisSpec { params, validators: 4, accounts: Vec::new() };
-        let mut rig = Rig::found(&self.out, &self.placement, &keys, spec, |preload| {
-            preload.relay(keys.of("relay", 0).id(), Rate::mbps(100), AddressTag([0; 16]));
-            for (kind, per_s, amount) in
-                [("gift", self.newcomers_per_s, GIFT), ("change", self.regulars_per_s, CHANGE)]
-            {
-                let users = (0..(per_s * self.seconds) as usize).into_par_iter();
-                for account in
-                    users.map(|user| keys.of(kind, user).id()).collect::<Vec<AccountId>>()
-                {
-                    preload.account(account, amount);
-                }
+        let spec = GenesisSpec { params, validators: size.validators, accounts: Vec::new() };
+        let mut rig = Rig::found(&self.out, &cluster.placement, &keys, spec, |preload| {
+            for relay in 0..RELAYS {
+                let tag = AddressTag((relay as u128).to_be_bytes());
+                preload.relay(keys.of("relay", relay).id(), Rate::mbps(100), tag);
+            }
+            for Allocation { account, amount } in size.allocations(&keys) {
+                preload.account(account, amount);
             }
         })?;
         rig.lift_allowances()?;
-        let paths =
-            Paths::uniform(&rig.endpoints, Duration::from_millis(self.validator_rtt_ms), None);
-        for place in 0..rig.endpoints.len() {
-            rig.start(place, &paths)?;
-        }
-        if self.placement.serve.is_some() {
-            return rig.attend();
-        }
         let mut report = Report::default();
         let runtime = tokio::runtime::Runtime::new()?;
-        runtime.block_on(self.clone().act(&mut rig, keys, &mut report))?;
+        let outcome = runtime.block_on(act(size, &cluster, keys, &mut rig, &mut report));
         runtime.shutdown_background();
+        outcome?;
+        if !cluster.is_first() {
+            return Ok(ExitCode::SUCCESS);
+        }
         report.conclude(&Targets::default(), &self.out)
     }
+}
 
-    async fn act(self, rig: &mut Rig, keys: Keys, report: &mut Report) -> anyhow::Result<()> {
-        let first_epoch_ends = rig.ready().await?.epoch_ends_ms;
-        let left = Duration::from_millis(first_epoch_ends.ms_since(Recorder::in_memory().now()));
-        let start =
-            Instant::now() + (left + LEAD_IN).checked_sub(EPOCH).context("this host is late")?;
-        let length = Duration::from_secs(self.seconds.into());
-        let load = Arc::new(Load {
-            connections: Connections::unrecorded(rig),
-            relay: Purpose::Channel(keys.of("relay", 0).id()),
-            crowd: self,
-            keys,
-            first_byte_s: Mutex::default(),
-            stocked_s: Mutex::default(),
-            regular_s: Mutex::default(),
-            notes: AtomicU64::new(0),
-        });
-        let newcomers =
-            tokio::spawn(load.clone().arrive(start, load.crowd.newcomers_per_s, Wallet::join));
-        let regulars = tokio::spawn(load.clone().arrive(
-            start,
-            load.crowd.regulars_per_s,
-            Wallet::replace_channel,
-        ));
-        sleep_until(start).await;
-        let before = rig.usage().await;
-        sleep_until(start + length).await;
-        let after = rig.usage().await;
-        let notes = load.notes.load(Relaxed) * load.crowd.load_hosts as u64;
-        let (mut newcomers, lag) = newcomers.await?;
-        let (mut regulars, _) = regulars.await?;
-        let counts = [newcomers.len(), newcomers.len(), regulars.len()];
-        sleep_until(start + length + LEAD_OUT).await;
-
-        let ended =
-            std::iter::from_fn(|| newcomers.try_join_next().or_else(|| regulars.try_join_next()));
-        let refusals = ended.filter_map(|ended| ended.ok()?.err()).take(10);
-        report
-            .violations
-            .extend(refusals.map(|refusal| format!("an honest wallet was refused: {refusal}")));
-        if lag > Duration::from_secs(1) {
-            report.void(format!("the load fell {lag:.1?} behind"));
-        }
-        let measures = &mut report.measures;
-        let waits = [
-            ("first_byte", &load.first_byte_s),
-            ("stocked", &load.stocked_s),
-            ("regular", &load.regular_s),
-        ];
-        for ((name, waits), count) in waits.into_iter().zip(counts) {
-            let mut waits = waits.lock().clone();
-            measures.set(&format!("{name}_share"), waits.len() as f64 / count.max(1) as f64);
-            // Those that never finished count as having waited for the whole run.
-            waits.resize(count, (length + LEAD_OUT).as_secs_f64());
-            for (label, share) in [("p50", 0.5), ("p95", 0.95), ("p99", 0.99)] {
-                measures.set(&format!("{name}_{label}_s"), quantile(&waits, share));
-            }
-        }
-        let cpu_s = before.iter().zip(&after).filter_map(|(a, b)| Some((*b)?.cpu_s - (*a)?.cpu_s));
-        let peak = after.iter().flatten().map(|usage| usage.peak_bytes).max();
-        measures.set("notes_per_s", notes as f64 / length.as_secs_f64());
-        measures.set(
-            "validator_cores",
-            cpu_s.reduce(f64::max).map(|cpu_s| cpu_s / length.as_secs_f64()),
-        );
-        measures.set("validator_rss_gib", peak.map(|bytes| bytes as f64 / GIB));
-        rig.check()
+async fn act(
+    size: Size,
+    cluster: &Cluster,
+    keys: Keys,
+    rig: &mut Rig,
+    report: &mut Report,
+) -> anyhow::Result<()> {
+    cluster.meet("founded").await?;
+    let paths = Paths::uniform(&rig.endpoints, Duration::from_millis(size.validator_rtt_ms), None);
+    for place in 0..rig.endpoints.len() {
+        rig.start(place, &paths)?;
     }
+    if cluster.placement.serve.is_none() {
+        rig.ready().await?;
+        let runtimes = Runtimes::new()?;
+        let load = Load::prepare(size, cluster, keys, rig, runtimes.spawner()).await?;
+        load.generate(&rig.meter, report).await?;
+    }
+    let mut over = pin!(cluster.finish());
+    loop {
+        rig.check()?;
+        rig.correct_clocks();
+        if let Ok(lost) = timeout(Duration::from_secs(1), &mut over).await {
+            report.note_lost_hosts(&lost?);
+            return Ok(());
+        }
+    }
+}
+
+impl Size {
+    fn newcomers(&self) -> usize {
+        self.newcomers_per_s as usize * self.seconds as usize
+    }
+
+    fn warm_up_s(&self) -> u32 {
+        if self.regulars_per_s > 0 { self.warm_up_s } else { 0 }
+    }
+
+    fn regular_wallets(&self) -> usize {
+        self.regulars_per_s as usize * REPLACEMENT_S as usize
+    }
+
+    fn replacements(&self) -> usize {
+        self.regulars_per_s as usize * (self.warm_up_s() as usize + self.seconds as usize)
+    }
+
+    /// The gifts, regular users' credit, and the change of the channels that they have had closed.
+    fn allocations(&self, keys: &Keys) -> Vec<Allocation> {
+        let gifts = (0..self.newcomers()).into_par_iter().map(|user| gift(keys, user));
+        let gifts = gifts.map(|gift| Allocation { account: gift.account(), amount: gift.amount() });
+        let change = (0..self.replacements()).into_par_iter().map(|replacement| {
+            let (_, terms, paid) = closed_channel(keys, replacement);
+            Allocation { account: terms.id.account(), amount: (terms.deposit - paid).price() }
+        });
+        let credit = (0..self.regular_wallets()).into_par_iter().map(|wallet| Allocation {
+            account: keys.of("regular", wallet).id(),
+            amount: Amount(1 << 40),
+        });
+        gifts.chain(change).chain(credit).collect()
+    }
+}
+
+fn gift(keys: &Keys, user: usize) -> Gift {
+    Gift::from_secret(Digest(keys.of("gift", user).seed()).prefix(), GIFT)
+}
+
+/// A first channel to a relay, and what it had paid when it was closed.
+fn closed_channel(keys: &Keys, replacement: usize) -> (SecretKey, ChannelTerms, ByteCount) {
+    const DEPOSIT: ByteCount = ByteCount(63 << 20);
+    let key = keys.of("closed channel", replacement);
+    let paid = ByteCount(u64::from_le_bytes(Digest(key.seed()).prefix()) % DEPOSIT.0);
+    let relay = RelayId([0; 32]);
+    let terms = ChannelTerms { id: key.id(), relay, deposit: DEPOSIT, expires: Epoch(0) };
+    (key, terms, paid)
 }
 
 impl Load {
-    /// Starts this host's share of some users, evenly. Returns them, and the most that it was late by.
-    async fn arrive<Life: Future<Output = Result<(), Refusal>> + Send + 'static>(
-        self: Arc<Self>,
-        start: Instant,
-        per_s: u32,
-        live: fn(Wallet, usize, Instant) -> Life,
-    ) -> (JoinSet<Result<(), Refusal>>, Duration) {
-        let Crowd { seconds, load_hosts, load_index, user_rtt_ms, .. } = self.crowd;
-        let reach: RoundTrip = Arc::new(move |_| Some(Duration::from_millis(user_rtt_ms)));
-        let mut users = JoinSet::new();
-        let mut lag = Duration::ZERO;
-        for user in (load_index..(per_s * seconds) as usize).step_by(load_hosts) {
-            let arrives = start + Duration::from_secs(user as u64) / per_s;
-            if arrives > Instant::now() {
-                sleep_until(arrives).await;
-            }
-            lag = lag.max(arrives.elapsed());
-            let uplink = self.connections.distant_uplink(user / load_hosts, &reach);
-            users.spawn(live(Wallet { load: self.clone(), uplink }, user, arrives));
-        }
-        (users, lag)
-    }
-}
-
-impl Wallet {
-    /// Takes a gift, opens two hops, and then does the rest of what a new client does.
-    async fn join(self, user: usize, arrived: Instant) -> Result<(), Refusal> {
-        let Load { crowd, keys, relay, .. } = &*self.load;
-        let [channel, pass] = [ChannelSize::FIRST, ChannelSize::SMALLEST]
-            .map(|size| size.notes().next().expect("each is one note"));
-        let gift = keys.of("gift", user);
-        let starter = [channel, pass, channel, channel, channel, pass];
-        let starter =
-            &starter[..if crowd.whole_stock { starter.len() } else { Note::URGENT_COUNT }];
-        retry(|| self.uplink.tip()).await?;
-        let cash = self.withdraw(&gift, 0, starter).await?;
-        try_join_all([0, 2].map(|place| self.spend(&cash[place..=place], *relay))).await?;
-        let elsewhere = Duration::from_millis(crowd.user_rtt_ms) * OTHER_ROUND_TRIPS;
-        self.load.first_byte_s.lock().push((arrived.elapsed() + elsewhere).as_secs_f64());
-
-        // The rest of the gift moves to its own account, and it looks for signs of an earlier copy.
-        let account = SecretKey::generate();
-        let amount = retry(|| self.uplink.account(gift.id())).await?.balance;
-        self.act(&gift, 1, Action::Transfer { to: account.id(), amount }).await?;
-        for _ in 0..2 {
-            retry(|| self.uplink.account(account.id())).await?;
-        }
-        let unused = Query::Issued(vec![(Generation(0), self.request(&account, pass).blinded)]);
-        retry(|| self.uplink.submit(Transaction::query(unused.clone()))).await?;
-
-        let bought = self.spend(&cash[1..2], Purpose::Pass).await?.proof;
-        let pass_key = cash[1].1.bind(Generation(0));
-        let discover =
-            Signed::new(self.uplink.network().id(), &pass_key, Discover { pass: bought });
-        let discover = Request::Discover(discover);
-        // No relay has announced itself, so the list is empty.
-        let is_listing = |response| matches!(response, Response::Listings(_)).then_some(());
-        retry(|| self.uplink.ask(&discover, is_listing)).await?;
-
-        // A second path of one hop, and the stock for later ones.
-        let mut spare = cash.get(3..4).map(<[Cash]>::to_vec);
-        if spare.is_none() {
-            let cash = self
-                .withdraw(&account, 0, &[channel, channel, channel, channel, channel, pass, pass])
-                .await?;
-            spare = Some(cash[..1].to_vec());
-        } else {
-            self.withdraw(&account, 0, &[channel, channel, channel, channel, pass]).await?;
-        }
-        self.spend(&spare.unwrap_or_default(), *relay).await?;
-        self.load.stocked_s.lock().push(arrived.elapsed().as_secs_f64());
-        Ok(())
-    }
-
-    /// Collects a closed channel's change, opens a channel, and pays small notes in to round change up. A
-    /// real wallet does the last first, with notes from earlier channels. It averages 3.2 to 3.6 notes.
-    async fn replace_channel(self, user: usize, arrived: Instant) -> Result<(), Refusal> {
-        let closed = self.load.keys.of("change", user);
-        let change = retry(|| self.uplink.account(closed.id())).await?.balance;
-        let notes = Denomination::split(change).take(3 + user / self.load.crowd.load_hosts % 2);
-        let cash = self.withdraw(&closed, 0, &Vec::from_iter(notes)).await?;
-        self.spend(&cash[..1], self.load.relay).await?;
-        self.spend(&cash[1..], Purpose::Deposit(closed.id())).await?;
-        self.load.regular_s.lock().push(arrived.elapsed().as_secs_f64());
-        Ok(())
-    }
-
-    async fn withdraw(
-        &self,
-        payer: &SecretKey,
-        nonce: u64,
-        sizes: &[Denomination],
-    ) -> Result<Vec<Cash>, Refusal> {
-        let generation = Generation(0);
-        let keys: Vec<_> = sizes.iter().map(|_| SecretKey::generate()).collect();
-        let requests: Vec<_> =
-            keys.iter().zip(sizes).map(|(key, size)| self.request(key, *size)).collect();
-        let mint =
-            Request::Mint(requests.iter().map(|request| (generation, request.blinded)).collect());
-        self.act(payer, nonce, Action::Withdraw(requests)).await?;
-        // Validators check each note when it is spent, so the load need not.
-        let all_signed = |response| match response {
-            Response::Minted(signatures) => signatures.into_iter().collect::<Option<Vec<_>>>(),
-            _ => None,
+    /// Lists the relays in the directory, and agrees with the other hosts on when to begin.
+    async fn prepare(
+        size: Size,
+        cluster: &Cluster,
+        keys: Keys,
+        rig: &Rig,
+        spawner: Spawner,
+    ) -> anyhow::Result<Arc<Self>> {
+        let connections = Connections::unrecorded(rig);
+        let relays: Vec<_> =
+            (0..RELAYS).map(|relay| (keys.of("relay", relay), connections.uplink(relay))).collect();
+        let announce_all = async {
+            let announcer = Announcer::default();
+            let uplink = connections.uplink(0);
+            let announce =
+                async |(key, _): &_| retry(|| announcer.announce(&uplink, key, true)).await;
+            join_all(relays.iter().map(announce)).await;
+            Ok(true_time().plus_ms(1_000))
         };
-        let signatures = retry(|| self.uplink.ask(&mint, all_signed)).await?;
-        self.load.notes.fetch_add(signatures.len() as u64, Relaxed);
-        let mut cash = Vec::new();
-        for (key, signed) in keys.into_iter().zip(signatures) {
-            let note = Note {
-                key: key.public(),
-                generation,
-                denomination: signed.denomination,
-                signature: signed.signature,
-            };
-            cash.push((note, key));
+        let begins = cluster.agree("start", announce_all).await?;
+        let start = begins.plus_ms(1_000 * u64::from(size.warm_up_s()));
+        Ok(Arc::new(Self {
+            size,
+            cluster: cluster.clone(),
+            keys,
+            network: rig.network.clone(),
+            spawner,
+            relays: relays.into_iter().map(|(key, uplink)| (key.id(), uplink)).collect(),
+            start: Instant::now() + Duration::from_millis(start.ms_since(true_time())),
+            findings: Mutex::default(),
+        }))
+    }
+
+    async fn generate(self: Arc<Self>, meter: &Meter, report: &mut Report) -> anyhow::Result<()> {
+        self.start_regulars();
+        tokio::spawn(self.clone().start_newcomers());
+        let length = Duration::from_secs(self.size.seconds.into());
+        sleep_until(self.start).await;
+        let strain = StrainMeter::start(&self.spawner);
+        let before = meter.read().await;
+        sleep_until(self.start + length).await;
+        let after = meter.read().await;
+        sleep_until(self.start + length + LEAD_OUT).await;
+        let own = Findings { strain: strain.read(), ..std::mem::take(&mut *self.findings.lock()) };
+        let hosts = self.cluster.gather("findings", own).await?;
+
+        Strain::report(&Vec::from_iter(hosts.iter().map(|host| host.strain)), report);
+        report.violations.extend(hosts.iter().flat_map(|host| &host.failures).take(10).cloned());
+        let measures = &mut report.measures;
+        let regulars = hosts.iter().map(|host| host.regulars).sum();
+        let mut time = |name: &str, count: usize, waits_s: fn(&Findings) -> &[f64]| {
+            let mut waits_s: Vec<_> = hosts.iter().flat_map(waits_s).copied().collect();
+            let finished = waits_s.len() as f64;
+            measures.set(&format!("{name}_share"), ratio(finished, count as f64));
+            // Those that never finished count as having waited for the whole run.
+            waits_s.resize(count, (length + LEAD_OUT).as_secs_f64());
+            for (label, share) in [("p50", 0.5), ("p95", 0.95), ("p99", 0.99)] {
+                measures.set(&format!("{name}_{label}_s"), quantile(&waits_s, share));
+            }
+            finished
+        };
+        time("first_byte", self.size.newcomers(), |host| &host.first_byte_s);
+        let joined = time("stocked", self.size.newcomers(), |host| &host.stocked_s);
+        let replaced = time("regular", regulars, |host| &host.regular_s);
+
+        after.report(&before, measures);
+        let notes = after.count_since(&before, "minted_total");
+        measures.set("notes_per_s", notes / length.as_secs_f64());
+        let (unit, count) = match (self.size.newcomers_per_s, self.size.regulars_per_s) {
+            (0, _) => ("channel", replaced),
+            (_, 0) => ("newcomer", joined),
+            _ => return Ok(()),
+        };
+        for (name, total) in [
+            ("validator_cpu_ms", 1e3 * after.mean_cpu_s_since(&before)),
+            ("notes", notes),
+            ("nullifiers", after.nullifiers() - before.nullifiers()),
+            ("requests", after.count_since(&before, "replies_total")),
+        ] {
+            measures.set(&format!("{name}_per_{unit}"), ratio(total, count));
         }
-        Ok(cash)
+        Ok(())
     }
 
-    fn request(&self, key: &SecretKey, denomination: Denomination) -> NoteRequest {
-        NoteRequest {
-            denomination,
-            blinded: testing::unblinded(self.uplink.network(), key, Generation(0)),
+    /// Those of so many users or wallets that are on this host.
+    fn own(&self, count: usize) -> impl Iterator<Item = usize> + use<> {
+        (self.cluster.here..count).step_by(self.cluster.generators)
+    }
+
+    async fn start_newcomers(self: Arc<Self>) {
+        for (place, user) in self.own(self.size.newcomers()).enumerate() {
+            let arrives = self.start + Duration::from_secs(user as u64) / self.size.newcomers_per_s;
+            sleep_until(arrives).await;
+            let load = self.clone();
+            self.spawner.spawn(place, async move { load.note(load.join(user, arrives).await) });
         }
     }
 
-    async fn act(&self, key: &SecretKey, nonce: u64, action: Action) -> Result<Answer, Refusal> {
-        let tx = AccountTx { nonce, valid_through: Epoch(AccountTx::LIFE_EPOCHS), action };
-        self.submit(Transaction::Account(Signed::new(self.uplink.network().id(), key, tx))).await
+    fn start_regulars(self: &Arc<Self>) {
+        for (place, wallet) in self.own(self.size.regular_wallets()).enumerate() {
+            self.spawner.spawn(place, self.clone().replace_channels(wallet));
+        }
     }
 
-    async fn spend(&self, cash: &[Cash], purpose: Purpose) -> Result<Answer, Refusal> {
-        self.submit(Transaction::Spend(Spend::new(self.uplink.network().id(), cash, purpose))).await
+    /// Takes a gift and opens two hops. Meanwhile it buys a pass, and then opens a second path of one hop.
+    async fn join(&self, user: usize, arrived: Instant) -> Result<(), WalletError> {
+        let wallet = self.wallet(SecretKey::generate(), NonZeroU32::MIN);
+        wallet.take_gift(gift(&self.keys, user)).await?;
+        let open = || wallet.open_channel(self.relay().0, None);
+        let first_path = async {
+            try_join(open(), open()).await?;
+            let elsewhere = Duration::from_millis(self.size.user_rtt_ms) * OTHER_ROUND_TRIPS;
+            self.findings.lock().first_byte_s.push((arrived.elapsed() + elsewhere).as_secs_f64());
+            Ok(())
+        };
+        let ((), (pass, listed)) = Box::pin(try_join(first_path, wallet.buy_pass())).await?;
+        if listed == 0 {
+            self.findings.lock().failures.push("a newcomer's pass showed no relay".to_owned());
+        }
+        open().await?;
+        self.findings.lock().stocked_s.push(arrived.elapsed().as_secs_f64());
+        wallet.survey(&pass).await;
+        Ok(())
     }
 
-    async fn submit(&self, transaction: Transaction) -> Result<Answer, Refusal> {
-        retry(|| self.uplink.submit(transaction.clone())).await
+    /// Makes the replacements that fall to one wallet, each on time whatever became of the last.
+    /// Wallets start over the first half of the warm-up, since a start costs as much as several channels.
+    async fn replace_channels(self: Arc<Self>, place: usize) {
+        let wallets = self.size.regular_wallets();
+        let warm_up_s = self.size.warm_up_s();
+        let began = self.start - Duration::from_secs(warm_up_s.into());
+        let skipped = rand::random_range(0..=warm_up_s / 2) / REPLACEMENT_S;
+        let mut started = None;
+        for replacement in (place..self.size.replacements()).step_by(wallets).skip(skipped as usize)
+        {
+            let due = began + Duration::from_secs(replacement as u64) / self.size.regulars_per_s;
+            sleep_until(due).await;
+            let wallet = started.get_or_insert_with(|| {
+                let wallet = self.wallet(self.keys.of("regular", place), USERS_TO_A_WALLET);
+                wallet.resume();
+                Arc::new(wallet)
+            });
+            let (key, terms, paid) = closed_channel(&self.keys, replacement);
+            wallet.wallet().give_back_inherited(key, terms, paid);
+            tokio::spawn(self.clone().open_regular(wallet.clone(), due));
+        }
+        // Its last change is still to be collected.
+        std::future::pending().await
+    }
+
+    async fn open_regular(self: Arc<Self>, wallet: Arc<UserWallet>, due: Instant) {
+        let is_measured = due >= self.start;
+        self.findings.lock().regulars += usize::from(is_measured);
+        let opened = wallet.open_channel(self.relay().0, None).await.map(drop);
+        if is_measured && opened.is_ok() {
+            self.findings.lock().regular_s.push(due.elapsed().as_secs_f64());
+        }
+        self.note(opened);
+    }
+
+    fn wallet(&self, key: SecretKey, users: NonZeroU32) -> UserWallet {
+        let round_trip = Duration::from_millis(self.size.user_rtt_ms);
+        let uplinks = [(); UserWallet::ROUTES].map(|()| self.relay().1.clone());
+        let hop = move |route: usize| Some(Hop { uplink: uplinks[route].clone(), round_trip });
+        UserWallet::new(&self.network, key, users, hop, |routes| routes)
+    }
+
+    fn relay(&self) -> &(RelayId, Uplink) {
+        self.relays.choose(&mut rand::rng()).expect("there are relays")
+    }
+
+    fn note(&self, outcome: Result<(), WalletError>) {
+        let failure = outcome.err().map(|error| format!("an honest wallet was refused: {error}"));
+        self.findings.lock().failures.extend(failure);
     }
 }

@@ -12,6 +12,7 @@ pub mod crowd;
 mod disk;
 pub mod flood;
 pub mod full;
+mod generator;
 pub mod html;
 mod libc_shim;
 pub mod live;

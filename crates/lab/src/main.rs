@@ -106,13 +106,16 @@ impl Run {
         let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
         match self.form {
             Form::Live => live::run(text, self.changes, &self.live, &self.hosts, &self.out),
-            Form::Full => full::run(
-                &scenario,
-                &self.live.tune,
-                !self.live.no_control,
-                &self.placement,
-                &self.out,
-            ),
+            Form::Full => {
+                let options = full::Options {
+                    job: format!("{text} {:?}", self.changes),
+                    tuning: &self.live.tune,
+                    control: !self.live.no_control,
+                    hosts: &self.hosts,
+                    placement: &self.placement,
+                };
+                full::run(&scenario, &options, &self.out)
+            }
         }
     }
 }

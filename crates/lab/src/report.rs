@@ -33,6 +33,13 @@ impl Report {
         self.not_run.push(format!("the run is void: {why}"));
     }
 
+    /// Voids the run if any host had ended before it did. That host's validator was down, unplanned.
+    pub fn note_lost_hosts(&mut self, hosts: &[usize]) {
+        if !hosts.is_empty() {
+            self.void(format!("hosts {hosts:?} ended early; their output says why"));
+        }
+    }
+
     /// Lists the targets that nothing was measured for, writes `report.json` and prints a summary.
     /// The code is a failure if a promise was broken.
     pub fn conclude(&mut self, targets: &Targets, out: &Path) -> anyhow::Result<ExitCode> {

@@ -1,7 +1,8 @@
-//! The flood, the swarm and the full form from end to end, through the command line, at a small size.
+//! The flood, the swarm, the crowd and the full form from end to end, through the command line, at a small size.
 
 #![cfg(test)]
 
+use std::net::TcpListener;
 use std::process::Command;
 
 use tollgate_lab::report::Report;
@@ -17,6 +18,26 @@ fn lab(arguments: &[&str]) -> Report {
     let void = |line: &String| line.starts_with("the run is void");
     assert!(report.not_run.iter().all(void), "{:?}", report.not_run);
     report
+}
+
+/// The same for a run that is shared among processes, each with a loopback address. All must end well.
+fn lab_on_hosts(count: usize, arguments: &[&str]) -> Report {
+    let hosts = Vec::from_iter((1..=count).map(|host| format!("127.0.0.{host}"))).join(",");
+    let is_free = |port| TcpListener::bind(("0.0.0.0", port)).is_ok();
+    let mut firsts = std::iter::repeat_with(|| rand::random_range(20_000..30_000));
+    let port = firsts.find(|&first| (first..first + 10).all(is_free)).unwrap().to_string();
+    let arguments = [arguments, &["--hosts", &hosts, "--port", &port, "--host-index"]].concat();
+    std::thread::scope(|scope| {
+        for host in 1..count {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate-lab"));
+            command.args(&arguments).arg(host.to_string());
+            scope.spawn(move || {
+                let out = tempfile::tempdir().unwrap();
+                assert!(command.arg("--out").arg(out.path()).status().unwrap().success());
+            });
+        }
+        lab(&[&arguments[..], &["0"]].concat())
+    })
 }
 
 #[test]
@@ -52,4 +73,28 @@ fn a_small_swarm_is_listed_and_gets_payouts_though_the_leader_is_killed() {
     let report = lab(&["swarm", "--relays", "30", "--epoch-s", "8", "--epochs", "3"]);
     assert_eq!(report.measures.get("listed_share"), Some(1.0));
     assert!(report.measures.get("epoch_1_paid_share").unwrap() > 0.0);
+}
+
+#[test]
+fn three_generators_and_a_host_for_each_validator_make_one_world() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small-spread.toml");
+    let report = lab_on_hosts(7, &["run", scenario, "--form", "full"]);
+    let measure = |name| report.measures.get(name).unwrap();
+    assert!(measure("honest_pay_share") >= 0.99);
+    // Two thirds of a relay's probers are on other hosts.
+    assert!(measure("scored_share") >= 0.9);
+    assert!(measure("new_user_first_byte_p95_s") < 15.0);
+    for counted in ["channels_given_back", "passes_bought", "announcements", "node_rejoin_epochs"] {
+        assert!(measure(counted) > 0.0, "{counted}");
+    }
+    assert!(measure("settling_block_max_s") > 0.0);
+}
+
+#[test]
+fn every_newcomer_of_a_small_crowd_on_two_hosts_gets_channels_and_relays() {
+    let size = "--newcomers-per-s 2 --regulars-per-s 2 --seconds 4 --warm-up-s 2 --validators 4";
+    let report = lab_on_hosts(6, &Vec::from_iter(["crowd"].into_iter().chain(size.split(' '))));
+    for share in ["first_byte_share", "stocked_share", "regular_share"] {
+        assert_eq!(report.measures.get(share), Some(1.0), "{share}");
+    }
 }

@@ -139,15 +139,6 @@ impl Statement for Serial {
     const DOMAIN: &'static str = "tollgate/note/1";
 }
 
-/// What the mint would be shown of a note with no blinding at all. Its signature is then the note's.
-pub(crate) fn unblinded(
-    network: NetworkId,
-    key: PublicKey,
-    generation: Generation,
-) -> BlindedMessage {
-    BlindedMessage(ThresholdSignature::from(Serial { key, generation }.point(network)).0)
-}
-
 impl Serial {
     fn point(&self, network: NetworkId) -> G1 {
         let domain = Self::DOMAIN.as_bytes();

@@ -11,10 +11,10 @@ use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use crate::merkle::Tree;
 use crate::rpc::{Reply, Request, Response};
 use crate::{
-    Allocation, Amount, BlindSignature, BlindedMessage, BlindedNote, ByteCount, Certified,
-    Checkpoint, Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis,
-    Inquiry, IpPrefix, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId,
-    SecretKey, Sighting, Signed, Statement, Timestamp, ValidatorId, ValidatorList,
+    Allocation, Amount, BlindSignature, BlindedNote, ByteCount, Certified, Checkpoint,
+    Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Inquiry,
+    IpPrefix, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey,
+    Sighting, Signed, Statement, Timestamp, ValidatorId, ValidatorList,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -147,12 +147,6 @@ impl Default for Authority {
 
 fn secret(index: usize) -> Private {
     Private::new(Scalar::map(b"tollgate/test/1", &index.to_le_bytes()))
-}
-
-/// A request for a note that hides nothing, so that the mint's answer is the note's signature as it is.
-/// The mint does the same work for it, and a load generator a quarter.
-pub fn unblinded(network: &Network, key: &SecretKey, generation: Generation) -> BlindedMessage {
-    crate::note::unblinded(network.id(), key.public(), generation)
 }
 
 /// The row of a relay that was paid for all that it carried.

@@ -34,7 +34,7 @@ pub(super) fn check(history: &History, violations: &mut Violations) -> Unacknowl
         violations.add(Breach::Unproven, detail);
     }
     for (place, (summary, rows)) in epochs.into_iter().enumerate() {
-        for row in rows {
+        for row in rows.iter().filter(|row| !history.elsewhere.contains(&row.relay)) {
             let totals = relays.entry(row.relay).or_default();
             totals.counted += u128::from(row.signed_bytes.0);
             totals.paid += u128::from(row.paid_bytes.0) + u128::from(row.probe_bytes.0);

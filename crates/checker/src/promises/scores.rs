@@ -18,13 +18,16 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
     for (&epoch, settlement) in &history.epochs {
         let draw = settlement.draws.first().and_then(|draw| draw.clone().verify(network).ok());
         for row in settlement.measurements.iter().flatten() {
+            scores.insert((epoch, row.relay), row.capacity_bps);
+            if history.elsewhere.contains(&row.relay) {
+                continue;
+            }
             if let Some(draw) = &draw {
                 check_committee(epoch, row, draw, network.params(), violations);
             }
             check_majority(epoch, row, settlement, network.params(), violations);
             let pulls = found.entry(row.relay).or_default();
             check_pulls(epoch, row, draw.as_ref(), settlement, pulls, network, violations);
-            scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
     let newest = history

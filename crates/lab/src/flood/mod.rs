@@ -24,7 +24,6 @@ use crate::measures::quantile;
 use crate::report::Report;
 use crate::rig::{Connections, GenesisSpec, Paths, Placement, Rig, retry};
 use crate::scenario::Targets;
-use crate::usage::GIB;
 
 /// What to flood with.
 #[derive(Clone, Debug, clap::Args)]
@@ -126,12 +125,12 @@ async fn flood(
         ));
     }
     tokio::time::sleep_until(release - Duration::from_millis(200)).await;
-    let before = rig.usage().await;
+    let before = rig.meter.read().await;
     let outcomes = tokio::select! {
         outcomes = relays.join_all() => outcomes.into_iter().collect::<anyhow::Result<Vec<_>>>()?,
         failure = watch(rig, &progress) => return Err(failure),
     };
-    let after = rig.usage().await;
+    let after = rig.meter.read().await;
     progress.finish_and_clear();
 
     let measures = &mut report.measures;
@@ -139,15 +138,13 @@ async fn flood(
     let since = |moment: Instant| (moment - release).as_secs_f64();
     let drained_s = outcomes.iter().map(|outcome| since(outcome.acknowledged)).reduce(f64::max);
     let waits: Vec<_> = outcomes.iter().map(|outcome| since(outcome.paid)).collect();
-    let cpu_s = before.iter().zip(&after).filter_map(|(a, b)| Some((*b)?.cpu_s - (*a)?.cpu_s));
-    let peak = after.iter().flatten().map(|usage| usage.peak_bytes).max();
     measures.set("backlog_s", drained_s);
     measures.set("receipts_per_s", drained_s.map(|seconds| receipts / seconds));
     measures.set("payout_wait_p99_s", quantile(&waits, 0.99));
     measures.set("payout_wait_max_s", quantile(&waits, 1.0));
-    measures
-        .set("validator_cpu_us_per_receipt", cpu_s.reduce(f64::max).map(|s| s * 1e6 / receipts));
-    measures.set("validator_rss_gib", peak.map(|bytes| bytes as f64 / GIB));
+    measures.set("validator_cpu_us_per_receipt", after.cpu_s_since(&before) * 1e6 / receipts);
+    measures.set("logged_twice_share", after.logged_twice_share(receipts));
+    after.report(&before, measures);
 
     let refused: usize = outcomes.iter().map(|outcome| outcome.refused).sum();
     report

@@ -15,6 +15,9 @@ use crate::scenario::Target;
 pub fn start(world: &Arc<World>, ring_probers: &BTreeSet<ProberId>) {
     let Setup { scenario, all, .. } = &world.setup;
     for (member, place) in world.setup.attackers() {
+        if !world.setup.is_here(member) {
+            continue;
+        }
         let guide = world.clone();
         let member_faults = world.member_faults.clone();
         let reporter = world.clone();

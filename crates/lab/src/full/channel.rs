@@ -1,80 +1,54 @@
-//! A channel as its payer has it, with both ends' real meters.
+//! A user's channel, with the relay's real meter.
 
 use std::sync::Arc;
 
-use tokio::time::Instant;
-use tollgate_checker::Entry;
-use tollgate_protocol::{ByteCount, ChannelTerms, Purpose, Receipt, SecretKey, Spend, Transaction};
+use tokio::time::sleep;
+use tollgate_protocol::{ByteCount, ChannelTerms};
 use tollgate_session::relay::ChannelCredit;
-use tollgate_transport::Payer;
-use tollgate_uplink::Uplink;
-use tollgate_wallet::ChannelSize;
+use tollgate_wallet::{ChangeTo, ChannelSize};
 
 use super::identity::Identity;
+use super::receipt::PackedKey;
+use super::wallets::SharedWallet;
 use super::world::World;
-use crate::rig::retry;
 
 pub struct Channel {
-    pub key: SecretKey,
+    key: PackedKey,
     pub relay: Arc<Identity>,
     /// The relay's view of it.
     pub account: ChannelCredit,
-    /// Whether it pays for a user's traffic, rather than for a probe or an attack.
-    pub honest: bool,
-    /// The epoch in which it was opened.
-    pub opened: f32,
+    /// The epoch in which it was opened, unless it is in the genesis.
+    pub opened: Option<f32>,
 }
 
 impl Channel {
-    /// Buys a channel with notes from the bank, unless the ledger refuses.
+    /// Has a wallet open a channel, unless the ledger refuses.
     pub async fn open(
-        world: &World,
-        uplink: &Uplink,
+        world: &Arc<World>,
+        wallet: &Arc<SharedWallet>,
         relay: Arc<Identity>,
-        size: ChannelSize,
-        honest: bool,
+        size: Option<ChannelSize>,
     ) -> Option<Self> {
-        let soon = world.setup.params.generation(world.ledger_time().epoch.next());
-        let notes = world.bank.take(soon, size).await?;
-        let spend = Spend::new(world.network.id(), &notes, Purpose::Channel(relay.id));
-        let answer = retry(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
-        let key = notes[0].1.bind(notes[0].0.generation);
-        let terms = answer.result.channel(key.id())?.terms;
+        wallet.fall_back_on(relay.index);
+        let opening = wallet.started(world).open_channel(relay.id, size);
+        let (key, terms) = opening.await.inspect_err(|error| world.note_refusal(error)).ok()?;
         world.counters.opened.add(1);
-        Some(Self { opened: world.now() as f32, ..Self::new(key, relay, terms, honest) })
+        let opened = Some(world.now() as f32);
+        Some(Self { opened, ..Self::new(PackedKey::new(&key), relay, terms) })
     }
 
-    pub fn new(key: SecretKey, relay: Arc<Identity>, terms: ChannelTerms, honest: bool) -> Self {
-        Self {
-            key,
-            relay,
-            account: ChannelCredit::new(terms, ByteCount::ZERO),
-            honest,
-            opened: 0.0,
-        }
+    pub fn new(key: PackedKey, relay: Arc<Identity>, terms: ChannelTerms) -> Self {
+        Self { key, relay, account: ChannelCredit::new(terms, ByteCount::ZERO), opened: None }
     }
 
-    /// Signs for as much of `bytes` as it can afford, and hands the receipt to its relay.
-    ///
-    /// The payer is set up for the occasion, since three million of them would not fit in memory.
-    pub fn pay(&mut self, world: &World, bytes: ByteCount) -> Option<Receipt> {
-        let ChannelCredit { terms, paid, .. } = self.account;
-        let bytes = bytes.min(self.account.left());
-        let mut payer = Payer::default();
-        let now = Instant::now();
-        payer.attach(world.network.id(), self.key.clone(), terms, paid);
-        payer.handle_taken(0, bytes, now);
-        payer.flush();
-        let receipt = payer.poll_payment(now)?.receipts.pop()?;
-        world.recorder.signed(terms.id, receipt.total);
-        if !self.honest && paid == ByteCount::ZERO {
-            world.recorder.record(Entry::NoUser(terms.id));
+    /// Pays for as much of `bytes` as it can afford.
+    pub fn pay(&mut self, world: &World, bytes: ByteCount) {
+        let id = self.account.terms.id;
+        let total = self.account.paid + bytes.min(self.account.left());
+        if let Ok(more) = self.account.pay(total) {
+            world.own_record.signed(id, total);
+            self.relay.take_receipt(world, self.key.unsigned_receipt(id, total), more, true);
         }
-
-        let verified = receipt.verify(world.network.id()).expect("the real payer signs well");
-        self.account.pay(verified.total).expect("the real payer signs what it owes");
-        self.relay.take_receipt(world, receipt, bytes, self.honest);
-        Some(receipt)
     }
 
     /// How far its relay will run ahead of its receipts.
@@ -82,10 +56,31 @@ impl Channel {
         self.relay.credit.window(self.account.lifetime_paid).min(self.account.left())
     }
 
-    /// Says goodbye, so that the relay closes it and the change can be collected.
-    pub fn release(self, world: &World) {
+    /// Has the relay close it, unless it is spent, and the wallet collect any change.
+    ///
+    /// A wallet asks about a channel after 1/8 to 1/4 of an epoch. A shared wallet runs faster, and would
+    /// ask many times before the relay's next claim, so it is told only then.
+    pub fn release(self, world: &Arc<World>, wallet: &Arc<SharedWallet>) {
+        let ChannelCredit { terms, paid, .. } = self.account;
         if self.account.left() > ByteCount::ZERO {
-            self.relay.close(world, self.key, self.account);
+            self.relay.close(world, terms.id);
         }
+        let world = world.clone();
+        let wallet = wallet.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(world.epochs(rand::random_range(0.125..0.25))).await;
+                if self.relay.receipt_state.lock().book.get(terms.id).is_none() {
+                    break;
+                }
+            }
+            world.counters.given_back.add(1);
+            let wallet = wallet.started(&world).wallet();
+            if self.opened.is_none() {
+                return wallet.give_back_inherited(self.key.unpack(), terms, paid);
+            }
+            wallet.resume(terms.id, paid);
+            wallet.give_back(terms.id, ChangeTo::Notes);
+        });
     }
 }

@@ -2,10 +2,11 @@
 //! between them.
 //!
 //! When validators are on other hosts, every host works through the same list by its own clock, and
-//! does what falls to the validator that it runs. Faults can overlap, so each takes a hold on a
+//! does what falls to the validator that it runs. Only who leads is asked of the first host. Faults can overlap, so each takes a hold on a
 //! validator and gives it back, and the validator runs when none is left.
 
 use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -37,6 +38,8 @@ pub struct Faults {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
     BackUp,
+    /// Tells [`MemberFaults`] whom an event of its own hits.
+    NameLeader,
     Begin,
     Undo,
     LearnTheTime,
@@ -54,13 +57,16 @@ struct Machine {
     rejoining: Option<f64>,
 }
 
-/// Runs this host's validator through the scenario, until it is stopped.
+/// Runs this host's validator through the scenario, until the run is over.
 pub async fn serve(setup: &Setup, rig: &mut Rig) -> anyhow::Result<()> {
     let member_faults = MemberFaults::new(setup, begin(setup, rig).await?, &mut Vec::new());
     let mut faults = Faults::new(setup, rig);
+    let mut over = pin!(setup.cluster.finish());
     loop {
         faults.act(setup, &member_faults, rig).await?;
-        tokio::time::sleep(TICK).await;
+        if let Ok(finished) = tokio::time::timeout(TICK, &mut over).await {
+            return finished.map(drop);
+        }
     }
 }
 
@@ -72,6 +78,7 @@ pub async fn begin(setup: &Setup, rig: &mut Rig) -> anyhow::Result<Timestamp> {
     if setup.scenario.events.iter().any(harsh) {
         rig.make_fragile()?;
     }
+    setup.cluster.meet("founded").await?;
     for (place, validator) in setup.all.validators.iter().enumerate().take(rig.endpoints.len()) {
         rig.inject_fault(place, |condition| condition.clock_ahead_s = validator.clock_error_s);
         rig.start(place, &Paths::default())?;
@@ -122,6 +129,11 @@ impl Faults {
                 _ => None,
             });
         }
+        for (place, event) in scenario.events.iter().enumerate() {
+            if event.leader() == Some(Target::NextLeader) && !is_hands_on(scenario, event) {
+                agenda.push((event.starts(epoch_s), Step::NameLeader, place));
+            }
+        }
         agenda.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let machines = vec![Machine::default(); rig.endpoints.len()];
         let victims = Default::default();
@@ -140,11 +152,19 @@ impl Faults {
         while let Some((_, step, place)) = self.agenda.pop_front_if(|entry| entry.0 <= now) {
             match step {
                 Step::BackUp => self.back_up(rig, place)?,
-                Step::Begin => self.strike(setup, rig, place, now).await?,
+                Step::NameLeader => {
+                    let leader = leader(setup, member_faults, rig, place).await?;
+                    member_faults.name_leader(setup, place, leader);
+                }
+                Step::Begin => {
+                    let leader = leader(setup, member_faults, rig, place).await?;
+                    self.strike(setup, rig, place, leader, now)?;
+                }
                 Step::Undo | Step::LearnTheTime => self.undo(setup, rig, step, place, now)?,
             }
         }
         self.shape(member_faults, rig);
+        rig.correct_clocks();
         for (place, machine) in self.machines.iter_mut().enumerate() {
             if machine.fillings > 0 {
                 machine.excused_until = now + 2.0 / setup.scenario.size.epoch_s;
@@ -157,7 +177,7 @@ impl Faults {
                 rig.start(place, &machine.paths)?;
                 rig.freeze(place, machine.freezes > 0);
             }
-            if let Some(since) = machine.rejoining
+            if let Some(since) = machine.rejoining.filter(|_| setup.cluster.is_first())
                 && rig.status_within(place, 10 * TICK).await.is_some_and(|status| status.caught_up)
             {
                 machine.rejoining = None;
@@ -190,15 +210,18 @@ impl Faults {
         Ok(())
     }
 
-    async fn strike(
+    fn strike(
         &mut self,
         setup: &Setup,
         rig: &mut Rig,
         place: usize,
+        leader: Option<Member>,
         now: f64,
     ) -> anyhow::Result<()> {
         let scenario = &setup.scenario;
-        let victims = victims(setup, rig, place).await;
+        let victims = setup.all.victims_led_by(scenario, place, leader).into_iter();
+        let victims: Vec<_> =
+            victims.filter(|victim| victim.role() == Role::Validator).map(Member::index).collect();
         let event = &scenario.events[place];
         eprintln!("{now:6.2}  {}: validators {victims:?}", event.name);
         if matches!(event.kind, EventKind::PowerLoss { .. }) {
@@ -303,18 +326,15 @@ impl Faults {
     }
 }
 
-/// Hosts could not agree on who leads at some moment, since that changes with every block. So there
-/// the leader is the validator that the scenario's seed picks, whose turn is at most a second away.
-async fn victims(Setup { scenario, all, .. }: &Setup, rig: &Rig, event: usize) -> Vec<usize> {
-    let victims = all.victims(scenario, event).into_iter();
-    let mut victims: Vec<_> =
-        victims.filter(|victim| victim.role() == Role::Validator).map(Member::index).collect();
-    if rig.local
-        && scenario.events[event].target == Some(Target::Leader)
-        && let Some(leader) = api::leader(&rig.endpoints).await
-        && !victims.contains(&leader)
-    {
-        victims[0] = leader;
-    }
-    victims
+/// The leader that an event names, if any does and can be told. Otherwise the seed picks its victims.
+async fn leader(
+    Setup { scenario, cluster, .. }: &Setup,
+    member_faults: &MemberFaults,
+    rig: &Rig,
+    event: usize,
+) -> anyhow::Result<Option<Member>> {
+    let target = scenario.events[event].leader().filter(|_| cluster.includes_validators());
+    let Some(target) = target else { return Ok(None) };
+    let ask = async { Ok(api::leader_for(&rig.endpoints, target, member_faults.first).await) };
+    Ok(cluster.agree(&format!("leader at event {event}"), ask).await?.map(Member::Validator))
 }

@@ -14,6 +14,9 @@ pub struct Goodput {
     users: Vec<(AtomicU64, AtomicBool)>,
 }
 
+/// One host's bytes in a run and in its control: of users whose channels lasted, and of all.
+pub type Comparison = [(u64, u64); 2];
+
 impl Goodput {
     pub const MEASURE: &str = "partition_goodput_share";
 
@@ -40,15 +43,22 @@ impl Goodput {
         }
     }
 
-    /// Compares it with a calm run's, for users whose channels lasted and for all.
-    pub fn compare(&self, calm: &Self, measures: &mut Measures) {
-        for (suffix, dry_too) in [("", false), ("_all_users", true)] {
+    pub fn beside(&self, calm: &Self) -> Comparison {
+        [false, true].map(|dry_too| {
             let sum = |run: &Self| {
                 let users = run.users.iter().zip(&self.users);
                 let counted = users.filter(|(_, here)| dry_too || !here.1.load(Relaxed));
-                counted.map(|(counter, _)| counter.0.load(Relaxed) as f64).sum()
+                counted.map(|(counter, _)| counter.0.load(Relaxed)).sum()
             };
-            measures.set(&format!("{}{suffix}", Self::MEASURE), ratio(sum(self), sum(calm)));
+            (sum(self), sum(calm))
+        })
+    }
+
+    pub fn report(hosts: &[Comparison], measures: &mut Measures) {
+        for (place, suffix) in ["", "_all_users"].into_iter().enumerate() {
+            let stormy = hosts.iter().map(|host| host[place].0 as f64).sum();
+            let calm = hosts.iter().map(|host| host[place].1 as f64).sum();
+            measures.set(&format!("{}{suffix}", Self::MEASURE), ratio(stormy, calm));
         }
     }
 
@@ -76,7 +86,7 @@ mod tests {
         stormy.moved(0, 2.5, 90);
         stormy.needed_a_channel(1, 1.1);
         let mut measures = Measures::default();
-        stormy.compare(&calm, &mut measures);
+        Goodput::report(&[stormy.beside(&calm)], &mut measures);
         assert_eq!(measures.0.into_values().collect::<Vec<_>>(), [0.9, 0.45]);
     }
 }

@@ -1,9 +1,9 @@
 //! A relay under one key, as the ledger knows it: its receipts, its claims and its payouts.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use parking_lot::Mutex;
-use tollgate_protocol::{Amount, ChannelId, Epoch, RelayId, SecretKey, Timestamp};
+use tollgate_protocol::{ChannelId, Epoch, RelayId, SecretKey, Timestamp};
 use tollgate_relay::PendingClaims;
 use tollgate_session::relay::CreditRule;
 use tollgate_uplink::Uplink;
@@ -19,13 +19,12 @@ pub struct Identity {
 }
 
 pub struct ReceiptState {
+    /// Its receipts are [not signed yet](super::receipt).
     pub book: PendingClaims,
     /// Signed by honest users, and not refused.
     pub honest_bytes: u64,
     /// The channels in the book that are not honest users'.
     pub foreign: HashSet<ChannelId>,
-    /// The key and the change of each channel that is being closed.
-    pub closing: HashMap<ChannelId, (SecretKey, Amount)>,
     /// For each epoch in which it was given receipts, the last in which any of them was saved.
     pub saved_in: BTreeMap<Epoch, Epoch>,
     /// When it had verified each epoch's payout.

@@ -1,24 +1,29 @@
-//! From the settled epochs and the members' counts to the relays' histories and the run's measures.
+//! From the settled epochs and the members' counts to one host's findings.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use tollgate_protocol::{Epoch, EpochSummary, Payout, Timestamp};
 
+use super::findings::{Counts, Findings};
 use super::identity::Identity;
 use super::setup::Setup;
 use super::world::World;
-use crate::attack;
-use crate::measures::{Histories, RelayEpoch, RelayHistory, quantile, ratio};
+use crate::generator::Strain;
+use crate::measures::{RelayEpoch, RelayHistory, quantile, ratio};
 use crate::outages::{Healing, Outages};
 use crate::population::Member;
-use crate::report::{Measures, Report};
-use crate::usage::{GIB, Usage};
+use crate::rig::Meter;
+use crate::usage::GIB;
 
 /// A settled epoch.
 pub struct Settled {
     pub summary: EpochSummary,
-    /// Each with its relay's place in the population.
+    /// Those of this host's relays, each with its place in the population.
     pub rows: Vec<(usize, Payout)>,
     /// When it was first seen.
     pub at: f64,
@@ -26,127 +31,135 @@ pub struct Settled {
 
 pub struct Judge {
     world: Arc<World>,
+    meter: Meter,
     epochs: Vec<Settled>,
-    /// The largest validator's memory as each epoch settled, unless none answered.
-    footprints: Vec<Option<f64>>,
-    peak_bytes: u64,
     /// Each relay's bytes so far as each epoch settled: all of them, and those as a second hop.
     delivered: Vec<Vec<(u64, u64)>>,
-    /// Receipts, claims, openings and reports as the last epoch settled.
-    counts: [u64; 4],
+    /// On the first host: the largest validator's memory as each epoch settled, unless none answered.
+    footprints: Vec<Option<f64>>,
+    /// And where each host stood as the last one did.
+    hosts: Vec<Progress>,
+}
+
+/// Where one host stands as an epoch settles.
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    counts: Counts,
+    scored: u64,
+    /// What its honest relays have been paid for, and what they still wait for.
+    paid_bytes: u64,
+    unpaid_bytes: u64,
 }
 
 impl Judge {
     /// When honest relays wait for less than this share of their pay, nothing is left to drain.
     const DRAINED: f64 = 0.002;
-    /// A run is void if more than this share of its members' wakings come late.
-    const MAX_LATE: f64 = 0.01;
 
-    pub fn new(world: Arc<World>) -> Self {
-        let epochs = Default::default();
-        let footprints = Default::default();
-        let peak_bytes = Default::default();
-        let delivered = Default::default();
-        let counts = Default::default();
-        Self { world, epochs, footprints, peak_bytes, delivered, counts }
+    pub fn new(world: Arc<World>, meter: Meter) -> Self {
+        Self {
+            world,
+            meter,
+            epochs: Vec::new(),
+            delivered: Vec::new(),
+            footprints: Vec::new(),
+            hosts: Vec::new(),
+        }
     }
 
-    pub fn note_epoch(&mut self, settled: Settled, usage: &[Option<Usage>]) {
-        let bytes = usage.iter().flatten().map(|used| used.bytes as f64).reduce(f64::max);
-        self.footprints.push(bytes);
-        self.peak_bytes =
-            usage.iter().flatten().map(|used| used.peak_bytes).fold(self.peak_bytes, u64::max);
+    /// Notes each settled epoch, until the first host says that the run is over.
+    pub async fn follow(mut self, mut epochs: mpsc::Receiver<Settled>) -> anyhow::Result<Self> {
+        let cluster = self.world.setup.cluster.clone();
+        loop {
+            let settled = epochs.recv().await.context("the ledger refused a table of payouts")?;
+            let name = format!("epoch {}", settled.summary.epoch);
+            tokio::spawn(show_waits(self.world.clone(), settled.summary.clone()));
+            let progress = self.note_epoch(settled);
+            let hosts = cluster.gather(&name, progress).await;
+            let decide = async {
+                self.show_epoch(hosts?).await;
+                Ok(self.is_over())
+            };
+            if cluster.agree(&name, decide).await? {
+                return Ok(self);
+            }
+        }
+    }
+
+    pub fn findings(&self, mut strain: Strain) -> Findings {
         let counters = &self.world.counters;
-        let counts = [&counters.receipts, &counters.submitted, &counters.opened, &counters.reports]
-            .map(|counter| counter.get());
-        let before = std::mem::replace(&mut self.counts, counts);
-        let [receipts, claims, opened, reports] =
-            std::array::from_fn(|column| counts[column] - before[column]);
+        let late = ratio(counters.late_wakings.get() as f64, counters.wakings.get() as f64);
+        strain.late_share = strain.late_share.max(late.unwrap_or(0.0));
+        Findings {
+            counts: counters.read(),
+            histories: self.histories().into_iter().collect(),
+            first_byte_s: self.first_byte_s(),
+            catch_up_epochs: self.catch_up_epochs(),
+            attack_events: counters.attack_events.lock().clone(),
+            strain,
+            violations: Vec::new(),
+        }
+    }
+
+    /// The largest validator's memory in the last busy epoch, over that four epochs before.
+    pub fn footprint_growth(&self) -> Option<f64> {
+        let busy = self.footprints.len().min(self.world.setup.scenario.epochs as usize);
+        let before = self.footprints[busy.checked_sub(5)?]?;
+        ratio(self.footprints[busy - 1]?, before)
+    }
+
+    fn note_epoch(&mut self, settled: Settled) -> Progress {
+        let world = &*self.world;
         let scored = settled.rows.iter().filter(|(_, row)| row.capacity_bps.is_some()).count();
-        eprintln!(
-            "{:6.2}  epoch {} settled: {receipts} receipts, {claims} claimed, {opened} channels \
-             opened, {reports} reports, {scored} scores; {:.2} GiB a validator; {} late wakings",
-            settled.at,
-            settled.summary.epoch,
-            bytes.map_or(f64::NAN, |bytes| bytes / GIB),
-            counters.late_wakings.get(),
-        );
-        tokio::spawn(show_waits(self.world.clone(), settled.summary.clone()));
-        let relays = self.world.relays.iter();
+        let honest = |(index, _): &&(usize, Payout)| world.setup.all.relays[*index].traits.honest();
+        let held: u64 = settled.rows.iter().filter(honest).map(|(_, row)| row.held_bytes.0).sum();
+        self.epochs.push(settled);
+        let relays = world.relays.iter();
         self.delivered
             .push(relays.map(|relay| (relay.delivered.get(), relay.indirect.get())).collect());
-        self.epochs.push(settled);
+        let delivered: u64 = world.relays.iter().map(|relay| relay.delivered.get()).sum();
+        let identities: Vec<_> = world.identities.read().values().cloned().collect();
+        let saved: u64 = identities.iter().map(|identity| identity.honest_saved_bytes()).sum();
+        let rows = self.epochs.iter().flat_map(|epoch| &epoch.rows).filter(honest);
+        Progress {
+            counts: world.counters.read(),
+            scored: scored as u64,
+            paid_bytes: rows.map(|(_, row)| row.paid_bytes.0).sum(),
+            unpaid_bytes: held + delivered.saturating_sub(saved),
+        }
     }
 
-    /// Whether the busy epochs have settled, and the quiet ones that were needed.
-    pub fn is_over(&self) -> bool {
+    async fn show_epoch(&mut self, hosts: Vec<Progress>) {
+        let usage = self.meter.usage().await;
+        let bytes = usage.iter().flatten().map(|used| used.bytes as f64).reduce(f64::max);
+        self.footprints.push(bytes);
+        let before = std::mem::replace(&mut self.hosts, hosts);
+        let rise = |count| total(&self.hosts, count) - total(&before, count);
+        let Some(settled) = self.epochs.last() else { return };
+        eprintln!(
+            "{:6.2}  epoch {} settled: {} receipts, {} claimed, {} channels opened, {} reports, \
+             {} scores; {:.2} GiB a validator; {} late wakings",
+            settled.at,
+            settled.summary.epoch,
+            rise(|host| host.counts.receipts),
+            rise(|host| host.counts.claimed),
+            rise(|host| host.counts.opened),
+            rise(|host| host.counts.reports),
+            total(&self.hosts, |host| host.scored),
+            bytes.map_or(f64::NAN, |bytes| bytes / GIB),
+            total(&self.hosts, |host| host.counts.late_wakings),
+        );
+    }
+
+    /// Whether every event has begun, and the busy epochs have settled, and the quiet ones that were needed.
+    fn is_over(&self) -> bool {
+        let scenario = &self.world.setup.scenario;
+        let mut starts = scenario.events.iter().map(|event| event.starts(scenario.size.epoch_s));
         let closing = self.world.closing_time();
         let after = self.epochs.iter().filter(|epoch| epoch.at >= closing).count();
-        let Some(last) = self.epochs.last().filter(|_| after > 0) else { return false };
-        let honest =
-            |(index, _): &&(usize, Payout)| self.world.setup.all.relays[*index].traits.honest();
-        let held: u64 = last.rows.iter().filter(honest).map(|(_, row)| row.held_bytes.0).sum();
-        let rows = self.epochs.iter().flat_map(|epoch| &epoch.rows).filter(honest);
-        let paid: u64 = rows.map(|(_, row)| row.paid_bytes.0).sum();
-        let delivered: u64 = self.world.relays.iter().map(|relay| relay.delivered.get()).sum();
-        let saved: u64 = self
-            .world
-            .identities
-            .read()
-            .values()
-            .map(|identity| identity.honest_saved_bytes())
-            .sum();
-        after > 2 || (held + delivered.saturating_sub(saved)) as f64 <= Self::DRAINED * paid as f64
-    }
-
-    pub fn conclude(self, usage: &[Option<Usage>], report: &mut Report) -> Histories {
-        let mut seen = self.histories();
-        let World { setup, counters, .. } = &*self.world;
-        let measures = &mut report.measures;
-        let busy_s = self.world.epochs(self.world.closing_time());
-        self.costs(usage, measures);
-        measures.set("receipts_per_s", counters.receipts.get() as f64 / busy_s.as_secs_f64());
-        measures
-            .set("carried_gbps", counters.carried_bytes.get() as f64 * 8e-9 / busy_s.as_secs_f64());
-        measures.set("channels_opened", counters.opened.get() as f64);
-        measures.set("new_user_first_byte_p95_s", self.first_byte_p95_s());
-
-        measures.set("catch_up_epochs", self.catch_up_epochs());
-
-        let late = ratio(counters.late_wakings.get() as f64, counters.wakings.get() as f64);
-        measures.set("generator_late_share", late);
-        if let Some(late) = late.filter(|&late| late > Self::MAX_LATE) {
-            report.void(format!("the generator fell behind, for {:.1}% of its work", 100.0 * late));
-        }
-        let attack_events = counters.attack_events.lock();
-        attack::apply_offers(&*attack_events, &mut seen);
-        let place_of =
-            |relay| self.world.identities.read().get(&relay).map(|identity| identity.index);
-        attack::mark_ignored(&*attack_events, place_of, &mut seen);
-        attack::judge(
-            &setup.scenario,
-            &setup.all,
-            &seen,
-            setup.params.fee_ppm,
-            &*attack_events,
-            report,
-        );
-        seen
-    }
-
-    fn costs(&self, usage: &[Option<Usage>], measures: &mut Measures) {
-        let peak =
-            usage.iter().flatten().map(|used| used.peak_bytes).fold(self.peak_bytes, u64::max);
-        measures.set("validator_rss_gib", peak as f64 / GIB);
-        let cpu_s = usage.iter().flatten().map(|used| used.cpu_s).reduce(f64::max);
-        let lasted_s = self.world.epochs(self.world.now()).as_secs_f64();
-        measures.set("validator_cores", cpu_s.map(|cpu_s| cpu_s / lasted_s));
-        let last = self.footprints.len().min(self.world.setup.scenario.epochs as usize) - 1;
-        let earlier = last.checked_sub(4).and_then(|epoch| self.footprints[epoch]);
-        measures.set(
-            "footprint_growth",
-            earlier.and_then(|before| ratio(self.footprints[last]?, before)),
-        );
+        let paid = total(&self.hosts, |host| host.paid_bytes) as f64;
+        let unpaid = total(&self.hosts, |host| host.unpaid_bytes) as f64;
+        let is_drained = after > 2 || (after > 0 && unpaid <= Self::DRAINED * paid);
+        is_drained && starts.all(|at| at <= self.world.now())
     }
 
     /// A relay whose backlog was never covered has waited until the end.
@@ -182,16 +195,18 @@ impl Judge {
     }
 
     /// One who never got a byte has waited until the end.
-    fn first_byte_p95_s(&self) -> Option<f64> {
+    fn first_byte_s(&self) -> Vec<f64> {
         let world = &self.world;
         let mut waits = self.world.counters.first_byte_s.lock().clone();
-        let newcomers = world.setup.all.users.iter().skip(world.setup.scenario.size.users);
-        let due = newcomers.filter(|user| user.traits.arrives < world.closing_time()).count();
+        let newcomers =
+            world.setup.all.users.iter().enumerate().skip(world.setup.scenario.size.users);
+        let own = newcomers.filter(|(index, _)| world.setup.is_here(Member::User(*index)));
+        let due = own.filter(|(_, user)| user.traits.arrives < world.closing_time()).count();
         waits.resize(due.max(waits.len()), world.epochs(world.now()).as_secs_f64());
-        quantile(&waits, 0.95)
+        waits
     }
 
-    fn histories(&self) -> Histories {
+    fn histories(&self) -> BTreeMap<usize, RelayHistory> {
         let world = &*self.world;
         let history = |index: usize| {
             let delivered_bytes = world.relays[index].delivered.get();
@@ -205,10 +220,11 @@ impl Judge {
                 ..RelayHistory::default()
             }
         };
-        let mut seen: Histories = (0..world.relays.len()).map(history).collect();
+        let mut seen: BTreeMap<_, _> =
+            world.setup.own_relays().map(|index| (index, history(index))).collect();
         for (epoch, settled) in self.epochs.iter().enumerate() {
             for (index, row) in &settled.rows {
-                let history = &mut seen[*index];
+                let history = seen.entry(*index).or_default();
                 history.unnamed_probe_bytes = history
                     .unnamed_probe_bytes
                     .saturating_sub((row.probe_bytes + row.returned_bytes).0);
@@ -222,7 +238,7 @@ impl Judge {
             }
         }
         for identity in world.identities.read().values() {
-            let history = &mut seen[identity.index];
+            let history = seen.entry(identity.index).or_default();
             history.honest_saved_bytes += identity.honest_saved_bytes();
             for (epoch, settled) in self.epochs.iter().enumerate() {
                 let connected = self.is_up(identity.index, epoch as f64 + 0.5);
@@ -275,6 +291,10 @@ impl Judge {
     }
 }
 
+fn total(hosts: &[Progress], count: fn(&Progress) -> u64) -> u64 {
+    hosts.iter().map(count).sum()
+}
+
 /// Prints how long relays took to verify an epoch's payouts, since a run may last an hour and its
 /// report has only one figure for all epochs. Cheaters count here, and those who still wait do not.
 async fn show_waits(world: Arc<World>, summary: EpochSummary) {
@@ -286,6 +306,10 @@ async fn show_waits(world: Arc<World>, summary: EpochSummary) {
     };
     let identities: Vec<_> = world.identities.read().values().cloned().collect();
     let waits: Vec<_> = identities.iter().filter_map(wait_s).collect();
+    let cluster = &world.setup.cluster;
+    let hosts = cluster.gather(&format!("waits of epoch {epoch}"), waits).await;
+    let Some(hosts) = hosts.ok().filter(|_| cluster.is_first()) else { return };
+    let waits = hosts.concat();
     let [first, median, most, last] =
         [0.0, 0.5, 0.99, 1.0].map(|share| quantile(&waits, share).unwrap_or(f64::NAN));
     eprintln!(

@@ -11,8 +11,8 @@ use crate::scenario::Nat;
 
 /// As many as a browser has to one site.
 const TRANSFERS_AT_ONCE: f64 = 6.0;
-/// To the relay and for its TLS, to the first relay for the opening, and to the destination.
-const ROUND_TRIPS_TO_FIRST_BYTE: usize = 6;
+/// To the relay and for its TLS, and to the destination.
+const ROUND_TRIPS_TO_FIRST_BYTE: usize = 5;
 /// What a call through a relay's NAT takes, over a direct connection.
 const ROUND_TRIPS_TO_PUNCH: usize = 4;
 /// The least that a sender waits before it repeats a lone packet.

@@ -8,7 +8,7 @@
 #[derive(Default)]
 pub struct Link {
     /// What its users ask for together.
-    booked_bps: f64,
+    pub booked_bps: f64,
     /// When it will have sent all that it has been given.
     busy_until: f64,
 }

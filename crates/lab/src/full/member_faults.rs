@@ -1,6 +1,7 @@
 //! The scenario's events as they bear on modelled members: who is there, and who can reach whom.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -19,8 +20,11 @@ const UNSYNCED_S: f64 = 1.0;
 pub struct MemberFaults {
     /// When the first epoch began.
     pub start: Instant,
+    /// The same by the ledger's clock.
+    pub first: Timestamp,
     epoch_s: f64,
-    faults: Vec<ActiveFault>,
+    /// What each event does.
+    events: Vec<OnceLock<Vec<ActiveFault>>>,
     /// The round trip from each region to each validator.
     round_trips: Vec<Vec<Duration>>,
 }
@@ -60,67 +64,22 @@ impl MemberFaults {
     pub fn new(setup: &Setup, first: Timestamp, not_run: &mut Vec<String>) -> Self {
         let Setup { scenario, all, .. } = setup;
         let epoch_s = scenario.size.epoch_s;
-        let mut faults = Vec::new();
+        let mut events = Vec::new();
         for (place, event) in scenario.events.iter().enumerate() {
-            let who = || all.victims(scenario, place).into_iter().collect();
-            let from = event.starts(epoch_s);
-            let on_validators = hits_validators(event.target);
-            let until = event.undone(epoch_s);
-            let effect = match &event.kind {
-                EventKind::AuditFromScratch => continue,
-                _ if on_validators && is_hands_on(scenario, event) => continue,
-                EventKind::Join if on_validators => {
-                    not_run.push("join: the full form adds no validators".to_owned());
-                    continue;
-                }
-                EventKind::Join => continue,
-                EventKind::Kill
-                | EventKind::PowerLoss { .. }
-                | EventKind::RollbackDisk { .. }
-                | EventKind::WipeDisk
-                | EventKind::CorruptDisk { .. } => {
-                    let until = until.max(from + RESTART_S / epoch_s);
-                    let down = Effect::Down { who: who(), stagger: 0.0 };
-                    faults.push(ActiveFault { from, until, effect: down });
-                    let effect = Effect::Skewed(who(), event.kind.boot_clock_error_s(first));
-                    let righted = until + EventKind::BOOT_CLOCK_S / epoch_s;
-                    faults.push(ActiveFault { from: until, until: righted, effect });
-                    let back = match event.kind {
-                        EventKind::Kill | EventKind::PowerLoss { .. } => UNSYNCED_S / epoch_s,
-                        EventKind::RollbackDisk { back_epochs } => back_epochs,
-                        _ => f64::INFINITY,
-                    };
-                    Effect::Forgetful(who(), from - back)
-                }
-                EventKind::Pause => Effect::Down { who: who(), stagger: 0.0 },
-                EventKind::SlowDisk { sync_ms } => {
-                    Effect::Syncing(who(), Some(Duration::from_secs_f64(sync_ms.max(0.0) / 1e3)))
-                }
-                EventKind::DiskFull => {
-                    // A relay that cannot write stops. The others go on with the channels they have.
-                    let mut relays: HashSet<Member> = who();
-                    relays.retain(|target| target.role() == Role::Relay);
-                    let effect = Effect::Down { who: relays, stagger: 0.0 };
-                    faults.push(ActiveFault { from, until, effect });
-                    Effect::Syncing(who(), None)
-                }
-                EventKind::ClockStep { step_epochs } => {
-                    Effect::Skewed(who(), step_epochs * epoch_s)
-                }
-                EventKind::Clone => Effect::Cloned(who()),
-                EventKind::Disconnect { return_within_s } => {
-                    Effect::Down { who: who(), stagger: return_within_s.unwrap_or(0.0) / epoch_s }
-                }
-                EventKind::DisconnectFromSettlement => Effect::Unsettled(who()),
-                EventKind::BlockFromUsers => Effect::Blocked(who()),
-                EventKind::ThrottleLinks { factor } => Effect::Throttled(who(), *factor),
-                EventKind::Partition { sides, one_way, flap_s } => Effect::Parted {
-                    sides: crate::outages::deal(scenario, all, place, sides, None),
-                    one_way: *one_way,
-                    flap: flap_s.map(|seconds| seconds / epoch_s),
-                },
-            };
-            faults.push(ActiveFault { from, until, effect });
+            if matches!(event.kind, EventKind::Join) && hits_validators(event.target) {
+                not_run.push("join: the full form adds no validators".to_owned());
+            }
+            if event.leader() != Some(Target::NextLeader) {
+                events.push(OnceLock::from(faults_of(setup, place, first, None)));
+                continue;
+            }
+            events.push(OnceLock::new());
+            if !setup.cluster.includes_validators() {
+                let name = &event.name;
+                not_run.push(format!(
+                    "{name}: it hit any validator, since settlement:next needs --hosts"
+                ));
+            }
         }
         let round_trip =
             |from, to| Duration::from_secs_f64(scenario.network.rtt_ms(from, to) / 1e3);
@@ -129,7 +88,12 @@ impl MemberFaults {
         };
         let round_trips = (0..scenario.network.regions.len().max(1)).map(from).collect();
         let start = Instant::now() - Duration::from_millis(system_time().ms_since(first));
-        Self { start, epoch_s, faults, round_trips }
+        Self { start, first, epoch_s, events, round_trips }
+    }
+
+    /// Begins the event in this place, which waited to be told who leads next.
+    pub fn name_leader(&self, setup: &Setup, place: usize, leader: Option<Member>) {
+        self.events[place].get_or_init(|| faults_of(setup, place, self.first, leader));
     }
 
     /// The time, in epochs.
@@ -138,7 +102,7 @@ impl MemberFaults {
     }
 
     pub fn is_down(&self, member: Member, at: f64) -> bool {
-        self.faults.iter().any(|ActiveFault { from, until, effect }| match effect {
+        self.faults().any(|ActiveFault { from, until, effect }| match effect {
             Effect::Down { who, stagger } => {
                 let back = until + stagger * (member.index() % 101) as f64 / 100.0;
                 (*from..back).contains(&at) && who.contains(&member)
@@ -155,7 +119,7 @@ impl MemberFaults {
 
     /// Each time that a member loses what it has done, and since when.
     pub fn losses(&self, member: Member) -> impl Iterator<Item = (f64, f64)> {
-        self.faults.iter().filter_map(move |fault| match &fault.effect {
+        self.faults().filter_map(move |fault| match &fault.effect {
             Effect::Forgetful(who, since) if who.contains(&member) => Some((fault.from, *since)),
             _ => None,
         })
@@ -166,14 +130,13 @@ impl MemberFaults {
     }
 
     pub fn ever_clones(&self, member: Member) -> bool {
-        self.faults
-            .iter()
+        self.faults()
             .any(|fault| matches!(&fault.effect, Effect::Cloned(who) if who.contains(&member)))
     }
 
     pub fn ever_skews(&self, member: Member) -> bool {
         let skews = |fault: &ActiveFault| matches!(&fault.effect, Effect::Skewed(who, _) if who.contains(&member));
-        self.faults.iter().any(skews)
+        self.faults().any(skews)
     }
 
     /// How far events have put a member's clock ahead just now, in seconds.
@@ -238,7 +201,11 @@ impl MemberFaults {
         let parts = |fault: &&ActiveFault| {
             matches!(fault.effect, Effect::Parted { .. } | Effect::Unsettled(_))
         };
-        self.faults.iter().filter(parts).map(|fault| (fault.from, fault.until))
+        self.faults().filter(parts).map(|fault| (fault.from, fault.until))
+    }
+
+    fn faults(&self) -> impl Iterator<Item = &ActiveFault> {
+        self.events.iter().filter_map(OnceLock::get).flatten()
     }
 
     fn at(&self, at: f64) -> impl Iterator<Item = &Effect> {
@@ -247,8 +214,73 @@ impl MemberFaults {
             Effect::Parted { flap: Some(flap), .. } => (at - fault.from) % (2.0 * flap) < flap,
             _ => true,
         };
-        self.faults.iter().filter(holds).map(|fault| &fault.effect)
+        self.faults().filter(holds).map(|fault| &fault.effect)
     }
+}
+
+/// What the event in this place does.
+fn faults_of(
+    Setup { scenario, all, .. }: &Setup,
+    place: usize,
+    first: Timestamp,
+    leader: Option<Member>,
+) -> Vec<ActiveFault> {
+    let event = &scenario.events[place];
+    let epoch_s = scenario.size.epoch_s;
+    let mut faults = Vec::new();
+    let who = || all.victims_led_by(scenario, place, leader).into_iter().collect();
+    let from = event.starts(epoch_s);
+    let on_validators = hits_validators(event.target);
+    let until = event.undone(epoch_s);
+    let effect = match &event.kind {
+        EventKind::AuditFromScratch | EventKind::Join => return faults,
+        _ if on_validators && is_hands_on(scenario, event) => return faults,
+        EventKind::Kill
+        | EventKind::PowerLoss { .. }
+        | EventKind::RollbackDisk { .. }
+        | EventKind::WipeDisk
+        | EventKind::CorruptDisk { .. } => {
+            let until = until.max(from + RESTART_S / epoch_s);
+            let down = Effect::Down { who: who(), stagger: 0.0 };
+            faults.push(ActiveFault { from, until, effect: down });
+            let effect = Effect::Skewed(who(), event.kind.boot_clock_error_s(first));
+            let righted = until + EventKind::BOOT_CLOCK_S / epoch_s;
+            faults.push(ActiveFault { from: until, until: righted, effect });
+            let back = match event.kind {
+                EventKind::Kill | EventKind::PowerLoss { .. } => UNSYNCED_S / epoch_s,
+                EventKind::RollbackDisk { back_epochs } => back_epochs,
+                _ => f64::INFINITY,
+            };
+            Effect::Forgetful(who(), from - back)
+        }
+        EventKind::Pause => Effect::Down { who: who(), stagger: 0.0 },
+        EventKind::SlowDisk { sync_ms } => {
+            Effect::Syncing(who(), Some(Duration::from_secs_f64(sync_ms.max(0.0) / 1e3)))
+        }
+        EventKind::DiskFull => {
+            // A relay that cannot write stops. The others go on with the channels they have.
+            let mut relays: HashSet<Member> = who();
+            relays.retain(|target| target.role() == Role::Relay);
+            let effect = Effect::Down { who: relays, stagger: 0.0 };
+            faults.push(ActiveFault { from, until, effect });
+            Effect::Syncing(who(), None)
+        }
+        EventKind::ClockStep { step_epochs } => Effect::Skewed(who(), step_epochs * epoch_s),
+        EventKind::Clone => Effect::Cloned(who()),
+        EventKind::Disconnect { return_within_s } => {
+            Effect::Down { who: who(), stagger: return_within_s.unwrap_or(0.0) / epoch_s }
+        }
+        EventKind::DisconnectFromSettlement => Effect::Unsettled(who()),
+        EventKind::BlockFromUsers => Effect::Blocked(who()),
+        EventKind::ThrottleLinks { factor } => Effect::Throttled(who(), *factor),
+        EventKind::Partition { sides, one_way, flap_s } => Effect::Parted {
+            sides: crate::outages::deal(scenario, all, place, sides, leader),
+            one_way: *one_way,
+            flap: flap_s.map(|seconds| seconds / epoch_s),
+        },
+    };
+    faults.push(ActiveFault { from, until, effect });
+    faults
 }
 
 /// Whether an event is done to validators' machines, by [`Faults`](super::faults::Faults), and not

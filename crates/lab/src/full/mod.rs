@@ -1,37 +1,38 @@
 //! The full form: real validators, under the load of a world too large to run for real.
 //!
-//! Every user, relay and prober is a task that sends really signed messages. The real [`Payer`] signs
-//! each receipt and the real [`ChannelCredit`] takes it; the real [`Claimer`] submits them;
-//! probers keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
-//! verified by the real uplink and put on the checker's record.
+//! Every user, relay and prober is a task. Real wallets open every channel and collect its change, in
+//! sealed requests that relays forward. The real [`Claimer`] submits receipts, probers keep the real [`Plan`],
+//! and every answer is verified by the real uplink and put on the checker's record.
 //!
 //! What is modelled is the bytes. No socket carries any, so a probe finds what the link model says, and
 //! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
 //!
-//! [`Payer`]: tollgate_transport::Payer
-//! [`ChannelCredit`]: tollgate_session::relay::ChannelCredit
+//! The load can be shared among hosts. Each has some of the relays, the users who pay those, and some probers.
+//!
 //! [`Claimer`]: tollgate_relay::Claimer
 //! [`Plan`]: tollgate_prober::Plan
 
 mod attackers;
-mod bank;
 mod channel;
 mod claiming;
 mod faults;
+mod findings;
 mod goodput;
 mod identity;
 mod judge;
 mod latency;
 mod link;
+mod mail;
 mod member_faults;
 mod orchestrator;
 mod prober;
+mod receipt;
+mod record;
 mod relay;
-mod restock;
-mod runtimes;
 mod setup;
 mod twin;
 mod user;
+mod wallets;
 mod world;
 
 use std::path::Path;
@@ -39,26 +40,36 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tollgate_protocol::Params;
+use tollgate_protocol::{Allocation, Params};
 
-use self::bank::Bank;
 use self::goodput::Goodput;
 use self::setup::Setup;
+use self::user::Users;
+use crate::coordinator::Hosts;
+use crate::generator::Cluster;
 use crate::measures::{self, Histories};
-use crate::population::Population;
+use crate::population::{Member, Population};
 use crate::report::Report;
 use crate::rig::{Placement, Rig};
 use crate::scenario::Scenario;
 
-/// Acts out a scenario and writes the report. `tuning` changes the rules, as in
-/// `params.closed_epochs=2`, and `control` allows a second run for the targets that need one.
-pub fn run(
-    scenario: &Scenario,
-    tuning: &[String],
-    control: bool,
-    placement: &Placement,
-    out: &Path,
-) -> anyhow::Result<ExitCode> {
+/// How to act a scenario out.
+pub struct Options<'a> {
+    /// The scenario as it was given, which must be the same on every host.
+    pub job: String,
+    /// Changes to the rules, as in `params.closed_epochs=2`.
+    pub tuning: &'a [String],
+    /// Allows control runs, for the targets that need one.
+    pub control: bool,
+    /// The machines that share the run.
+    pub hosts: &'a Hosts,
+    /// Where the validators are, if there are no such hosts.
+    pub placement: &'a Placement,
+}
+
+/// Acts out this host's share of a scenario. The first host writes the report.
+pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result<ExitCode> {
+    let &Options { tuning, control, hosts, placement, .. } = options;
     let mut rules =
         toml::Table::try_from(Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64))?;
     for change in tuning {
@@ -66,6 +77,8 @@ pub fn run(
         crate::scenario::apply(&mut rules, change)?;
     }
     let params = &rules.try_into()?;
+    let job = format!("{} {tuning:?} {control}", options.job);
+    let cluster = Cluster::join(hosts, placement, scenario.size.settlement_nodes, &job)?;
     let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
     let [moved, moved_calmly, moved_truthfully] =
         [(); 3].map(|()| Arc::new(Goodput::new(scenario)));
@@ -74,9 +87,8 @@ pub fn run(
         if !control || !targets.iter().any(|target| scenario.targets.need(target)) {
             return Ok(None);
         }
-        let placement = Placement { beside, ..placement.clone() };
         let out = out.join(format!("control-{name}"));
-        let seen = act(&world, moved, params, &placement, &out, &mut report)?;
+        let seen = act(&world, moved, params, &cluster.beside(beside), &out, &mut report)?;
         anyhow::Ok(seen.map(|seen| (seen, report)))
     };
     let calm = || {
@@ -92,9 +104,9 @@ pub fn run(
             &moved_truthfully,
         )
     };
-    let mut stormy = || act(scenario, &moved, params, placement, out, &mut report);
-    // Hosts that serve cannot tell when one run is over, so they serve all at once.
-    let (seen, calm, truthful) = if placement.validators_at.is_empty() {
+    let mut stormy = || act(scenario, &moved, params, &cluster, out, &mut report);
+    // Validators that were placed by hand cannot tell when one run is over, so they serve all at once.
+    let (seen, calm, truthful) = if cluster.includes_validators() {
         (stormy()?, calm()?, truthful()?)
     } else {
         std::thread::scope(|scope| {
@@ -105,13 +117,18 @@ pub fn run(
             anyhow::Ok((seen, calm?, truthful?))
         })?
     };
+    if cluster.placement.serve.is_some() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let goodput = cluster.gather("goodput", moved.beside(&moved_calmly));
+    let goodput = tokio::runtime::Builder::new_current_thread().build()?.block_on(goodput)?;
     let Some(seen) = seen else { return Ok(ExitCode::SUCCESS) };
     let all = Population::of(scenario);
     measures::of_relays(scenario, &all, &seen, &mut report);
     if let Some((calm, _)) = &calm {
         let share = measures::victim_score_share(scenario, &all, &seen, calm);
         report.measures.set("victim_score_share", share);
-        moved.compare(&moved_calmly, &mut report.measures);
+        Goodput::report(&goodput, &mut report.measures);
     }
     if let Some((truthful, _)) = &truthful {
         measures::gain(scenario, &all, &seen, truthful, &mut report);
@@ -126,36 +143,41 @@ pub fn run(
     Ok(code)
 }
 
-/// One run. A host that only serves as a validator sees nothing.
+/// One run. Only the first host sees what came of it.
 fn act(
     scenario: &Scenario,
     goodput: &Arc<Goodput>,
     params: &Params,
-    placement: &Placement,
+    cluster: &Cluster,
     out: &Path,
     report: &mut Report,
 ) -> anyhow::Result<Option<Histories>> {
-    let setup = Setup::new(scenario.clone(), params.clone(), placement.keys());
-    let founders = user::founders(&setup);
-    let genesis_spec = setup.genesis_spec(Bank::allocations(&setup.keys).collect());
-    let mut rig = Rig::found(out, placement, &setup.keys, genesis_spec, |preload| {
+    let setup = Setup::new(scenario.clone(), params.clone(), cluster.clone())?;
+    let mut users = Users { channels: user::founders(&setup), wallets: wallets::deal(&setup) };
+    let fill = |preload: &mut _| {
         setup.fill(preload);
-        for channel in founders.iter().flatten() {
+        for channel in users.channels.iter().flatten() {
             preload.channel(channel.terms());
         }
-    })?;
+        for Allocation { account, amount } in wallets::allocations(&setup, &users.wallets) {
+            preload.account(account, amount);
+        }
+    };
+    let mut rig = Rig::found(out, &cluster.placement, &setup.keys, setup.genesis_spec(), fill)?;
     let runtime = tokio::runtime::Runtime::new()?;
-    if placement.serve.is_some() {
-        drop(founders);
-        return runtime.block_on(faults::serve(&setup, &mut rig)).map(|()| None);
-    }
-    let seen = runtime.block_on(orchestrator::orchestrate(
-        setup,
-        founders,
-        goodput.clone(),
-        &mut rig,
-        report,
-    ));
+    let seen = if cluster.placement.serve.is_some() {
+        drop(users);
+        runtime.block_on(faults::serve(&setup, &mut rig)).map(|()| None)
+    } else {
+        let is_here = |user| setup.is_here(Member::User(user));
+        users.wallets.retain(|users| is_here(users[0]));
+        for (_, channels) in
+            users.channels.iter_mut().enumerate().filter(|(user, _)| !is_here(*user))
+        {
+            *channels = Vec::new();
+        }
+        runtime.block_on(orchestrator::orchestrate(setup, users, goodput.clone(), &mut rig, report))
+    };
     runtime.shutdown_background();
-    seen.map(Some)
+    seen
 }

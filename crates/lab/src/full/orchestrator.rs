@@ -9,21 +9,23 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tollgate_checker::{Entry, Reader, Recorder, Span};
-use tollgate_protocol::{Draw, Endpoint, Epoch, ProberId, Timestamp};
+use tollgate_protocol::{Draw, Endpoint, Epoch, Payout, ProberId};
 
 use super::attackers;
-use super::bank::Bank;
 use super::faults::{self, Faults};
+use super::findings;
 use super::goodput::Goodput;
 use super::judge::{Judge, Settled};
+use super::mail::{Letter, Mail, Message};
 use super::member_faults::MemberFaults;
 use super::prober::{EpochDraw, ModelProber};
+use super::record;
 use super::relay;
-use super::restock;
-use super::runtimes::{Runtimes, Spawner};
 use super::setup::Setup;
-use super::user::{self, GenesisChannel};
+use super::user::{self, GenesisChannel, Users};
+use super::wallets::SharedWallet;
 use super::world::{ModelRelay, RunCounters, World, read_clock};
+use crate::generator::{Announcer, Cluster, Runtimes, Spawner, StrainMeter};
 use crate::libc_shim::true_time;
 use crate::measures::Histories;
 use crate::population::Member;
@@ -32,74 +34,92 @@ use crate::report::Report;
 use crate::rig::{Connections, Rig, retry};
 use crate::scenario::EventKind;
 
-/// Runs the world to its end, and reports all but the measures that follow from the histories.
+/// Runs this host's share of the world to its end. The first host reports all but the measures that follow from
+/// the histories, and returns those.
 pub async fn orchestrate(
     setup: Setup,
-    founders: Vec<Vec<GenesisChannel>>,
+    users: Users,
     goodput: Arc<Goodput>,
     rig: &mut Rig,
     report: &mut Report,
-) -> anyhow::Result<Histories> {
-    let recorder = Recorder::in_memory_by(true_time);
-    let size = &setup.scenario.size;
-    let epochs = setup.scenario.epochs as usize + 2;
-    recorder.reserve(2 * setup.all.users.len() + epochs * (9 * size.relays + size.users / 4));
-    recorder.record_all(founders.iter().flatten().map(GenesisChannel::entry).collect());
-    for (place, _) in faults::liars(&setup) {
-        recorder.record(Entry::Dishonest(rig.endpoints[place].id.key()));
-    }
+) -> anyhow::Result<Option<Histories>> {
     let runtimes = Runtimes::new()?;
-    let first = faults::begin(&setup, rig).await?;
-    let world =
-        Arc::new(create(setup, first, recorder, goodput, runtimes.spawner(), rig, report).await?);
-    let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
-    let watcher = reader();
-    let auditor = reader();
+    let world = create(setup, &users, goodput, runtimes.spawner(), rig, report).await?;
+    let cluster = &world.setup.cluster;
+    let strain = StrainMeter::start(&world.spawner);
+    let first_reading = rig.meter.read().await;
+    let reader = Arc::new(reader(&world, rig));
+    let watcher = reader.clone();
     tokio::spawn(async move { watcher.watch().await });
-    let (settle, mut settlements) = mpsc::channel(4);
+    let (settle, settlements) = mpsc::channel(4);
     tokio::spawn(keep_time(world.clone()));
     tokio::spawn(follow_payouts(world.clone(), settle));
-    let audits = tokio::spawn(audit(world.clone(), rig.endpoints.clone()));
-    populate(&world, founders);
+    tokio::spawn(share_bookings(world.clone()));
+    let mut audits = None;
+    if cluster.is_first() {
+        tokio::spawn(rig.meter.clone().follow());
+        audits = Some(tokio::spawn(audit(world.clone(), rig.endpoints.clone())));
+    }
+    populate(&world, users);
 
-    let mut judge = Judge::new(world.clone());
+    let judge = Judge::new(world.clone(), rig.meter.clone());
+    let mut judging = tokio::spawn(judge.follow(settlements));
     let mut faults = Faults::new(&world.setup, rig);
     let mut ticks = tokio::time::interval(faults::TICK);
-    let events = world.setup.scenario.events.iter();
-    let last_event =
-        events.map(|event| event.starts(world.setup.scenario.size.epoch_s)).fold(0.0, f64::max);
-    while !judge.is_over() || world.now() < last_event {
+    let judge = loop {
         tokio::select! {
-            Some(settled) = settlements.recv() => judge.note_epoch(settled, &rig.usage().await),
+            judge = &mut judging => break judge??,
             _ = ticks.tick() => faults.act(&world.setup, &world.member_faults, rig).await?,
         }
+        world.mail.check()?;
         let overdue = world.now() > 2.0 * world.closing_time() + 4.0;
         ensure!(!overdue, "the ledger has stopped settling epochs");
-    }
+    };
     // Relays are still fetching the last payouts.
     sleep(world.epochs(0.25).min(Duration::from_secs(30))).await;
-    for (place, _) in faults::liars(&world.setup) {
+    for (place, _) in faults::liars(&world.setup).filter(|_| cluster.is_first()) {
         let attack_events = rig.attack_events(place).await;
         world.counters.attack_events.lock().extend(attack_events);
     }
-    let seen = judge.conclude(&rig.usage().await, report);
+    let last_reading = rig.meter.read().await;
+    let mut own = judge.findings(strain.read());
+    report.measures.set("footprint_growth", judge.footprint_growth());
     report.measures.set("node_rejoin_epochs", faults.longest_rejoin(&world.setup, world.now()));
-    report.violations.extend(audits.await?);
-    auditor.sweep().await?;
+    if let Some(audits) = audits {
+        own.violations.extend(audits.await?);
+    }
+    reader.sweep().await?;
     eprintln!("{:6.2}  the checker saw {}", world.now(), world.recorder.size()?);
-    report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
-    rig.check().map(|()| seen)
+    own.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
+    world.mail.check()?;
+    let hosts = cluster.gather("findings", own).await?;
+    rig.check()?;
+    report.note_lost_hosts(&cluster.finish().await?);
+    let readings = [first_reading, last_reading];
+    Ok(cluster.is_first().then(|| findings::report(&world.setup, hosts, readings, report)))
 }
 
+/// Starts the validators, and makes the world once they have made a block.
 async fn create(
     setup: Setup,
-    first: Timestamp,
-    recorder: Recorder,
+    users: &Users,
     goodput: Arc<Goodput>,
     spawner: Spawner,
-    rig: &Rig,
+    rig: &mut Rig,
     report: &mut Report,
-) -> anyhow::Result<World> {
+) -> anyhow::Result<Arc<World>> {
+    let own_record = Recorder::in_memory_by(true_time);
+    let size = &setup.scenario.size;
+    let epochs = setup.scenario.epochs as usize + 2;
+    let channels = 2 * setup.all.users.len() + epochs * (9 * size.relays + size.users / 4);
+    own_record.reserve(channels / setup.cluster.generators);
+    own_record.record_all(users.channels.iter().flatten().map(GenesisChannel::entry).collect());
+    for (place, _) in faults::liars(&setup) {
+        own_record.record(Entry::Dishonest(rig.endpoints[place].id.key()));
+    }
+    let (mail, letters) = Mail::open(&setup.cluster).await?;
+    let recorder = record::share(&own_record, &setup, &mail);
+    let first = faults::begin(&setup, rig).await?;
     let connections = Connections::to(rig, &recorder);
     let observer = connections.uplink(0);
     retry(|| observer.tip()).await?;
@@ -110,15 +130,14 @@ async fn create(
         let until = time(until.min(scenario.epochs as f64));
         recorder.record(Entry::Partition(Span { from: time(from), until }));
     }
-    // Those who arrive come with gifts, which were bought beforehand.
-    let newcomers = all.users.len() - scenario.size.users;
-    Ok(World {
-        bank: Bank::new(&setup.keys, 3 * newcomers / 2 + all.relays.len()),
+    let world = Arc::new(World {
+        announcer: Announcer::default(),
+        kept_connections: rig.sockets()? / 2,
         relays: (0..all.relays.len())
             .map(|index| ModelRelay::new(index, setup.first_score_bps(index)))
             .collect(),
         links: all.relays.iter().map(|_| Mutex::default()).collect(),
-        odds: RwLock::new(setup.odds(|index| setup.first_score_bps(index))),
+        odds: RwLock::new(setup.odds(setup.cluster.here, |index| setup.first_score_bps(index))),
         identities: RwLock::default(),
         clock: RwLock::new(read_clock(&observer)),
         ended: watch::Sender::new(0),
@@ -127,40 +146,97 @@ async fn create(
         attacker_connections: Connections::to(rig, &recorder),
         setup,
         recorder,
+        own_record,
+        mail,
         goodput,
         connections,
         spawner,
         member_faults,
         observer,
-    })
+    });
+    tokio::spawn(deliver(world.clone(), letters));
+    Ok(world)
 }
 
-fn populate(world: &Arc<World>, founders: Vec<Vec<GenesisChannel>>) {
-    let Setup { scenario, all, .. } = &world.setup;
-    restock::start(world);
-    for index in 0..scenario.size.relays {
-        world.relays[index].state.lock().identity = Some(relay::begin(world, index, 0));
-    }
-    for index in 0..all.relays.len() {
+/// Each validator is watched by one host, and each host watches at least one.
+fn reader(world: &World, rig: &Rig) -> Reader {
+    let Cluster { here, generators, .. } = world.setup.cluster;
+    let shares = generators.min(rig.endpoints.len());
+    Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone())
+        .watching_only(|place| place % shares == here % shares)
+}
+
+/// Starts this host's members.
+fn populate(world: &Arc<World>, mut users: Users) {
+    let setup = &world.setup;
+    let Setup { scenario, all, .. } = setup;
+    for index in setup.own_relays() {
+        if index < scenario.size.relays {
+            world.relays[index].state.lock().identity = Some(relay::begin(world, index, 0));
+        }
         world.spawn(Member::Relay(index), relay::live(world.clone(), index));
+        world.spawn(Member::Relay(index), relay::announce(world.clone(), index));
     }
-    let probers: Vec<_> =
-        (0..all.probers.len()).map(|index| Arc::new(ModelProber::new(world, index))).collect();
-    for (prober, member) in probers.iter().zip(&all.probers) {
-        if member.traits.arrives > 0.0 {
+    let mut probers = Vec::new();
+    for index in (0..all.probers.len()).filter(|&index| setup.is_here(Member::Prober(index))) {
+        let prober = Arc::new(ModelProber::new(world, index));
+        let traits = &all.probers[index].traits;
+        if traits.arrives > 0.0 {
             tokio::spawn(prober.clone().join(world.clone()));
         }
-        if !member.traits.honest() {
+        if !traits.honest() {
             world.recorder.record(Entry::Dishonest(prober.id.key()));
         }
+        probers.push(prober);
     }
-    let in_ring = probers.iter().zip(&all.probers).filter(|(_, member)| member.traits.ring);
-    let ring = Arc::new(in_ring.map(|(prober, _)| prober.id).collect());
+    let in_ring = (0..all.probers.len()).filter(|&index| all.probers[index].traits.ring);
+    let ring = Arc::new(in_ring.map(|index| setup.key(Member::Prober(index)).id()).collect());
     attackers::start(world, &ring);
     tokio::spawn(follow_draws(world.clone(), probers, ring));
-    let genesis_channels = founders.into_iter().chain(std::iter::repeat_with(Vec::new));
-    for (index, genesis_channels) in (0..all.users.len()).zip(genesis_channels) {
-        world.spawn(Member::User(index), user::live(world.clone(), index, genesis_channels));
+    for sharers in users.wallets {
+        let wallet = SharedWallet::new(&sharers);
+        for index in sharers {
+            let channels = users.channels.get_mut(index).map(std::mem::take).unwrap_or_default();
+            let life = user::live(world.clone(), index, wallet.clone(), channels);
+            world.spawn(Member::User(index), life);
+        }
+    }
+}
+
+/// Acts on what generators send this one.
+async fn deliver(world: Arc<World>, mut letters: mpsc::UnboundedReceiver<Letter>) {
+    let identity = |relay| world.identities.read().get(&relay).cloned();
+    while let Some((sent, message)) = letters.recv().await {
+        world.note_waking(Duration::from_millis(true_time().ms_since(sent)));
+        match message {
+            Message::Probed { relay, epoch, receipt } => {
+                let Some(identity) = identity(relay) else { continue };
+                identity.take_receipt(&world, receipt, receipt.total, false);
+                let probed = &mut world.relays[identity.index].state.lock().probed_bytes;
+                probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
+                probed[epoch.0 as usize] += receipt.total.0;
+            }
+            Message::Released { relay, channel } => {
+                if let Some(identity) = identity(relay) {
+                    identity.close(&world, channel);
+                }
+            }
+            Message::Booked(links) => {
+                for (link, booked_bps) in links {
+                    world.links[link].lock().booked_bps = booked_bps;
+                }
+            }
+            Message::Heard(heard, entries) => world.own_record.record_at(heard, entries),
+        }
+    }
+}
+
+/// Keeps other hosts' probers informed of how full this host's links are.
+async fn share_bookings(world: Arc<World>) {
+    loop {
+        let booked = |link: usize| (link, world.links[link].lock().booked_bps);
+        world.mail.tell_others(&Message::Booked(world.setup.own_relays().map(booked).collect()));
+        sleep(world.epochs(0.05)).await;
     }
 }
 
@@ -230,8 +306,11 @@ async fn follow_draws(
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let planners = Arc::new(Semaphore::new(cores.div_ceil(4)));
         let round = Arc::new(EpochDraw { draw, start, ring: ring.clone(), planners });
-        for (index, prober) in probers.iter().enumerate() {
-            world.spawn(Member::Prober(index), prober.clone().work(world.clone(), round.clone()));
+        for prober in &probers {
+            world.spawn(
+                Member::Prober(prober.index),
+                prober.clone().work(world.clone(), round.clone()),
+            );
         }
     }
 }
@@ -244,12 +323,8 @@ async fn follow_payouts(world: Arc<World>, judge: mpsc::Sender<Settled>) {
         retry(|| world.observer.epoch(epoch)).await.ok();
         let at = world.now();
         let Ok((rows, summary)) = retry(|| world.observer.payouts(epoch)).await else { return };
-        let rows: Vec<_> = {
-            let identities = world.identities.read();
-            rows.into_iter()
-                .filter_map(|row| Some((identities.get(&row.relay)?.index, row)))
-                .collect()
-        };
+        let place = |row: Payout| Some((world.setup.relay_keys.get(&row.relay)?.0, row));
+        let mut rows: Vec<_> = rows.into_iter().filter_map(place).collect();
         let mut scores = vec![None; world.relays.len()];
         for (index, row) in &rows {
             scores[*index] = row.capacity_bps.map(|score| score.0 as f64).or(scores[*index]);
@@ -257,7 +332,9 @@ async fn follow_payouts(world: Arc<World>, judge: mpsc::Sender<Settled>) {
         for (relay, score) in world.relays.iter().zip(&scores) {
             relay.state.lock().score_bps = *score;
         }
-        *world.odds.write() = world.setup.odds(|index| scores[index]);
+        *world.odds.write() = world.setup.odds(world.setup.cluster.here, |index| scores[index]);
+        rows.retain(|(index, _)| world.setup.is_here(Member::Relay(*index)));
+        rows.shrink_to_fit();
         if judge.send(Settled { summary, rows, at }).await.is_err() {
             return;
         }

@@ -1,34 +1,41 @@
-//! A prober: the real timetable, channels and reports, with the link model for a stopwatch.
+//! A prober: the real timetable, wallet and reports, with the link model for a stopwatch.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::num::NonZeroU32;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
+use tollgate_checker::Entry;
 use tollgate_prober::{Disclosures, Plan, PlannedProbe, UndisclosedChannels};
+use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
-    Action, ByteCount, Delivery, Draw, Epoch, Lottery, LotteryTicket, ProbeStatus, ProberId, Rate,
-    RelayId, Report, Reports, RosterRelay, SecretKey, Signed, Transaction,
+    Action, ByteCount, Delivery, Draw, Epoch, Locate, Lottery, LotteryTicket, ProbeStatus,
+    ProberId, Rate, RelayId, Report, Reports, RosterRelay, SecretKey, Signed, Transaction,
 };
 use tollgate_uplink::Uplink;
-use tollgate_wallet::ChannelSize;
+use tollgate_wallet::{ChangeTo, ChannelSize, Wallet};
 
-use super::channel::Channel;
+use super::mail::Message;
+use super::receipt::PackedKey;
 use super::setup::rate;
+use super::wallets;
 use super::world::World;
 use crate::attack::{Bias, PeerKind};
+use crate::generator::open_channel;
 use crate::population::Member;
 use crate::rig::retry;
 use crate::scenario::Attack;
 
 pub struct ModelProber {
-    index: usize,
+    pub index: usize,
     pub id: ProberId,
     key: SecretKey,
     uplink: Uplink,
+    wallet: OnceLock<Wallet>,
     bias: Bias,
     undisclosed: UndisclosedChannels,
 }
@@ -50,7 +57,15 @@ impl ModelProber {
         let bias = Bias::of(&world.setup.scenario, &world.setup.all, index);
         let uplink = world.uplink(Member::Prober(index));
         let undisclosed = UndisclosedChannels::default();
-        Self { index, id: key.id(), key, uplink, bias, undisclosed }
+        Self { index, id: key.id(), key, uplink, wallet: OnceLock::new(), bias, undisclosed }
+    }
+
+    /// It starts with the prober's first work, and so on the prober's runtime.
+    fn wallet(&self, world: &World) -> &Wallet {
+        self.wallet.get_or_init(|| {
+            let key = wallets::key(&world.setup, Member::Prober(self.index));
+            Wallet::for_load_test(key, self.uplink.clone(), NonZeroU32::MIN)
+        })
     }
 
     /// Bonds a prober that is not a founder, when its time comes.
@@ -105,6 +120,12 @@ impl ModelProber {
         let plan = || Plan::new(params, &round.draw, &self.key, now_ms, wanted);
         let plan = tokio::task::block_in_place(plan);
         drop(turn);
+        let relays = plan.probes.iter().flat_map(|probe| &probe.relays);
+        let relays: Vec<_> = relays.map(|relay| relay.id).collect();
+        self.wallet(world).expect(ChannelSize::FIRST, relays.len());
+        if let Some(first_ms) = plan.probes.iter().map(|probe| probe.connect_ms).min() {
+            tokio::spawn(self.clone().locate(round.clone(), first_ms, relays));
+        }
         let gathered = Arc::new(Mutex::new(Vec::new()));
         for probe in plan.probes {
             let this = self.clone();
@@ -131,6 +152,18 @@ impl ModelProber {
         }
     }
 
+    /// Asks every validator where its relays are, at the time of its first probe. The model needs no
+    /// address, so the answers are not checked.
+    async fn locate(self: Arc<Self>, round: Arc<EpochDraw>, at_ms: u64, relays: Vec<RelayId>) {
+        tokio::time::sleep_until(round.at(at_ms)).await;
+        for relays in relays.chunks(Transaction::MAX_ITEMS) {
+            let locate = Locate { epoch: round.epoch(), relays: relays.to_vec() };
+            let request =
+                Request::Locate(Signed::new(self.uplink.network().id(), &self.key, locate));
+            self.uplink.ask_all(&request).await.ok();
+        }
+    }
+
     /// Probes one of the relays at an address.
     async fn meet(
         &self,
@@ -142,28 +175,31 @@ impl ModelProber {
     ) -> Option<()> {
         let params = &world.setup.params;
         let epoch = round.epoch();
-        let identity = world.identities.read().get(&listed.id).cloned()?;
-        let index = identity.index;
-        let relay = &world.relays[identity.index];
+        let &(index, life) = world.setup.relay_keys.get(&listed.id)?;
+        let relay = &world.relays[index];
+        let host = world.setup.host_of(Member::Relay(index));
         let pull_ms = if probe.pull.is_some() { params.pull_ms } else { 0 };
         let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
         let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
-        let opening = Channel::open(world, &self.uplink, identity.clone(), size, false);
-        let channel = timeout_at(round.at(params.epoch_ms), Box::pin(opening)).await.ok()?;
+        let opening = open_channel(self.wallet(world), listed.id, size);
+        let opened = timeout_at(round.at(params.epoch_ms), opening).await.ok()?;
+        let channel = opened.inspect_err(|error| world.note_refusal(error)).ok();
+        world.counters.opened.add(channel.is_some().into());
         world.sleep_until(round.at(probe.start_ms + params.probe_ms + pull_ms)).await;
         if world.member_faults.is_down(Member::Prober(self.index), world.now()) {
-            self.undisclosed.add(channel?.key, ByteCount::ZERO, None);
+            self.undisclosed.add(channel?.0, ByteCount::ZERO, None);
             return None;
         }
 
         let mut report = Report::failed(listed.id, ProbeStatus::Unreachable);
         report.pull_bps = probe.pull.map(|_| Rate::ZERO);
         let mut delivery = None;
-        let mut channel = channel.filter(|_| relay.is_running(world));
+        let mut paid = ByteCount::ZERO;
+        let channel = channel.filter(|_| relay.is_running(world));
         if listed.tag != world.setup.tag(index) {
             report.status = ProbeStatus::WrongAddress;
-        } else if let Some(channel) = &mut channel {
-            if f64::from(channel.account.terms.id.0[0]) < relay.strategy(world).junk * 256.0 {
+        } else if let Some((key, terms)) = &channel {
+            if f64::from(terms.id.0[0]) < relay.strategy(world).junk * 256.0 {
                 report.status = ProbeStatus::Corrupt;
             } else {
                 let time = |fetch_ms| {
@@ -172,21 +208,24 @@ impl ModelProber {
                 };
                 (report.bps, report.status) = time(params.probe_ms);
                 report.pull_bps = probe.pull.map(|_| time(pull_ms).0.min(listed.claim));
-                channel.pay(world, bytes);
-                let sent = Delivery { channel: channel.account.terms.id, bytes };
-                delivery = Some(Signed::new(world.network.id(), &identity.key, sent));
-                let probed = &mut relay.state.lock().probed_bytes;
-                probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
-                probed[epoch.0 as usize] += bytes.0;
+                paid = bytes.min(terms.deposit);
+                let signed = Entry::Signed { channel: terms.id, total: paid };
+                world.recorder.record_all(vec![signed, Entry::NoUser(terms.id)]);
+                let receipt = PackedKey::new(key).unsigned_receipt(terms.id, paid);
+                world.mail.send(host, Message::Probed { relay: listed.id, epoch, receipt });
+                let sent = Delivery { channel: terms.id, bytes };
+                let relay_key = world.setup.relay_key(index, life);
+                delivery = Some(Signed::new(world.network.id(), &relay_key, sent));
             }
         }
-        if let Some(used) = &channel {
-            self.undisclosed.add(used.key.clone(), used.account.paid, delivery);
+        if let Some((key, terms)) = &channel {
+            self.wallet(world).resume(terms.id, paid);
+            self.undisclosed.add(key.clone(), paid, delivery);
         }
         let report = self.bend(round, index, listed, probe.report(report));
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(probe.linger_ms)).await;
-        channel?.release(world);
+        world.mail.send(host, Message::Released { relay: listed.id, channel: channel?.1.id });
         Some(())
     }
 
@@ -276,7 +315,12 @@ impl ModelProber {
             Reports { epoch, ticket: Some(ticket), reports, channels },
         );
         match retry(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
-            Ok(_) => world.counters.reports.add(count),
+            Ok(_) => {
+                world.counters.reports.add(count);
+                for channel in names.ids() {
+                    self.wallet(&world).give_back(channel, ChangeTo::Account);
+                }
+            }
             Err(_) => self.undisclosed.put_back(names),
         }
     }

@@ -1,10 +1,12 @@
-//! A volunteer's life: arriving, claiming, changing keys, and leaving.
+//! A volunteer's life: arriving, claiming, announcing itself, changing keys, and leaving.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tollgate_checker::Entry;
 use tollgate_protocol::{Action, Role};
+use tollgate_uplink::Uplink;
 
 use super::identity::Identity;
 use super::setup::rate;
@@ -110,6 +112,31 @@ pub async fn live(world: Arc<World>, index: usize) {
         }
         let next = if relay.traits.honest() { now + 1.0 } else { now + phase };
         world.until(departure.map_or(next, |departure| departure.at.min(next))).await;
+    }
+}
+
+/// Keeps the relay at this place in the directory, whenever it is running.
+pub async fn announce(world: Arc<World>, index: usize) {
+    let me = &world.relays[index];
+    let member = Member::Relay(index);
+    let pause = || tollgate_relay::announce_pause(&world.setup.params);
+    world.sleep_until(Instant::now() + pause().mul_f64(rand::random())).await;
+    loop {
+        let identity = me.state.lock().identity.clone();
+        if let Some(identity) = identity.filter(|_| me.is_running(&world)) {
+            let uplink = if index < world.kept_connections {
+                identity.uplink.clone()
+            } else {
+                Uplink::new(
+                    world.network.clone(),
+                    world.connections.own_routes(&world.reach(member)),
+                )
+            };
+            let is_exit = world.setup.all.relays[index].exit;
+            let announcing = Box::pin(world.announcer.announce(&uplink, &identity.key, is_exit));
+            world.counters.announcements.add(announcing.await.is_ok().into());
+        }
+        world.sleep_until(Instant::now() + pause()).await;
     }
 }
 

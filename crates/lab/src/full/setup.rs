@@ -1,6 +1,10 @@
 //! A run before it has a network: who is in it, their keys, and what the genesis gives them.
 
+use std::collections::HashMap;
+
+use anyhow::ensure;
 use rand::distr::weighted::WeightedIndex;
+use rayon::prelude::*;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
     AddressTag, Allocation, Amount, ByteCount, ChannelId, ChannelTerms, Digest, Epoch, Params,
@@ -8,6 +12,7 @@ use tollgate_protocol::{
 };
 
 use crate::attack::{self, RelayView, Strategy};
+use crate::generator::Cluster;
 use crate::population::{Member, Population, Relay};
 use crate::rig::{GenesisSpec, Keys};
 use crate::scenario::{Addresses, Adversary, Attack, Scenario, Target};
@@ -17,11 +22,54 @@ pub struct Setup {
     pub all: Population,
     pub params: Params,
     pub keys: Keys,
+    pub cluster: Cluster,
+    /// Every key that a relay will have: its place in the population, and how many it had before.
+    pub relay_keys: HashMap<RelayId, (usize, u64)>,
 }
 
 impl Setup {
-    pub fn new(scenario: Scenario, params: Params, keys: Keys) -> Self {
-        Self { all: Population::of(&scenario), scenario, params, keys }
+    pub fn new(scenario: Scenario, params: Params, cluster: Cluster) -> anyhow::Result<Self> {
+        let all = Population::of(&scenario);
+        let keys = cluster.placement.keys();
+        let mut setup = Self { scenario, all, params, keys, cluster, relay_keys: HashMap::new() };
+        let keys_of = |index| {
+            let setup = &setup;
+            let lives = 0..=setup.last_life(index);
+            lives.map(move |life| (setup.relay_key(index, life).id(), (index, life)))
+        };
+        setup.relay_keys =
+            (0..setup.all.relays.len()).into_par_iter().flat_map_iter(keys_of).collect();
+        let mut has_exit = vec![false; setup.cluster.generators];
+        for (index, relay) in setup.all.relays.iter().enumerate().take(setup.scenario.size.relays) {
+            has_exit[setup.host_of(Member::Relay(index))] |= relay.exit;
+        }
+        ensure!(
+            has_exit.len() == 1 || !has_exit.contains(&false),
+            "there are too few exits to give every generator one; use fewer hosts"
+        );
+        Ok(setup)
+    }
+
+    /// The generator that plays a member. Relays that share a link are on the same one.
+    pub fn host_of(&self, member: Member) -> usize {
+        match member {
+            Member::Relay(index) => self.cluster.host_of(self.all.relays[index].link),
+            _ => self.cluster.host_of(member.index()),
+        }
+    }
+
+    pub fn is_here(&self, member: Member) -> bool {
+        self.host_of(member) == self.cluster.here
+    }
+
+    /// The places in the population of this host's relays.
+    pub fn own_relays(&self) -> impl Iterator<Item = usize> {
+        (0..self.all.relays.len()).filter(|&index| self.is_here(Member::Relay(index)))
+    }
+
+    /// Numbers a host's members of one role from 0, so that they can be dealt evenly within it.
+    pub fn place_on_host(&self, member: Member) -> usize {
+        member.index() / self.cluster.generators
     }
 
     pub fn adversary(&self, member: Member) -> Option<&Adversary> {
@@ -66,25 +114,28 @@ impl Setup {
             .then(|| profile.mbps().min(profile.claim_mbps) * 1e6)
     }
 
-    /// Clients choose by score, and give a relay that has none a small share.
-    pub fn odds(&self, score_bps: impl Fn(usize) -> Option<f64>) -> Option<WeightedIndex<f64>> {
+    /// Clients choose by score, and give a relay that has none a small share. They choose among the relays of
+    /// their own host.
+    pub fn odds(
+        &self,
+        host: usize,
+        score_bps: impl Fn(usize) -> Option<f64>,
+    ) -> Option<WeightedIndex<f64>> {
         let unscored_bps = 5e6;
-        let relays = self.all.relays.iter().enumerate();
-        WeightedIndex::new(
-            relays.map(|(at, relay)| score_bps(at).unwrap_or(unscored_bps) * relay.pull),
-        )
-        .ok()
+        let weight = |(index, relay): (usize, &Relay)| {
+            let is_there = self.host_of(Member::Relay(index)) == host;
+            if is_there { score_bps(index).unwrap_or(unscored_bps) * relay.pull } else { 0.0 }
+        };
+        WeightedIndex::new(self.all.relays.iter().enumerate().map(weight)).ok()
     }
 
-    /// Besides these `accounts`, stake for every key that will have to bond during the run, and money
-    /// for attackers.
-    pub fn genesis_spec(&self, mut accounts: Vec<Allocation>) -> GenesisSpec {
+    /// It has stake for every key that will have to bond during the run, and money for attackers.
+    pub fn genesis_spec(&self) -> GenesisSpec {
+        let mut accounts = Vec::new();
         let mut fund =
             |key: SecretKey, amount| accounts.push(Allocation { account: key.id(), amount });
         for (index, relay) in self.all.relays.iter().enumerate() {
-            let lives = |adversary| attack::life(adversary, self.scenario.epochs as f64 + 4.0);
-            let last = self.adversary(Member::Relay(index)).map_or(0, lives);
-            for life in u64::from(relay.traits.arrives == 0.0)..=last {
+            for life in u64::from(relay.traits.arrives == 0.0)..=self.last_life(index) {
                 fund(self.relay_key(index, life), self.params.relay_stake);
             }
         }
@@ -162,6 +213,12 @@ impl Setup {
             }
         }
         attackers
+    }
+
+    /// How often a relay may change its key, however long the run takes to drain.
+    fn last_life(&self, relay: usize) -> u64 {
+        let lives = |adversary| attack::life(adversary, self.scenario.epochs as f64 + 4.0);
+        self.adversary(Member::Relay(relay)).map_or(0, lives)
     }
 
     fn is_late(&self, member: Member) -> bool {

@@ -1,6 +1,6 @@
 //! A user: sessions of traffic through a relay or two, paid for as it goes.
 //!
-//! It signs once for each megabyte, at least once an epoch, and as a session ends. It takes a relay
+//! It pays once for each megabyte, at least once an epoch, and as a session ends. It takes a relay
 //! as clients do, by score, and leaves one that is gone, full or sends junk. Where not all
 //! relays are exits, each of its paths has two places: for a first hop, and for an exit if that is none.
 
@@ -10,22 +10,32 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rayon::prelude::*;
 use tollgate_checker::Entry;
-use tollgate_protocol::{ByteCount, ChannelState, ChannelTerms, Epoch, RelayId, SecretKey};
+use tollgate_protocol::{ByteCount, ChannelState, ChannelTerms, Epoch, RelayId};
 use tollgate_wallet::ChannelSize;
 
 use super::channel::Channel;
 use super::latency;
 use super::link::Link;
+use super::receipt::PackedKey;
 use super::setup::Setup;
+use super::wallets::SharedWallet;
 use super::world::World;
 use crate::attack::AttackEvent;
 use crate::population::Member;
 use crate::rng_seed::Prng;
 use crate::scenario::Attack;
 
+/// What users begin with.
+pub struct Users {
+    /// Each founder's channels.
+    pub channels: Vec<Vec<GenesisChannel>>,
+    /// The users of each wallet.
+    pub wallets: Vec<Vec<usize>>,
+}
+
 /// A channel that a founder has from the start.
 pub struct GenesisChannel {
-    key: SecretKey,
+    key: PackedKey,
     /// Which of its user's places it is in.
     place: usize,
     relay: usize,
@@ -43,12 +53,41 @@ const RUNNERS_EPOCHS: f64 = 0.5;
 /// Every founding user's channels, in the population's order.
 pub fn founders(setup: &Setup) -> Vec<Vec<GenesisChannel>> {
     let size = &setup.scenario.size;
-    let relays = &setup.all.relays;
     let ids: Vec<RelayId> =
         (0..size.relays).into_par_iter().map(|relay| setup.relay_key(relay, 0).id()).collect();
-    let odds =
-        setup.odds(|relay| setup.first_score_bps(relay).or((relay >= size.relays).then_some(0.0)));
-    let Some(odds) = odds else { return (0..size.users).map(|_| Vec::new()).collect() };
+    let hosts = setup.cluster.generators;
+    let chosen: Vec<_> = (0..hosts).into_par_iter().map(|host| first_relays(setup, host)).collect();
+    let inherit = |user: usize| {
+        let two_epochs = ByteCount((setup.all.users[user].demand_bps * size.epoch_s / 4.0) as u64);
+        let prng = &mut setup.scenario.rng_seed.prng("first deposit", user);
+        let usual = ChannelSize::covering(two_epochs).max(ChannelSize::FIRST);
+        let value = prepaid(setup, two_epochs.0 as f64 / 2.0, prng).unwrap_or(usual).value();
+        let genesis_channel = |(place, relay): (usize, usize)| {
+            let key = setup.keys.of(&format!("heirloom/{place}"), user);
+            let deposit = (value - setup.params.open_fee).buys();
+            let expires = Epoch(setup.params.channel_epochs);
+            GenesisChannel {
+                terms: ChannelTerms { id: key.id(), relay: ids[relay], deposit, expires },
+                key: PackedKey::new(&key),
+                place,
+                relay,
+            }
+        };
+        let member = Member::User(user);
+        let chosen = &chosen[setup.host_of(member)][setup.place_on_host(member)];
+        chosen.iter().copied().map(genesis_channel).collect()
+    };
+    (0..size.users).into_par_iter().map(inherit).collect()
+}
+
+/// For each founder on a host, its places and the relay in each.
+fn first_relays(setup: &Setup, host: usize) -> Vec<Vec<(usize, usize)>> {
+    let size = &setup.scenario.size;
+    let relays = &setup.all.relays;
+    let users = (host..size.users).step_by(setup.cluster.generators);
+    let odds = setup
+        .odds(host, |relay| setup.first_score_bps(relay).or((relay >= size.relays).then_some(0.0)));
+    let Some(odds) = odds else { return users.map(|_| Vec::new()).collect() };
     let mut links: Vec<_> = relays.iter().map(|_| Link::default()).collect();
     let choose = |user| {
         let prng = &mut setup.scenario.rng_seed.prng("first relays", user);
@@ -70,26 +109,7 @@ pub fn founders(setup: &Setup) -> Vec<Vec<GenesisChannel>> {
         }
         chosen
     };
-    let chosen: Vec<_> = (0..size.users).map(choose).collect();
-    let inherit = |(user, chosen): (usize, Vec<(usize, usize)>)| {
-        let two_epochs = ByteCount((setup.all.users[user].demand_bps * size.epoch_s / 4.0) as u64);
-        let prng = &mut setup.scenario.rng_seed.prng("first deposit", user);
-        let usual = ChannelSize::covering(two_epochs).max(ChannelSize::FIRST);
-        let value = prepaid(setup, two_epochs.0 as f64 / 2.0, prng).unwrap_or(usual).value();
-        let genesis_channel = |(place, relay): (usize, usize)| {
-            let key = setup.keys.of(&format!("heirloom/{place}"), user);
-            let deposit = (value - setup.params.open_fee).buys();
-            let expires = Epoch(setup.params.channel_epochs);
-            GenesisChannel {
-                terms: ChannelTerms { id: key.id(), relay: ids[relay], deposit, expires },
-                key,
-                place,
-                relay,
-            }
-        };
-        chosen.into_iter().map(genesis_channel).collect()
-    };
-    chosen.into_par_iter().enumerate().map(inherit).collect()
+    users.map(choose).collect()
 }
 
 impl GenesisChannel {
@@ -103,7 +123,12 @@ impl GenesisChannel {
 }
 
 /// Lives the life of the user at this place.
-pub async fn live(world: Arc<World>, index: usize, genesis_channels: Vec<GenesisChannel>) {
+pub async fn live(
+    world: Arc<World>,
+    index: usize,
+    wallet: Arc<SharedWallet>,
+    genesis_channels: Vec<GenesisChannel>,
+) {
     let Setup { scenario, all, .. } = &world.setup;
     let traits = &all.users[index].traits;
     let habits = &scenario.sessions;
@@ -113,14 +138,15 @@ pub async fn live(world: Arc<World>, index: usize, genesis_channels: Vec<Genesis
     let mut channels: Vec<_> = (0..places).map(|_| None).collect();
     for GenesisChannel { key, place, relay, terms } in genesis_channels {
         let identity = world.relays[relay].state.lock().identity.clone();
-        channels[place] = identity.map(|identity| Channel::new(key, identity, terms, true));
+        channels[place] = identity.map(|identity| Channel::new(key, identity, terms));
     }
     let prng = scenario.rng_seed.prng("sessions", index);
     let online = scenario.traffic.online_share;
-    let mut user = User { world: &world, index, prng, channels, is_new: traits.arrives > 0.0 };
+    let mut user =
+        User { world: &world, index, wallet, prng, channels, is_new: traits.arrives > 0.0 };
     world.until(traits.arrives).await;
     if user.is_new {
-        world.bank.welcome();
+        user.wallet.started(&world);
     }
     // A founder is somewhere in the middle of a session, or of the time between two.
     let mut under_way = (!user.is_new).then(|| user.prng.random::<f64>());
@@ -140,8 +166,9 @@ pub async fn live(world: Arc<World>, index: usize, genesis_channels: Vec<Genesis
 }
 
 struct User<'a> {
-    world: &'a World,
+    world: &'a Arc<World>,
     index: usize,
+    wallet: Arc<SharedWallet>,
     prng: Prng,
     /// One place for each hop of each path that it uses at once.
     channels: Vec<Option<Channel>>,
@@ -166,7 +193,7 @@ impl User<'_> {
                 if !self.needs(place)
                     && let Some(channel) = self.leave(place)
                 {
-                    channel.release(world);
+                    channel.release(world, &self.wallet);
                 } else if self.channels[place].is_none()
                     && !world.member_faults.is_down(member, last)
                 {
@@ -224,11 +251,10 @@ impl User<'_> {
         };
         let Some(relay) = (0..8 << u8::from(second)).find_map(admits) else { return };
         let index = relay.index;
-        let uplink = world.uplink_by(self.index, relay.index);
         let need = demand_bps / 8.0 * world.epochs(ends - world.now()).as_secs_f64();
-        let size = prepaid(&world.setup, need, &mut self.prng).unwrap_or(ChannelSize::FIRST);
+        let size = prepaid(&world.setup, need, &mut self.prng);
         world.goodput.needed_a_channel(self.index, world.now());
-        self.channels[place] = Channel::open(world, &uplink, relay, size, true).await;
+        self.channels[place] = Channel::open(world, &self.wallet, relay, size).await;
         if self.channels[place].is_none() {
             link(world, index).book(-demand_bps);
         } else if world.setup.all.relays[index].exit && std::mem::take(&mut self.is_new) {
@@ -254,13 +280,13 @@ impl User<'_> {
             return None;
         }
         if world.ledger_time().epoch >= channel.account.terms.expires {
-            self.leave(place)?.release(world);
+            self.leave(place)?.release(world, &self.wallet);
             return None;
         }
         let strategy = relay.strategy(world);
         if f64::from(channel.account.terms.id.0[0]) < strategy.junk * 256.0 {
             channel.pay(world, JUNK_BYTES);
-            self.leave(place)?.release(world);
+            self.leave(place)?.release(world, &self.wallet);
             return None;
         }
         let speed_bps = relay.link_bps(world, now) * strategy.user_pace;
@@ -279,11 +305,12 @@ impl User<'_> {
     async fn top_up(&mut self, place: usize, size: ChannelSize, wanted: f64) {
         let world = self.world;
         let Some(spent) = self.leave(place) else { return };
+        let relay = spent.relay.clone();
+        spent.release(world, &self.wallet);
         world.goodput.needed_a_channel(self.index, world.now());
         if self.prng.random::<f64>() < world.setup.scenario.sessions.top_up_share {
-            let index = spent.relay.index;
-            let uplink = world.uplink_by(self.index, index);
-            let opening = Channel::open(world, &uplink, spent.relay, size.grown(), true);
+            let index = relay.index;
+            let opening = Channel::open(world, &self.wallet, relay, Some(size.grown()));
             self.channels[place] = opening.await;
             if self.channels[place].is_some() {
                 link(world, index).book(self.demand_bps());
@@ -314,7 +341,7 @@ impl User<'_> {
             let channels = self.channels.drain(..).flatten();
             if !silent && !runs {
                 for channel in channels {
-                    channel.release(world);
+                    channel.release(world, &self.wallet);
                 }
             }
         }
@@ -331,7 +358,8 @@ impl User<'_> {
         for place in 0..self.channels.len() {
             if self.channels[place]
                 .as_ref()
-                .is_some_and(|channel| f64::from(channel.opened) > since)
+                .and_then(|channel| channel.opened)
+                .is_some_and(|opened| f64::from(opened) > since)
             {
                 self.leave(place);
             }

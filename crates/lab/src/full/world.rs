@@ -14,35 +14,43 @@ use tollgate_checker::Recorder;
 use tollgate_protocol::{Network, RelayId};
 use tollgate_relay::LedgerTime;
 use tollgate_uplink::{Route, Uplink};
+use tollgate_wallet::WalletError;
 
-use super::bank::Bank;
+use super::findings::Counts;
 use super::goodput::Goodput;
 use super::identity::Identity;
 use super::link::Link;
+use super::mail::Mail;
 use super::member_faults::MemberFaults;
-
-use super::runtimes::Spawner;
 use super::setup::Setup;
 use super::twin::DuplicatedRoute;
 use crate::attack::{AttackEvent, WithheldReceipts};
+use crate::generator::{Announcer, Spawner, Strain};
 use crate::libc_shim;
 use crate::population::Member;
 use crate::rig::{Connections, RoundTrip};
 
-/// A run under way.
+/// One generator host's view of a run under way.
 pub struct World {
     pub setup: Setup,
     pub network: Network,
+    /// Takes entries about anyone.
     pub recorder: Recorder,
+    /// Takes only those about this host's relays.
+    pub own_record: Recorder,
+    pub mail: Mail,
     pub connections: Connections,
     /// From the same addresses. A flood on a shared connection would delay others before any validator saw it.
     pub attacker_connections: Connections,
     pub member_faults: Arc<MemberFaults>,
-    pub bank: Bank,
+    pub announcer: Announcer,
+    /// How many relays a validator keeps connected between their announcements. The rest dial anew each time.
+    pub kept_connections: usize,
     pub spawner: Spawner,
     /// In the population's order, as are `links`.
     pub relays: Vec<ModelRelay>,
     pub links: Vec<Mutex<Link>>,
+    /// Those of this host's relays.
     pub identities: RwLock<HashMap<RelayId, Arc<Identity>>>,
     /// How likely a user is to try each relay.
     pub odds: RwLock<Option<WeightedIndex<f64>>>,
@@ -81,8 +89,12 @@ pub struct RelayState {
 #[derive(Default)]
 pub struct RunCounters {
     pub receipts: Counter,
-    pub submitted: Counter,
+    pub claimed: Counter,
     pub opened: Counter,
+    pub given_back: Counter,
+    pub passes: Counter,
+    pub announcements: Counter,
+    pub refusals: Counter,
     pub reports: Counter,
     pub carried_bytes: Counter,
     /// How often a member woke, and how often too late.
@@ -117,21 +129,27 @@ impl World {
 
     /// Sleeps, and notes whether this machine was too busy to wake it in time.
     pub async fn sleep_until(&self, moment: Instant) {
-        const TOO_LATE: Duration = Duration::from_secs(1);
         if moment > Instant::now() {
             tokio::time::sleep_until(moment).await;
-            self.counters.wakings.add(1);
-            if moment.elapsed() > TOO_LATE {
-                self.counters.late_wakings.add(1);
-                if self.counters.late_wakings.get().is_multiple_of(20_000) {
-                    eprintln!(
-                        "{:6.3}  the generator is {:.1?} behind",
-                        self.now(),
-                        moment.elapsed()
-                    );
-                }
+            self.note_waking(moment.elapsed());
+        }
+    }
+
+    /// Counts a piece of work that began so long after it was due.
+    pub fn note_waking(&self, delay: Duration) {
+        self.counters.wakings.add(1);
+        if delay > Strain::TOO_LATE {
+            self.counters.late_wakings.add(1);
+            if self.counters.late_wakings.get().is_multiple_of(20_000) {
+                eprintln!("{:6.3}  the generator is {delay:.1?} behind", self.now());
             }
         }
+    }
+
+    /// Counts something that a wallet has given up on.
+    pub fn note_refusal(&self, error: &WalletError) {
+        tracing::debug!(%error, "a wallet was refused");
+        self.counters.refusals.add(1);
     }
 
     pub fn ledger_time(&self) -> LedgerTime {
@@ -145,7 +163,7 @@ impl World {
         member: Member,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
-        let place = member.index();
+        let place = self.setup.place_on_host(member);
         let error_s = self.setup.all.traits(member).clock_error_s;
         if error_s == 0.0 && !self.member_faults.ever_skews(member) {
             return self.spawner.spawn(place, task);
@@ -167,43 +185,47 @@ impl World {
         Uplink::new(self.network.clone(), self.routes(member))
     }
 
-    /// The same for a user, which behind a wall is by way of this relay.
-    pub fn uplink_by(&self, user: usize, relay: usize) -> Uplink {
-        let member = Member::User(user);
-        if !self.setup.scenario.network.users_reach_only_relays {
-            return self.uplink(member);
-        }
-        Uplink::new(
-            self.network.clone(),
-            self.routes_from(&self.connections, member, Member::Relay(relay)),
-        )
-    }
-
     pub fn routes(&self, member: Member) -> Vec<Arc<dyn Route>> {
-        self.routes_from(&self.connections, member, member)
+        self.routes_from(&self.connections, member)
     }
 
     pub fn attacker_routes(&self, member: Member) -> Vec<Arc<dyn Route>> {
-        self.routes_from(&self.attacker_connections, member, member)
+        self.routes_from(&self.attacker_connections, member)
     }
 
-    fn routes_from(
-        &self,
-        connections: &Connections,
-        member: Member,
-        sender: Member,
-    ) -> Vec<Arc<dyn Route>> {
+    /// How far a member is from each validator, at any moment.
+    pub fn reach(&self, member: Member) -> RoundTrip {
         let member_faults = self.member_faults.clone();
-        let reach: RoundTrip = Arc::new(move |place| {
-            Some(member_faults.round_trip(sender, place)? + member_faults.sync(member)?)
-        });
-        let routes = connections.routes(member.index(), &reach);
+        Arc::new(move |place| {
+            Some(member_faults.round_trip(member, place)? + member_faults.sync(member)?)
+        })
+    }
+
+    fn routes_from(&self, connections: &Connections, member: Member) -> Vec<Arc<dyn Route>> {
+        let routes = connections.routes(self.setup.place_on_host(member), &self.reach(member));
         DuplicatedRoute::fit(routes, member, &self.member_faults)
     }
 
     /// A relay, as a client would pick one.
     pub fn pick_relay(&self) -> Option<usize> {
         Some(self.odds.read().as_ref()?.sample(&mut rand::rng()))
+    }
+}
+
+impl RunCounters {
+    pub fn read(&self) -> Counts {
+        Counts {
+            receipts: self.receipts.get(),
+            claimed: self.claimed.get(),
+            opened: self.opened.get(),
+            given_back: self.given_back.get(),
+            passes: self.passes.get(),
+            announcements: self.announcements.get(),
+            reports: self.reports.get(),
+            refusals: self.refusals.get(),
+            carried_bytes: self.carried_bytes.get(),
+            late_wakings: self.late_wakings.get(),
+        }
     }
 }
 

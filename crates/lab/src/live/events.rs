@@ -173,14 +173,9 @@ impl Act<'_> {
 
     fn victims(&self) -> anyhow::Result<Vec<Member>> {
         let Self { testbed, place, event } = *self;
-        let mut victims = testbed.setup.all.victims(&testbed.setup.scenario, place);
-        if let Some(target) = event.target.filter(|target| target.is_leader()) {
-            let leader = testbed.leader(target, &format!("event {place}"))?;
-            if !victims.contains(&leader) {
-                victims[0] = leader;
-            }
-        }
-        Ok(victims)
+        let target = event.target.filter(|target| target.is_leader());
+        let leader = target.map(|target| testbed.leader(target, &format!("event {place}")));
+        Ok(testbed.setup.all.victims_led_by(&testbed.setup.scenario, place, leader.transpose()?))
     }
 
     /// Relays that share a link share what happens to it.

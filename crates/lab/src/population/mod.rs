@@ -119,6 +119,22 @@ impl Population {
         event.target.map(choose).unwrap_or_default()
     }
 
+    /// The same, once the leader that it names is known.
+    pub fn victims_led_by(
+        &self,
+        scenario: &Scenario,
+        place: usize,
+        leader: Option<Member>,
+    ) -> Vec<Member> {
+        let mut victims = self.victims(scenario, place);
+        if let Some(leader) = leader.filter(|leader| !victims.contains(leader))
+            && let Some(stand_in) = victims.first_mut()
+        {
+            *stand_in = leader;
+        }
+        victims
+    }
+
     /// Likewise for any share of any target, such as one side of a partition.
     pub fn choose(
         &self,

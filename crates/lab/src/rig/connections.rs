@@ -20,6 +20,7 @@ use super::Rig;
 #[derive(Clone)]
 pub struct Connections {
     network: Network,
+    endpoints: Arc<[Endpoint]>,
     /// For each connection, a route to each validator.
     routes: Arc<[Vec<Arc<dyn Route>>]>,
 }
@@ -48,12 +49,11 @@ impl Connections {
                 |endpoint: &Endpoint| Arc::new(Direct::new(rig.network.id(), endpoint, source));
             rig.endpoints.iter().map(|endpoint| wrap(route(endpoint))).collect()
         };
-        Self { network: rig.network.clone(), routes: (1..=Self::COUNT).map(line).collect() }
-    }
-
-    /// The uplink of a node that is some way off.
-    pub fn distant_uplink(&self, node: usize, reach: &RoundTrip) -> Uplink {
-        Uplink::new(self.network.clone(), self.routes(node, reach))
+        Self {
+            network: rig.network.clone(),
+            endpoints: rig.endpoints.as_slice().into(),
+            routes: (1..=Self::COUNT).map(line).collect(),
+        }
     }
 
     /// The uplink of a node that is next door to the validators.
@@ -63,11 +63,19 @@ impl Connections {
 
     /// The routes of a node that is some way off.
     pub fn routes(&self, node: usize, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
-        let far = |(place, route): (usize, &Arc<dyn Route>)| {
-            Arc::new(DelayedRoute { route: route.clone(), place, reach: reach.clone() }) as _
-        };
-        self.routes[node % self.routes.len()].iter().enumerate().map(far).collect()
+        delayed(self.routes[node % self.routes.len()].iter().cloned(), reach)
     }
+
+    /// The same over new connections, which are not recorded, and close when they are dropped.
+    pub fn own_routes(&self, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
+        let dial = |endpoint| Arc::new(Direct::new(self.network.id(), endpoint, None)) as _;
+        delayed(self.endpoints.iter().map(dial), reach)
+    }
+}
+
+fn delayed(routes: impl Iterator<Item = Arc<dyn Route>>, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
+    let far = |(place, route)| Arc::new(DelayedRoute { route, place, reach: reach.clone() }) as _;
+    routes.enumerate().map(far).collect()
 }
 
 /// Calls until the ledger has answered, one way or the other.

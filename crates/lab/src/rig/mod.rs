@@ -6,6 +6,7 @@
 
 mod connections;
 mod liar;
+mod meter;
 mod node;
 mod wan;
 
@@ -25,21 +26,23 @@ use tollgate_ledger::Preload;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, Params, SecretKey,
 };
+use tollgate_validator::RateLimits;
 
 pub use self::connections::{Connections, RoundTrip, retry};
 pub use self::liar::Lies;
+pub use self::meter::{Meter, Reading};
 use self::node::Update;
 pub use self::node::{Machines, serve};
 pub use self::wan::Paths;
 use crate::api::{self, Status};
 use crate::attack::AttackEvent;
 use crate::disk::{self, Disk};
-use crate::libc_shim::Condition;
+use crate::libc_shim::{self, Condition};
 use crate::usage::Usage;
 
 /// Where the validators run.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Validators on other hosts")]
+#[command(next_help_heading = "Validators")]
 pub struct Placement {
     /// The validators' addresses. Run the same command on each, adding `--serve`.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...", requires = "secret")]
@@ -50,6 +53,15 @@ pub struct Placement {
     /// Be the validator at this place in the list, counted from 0, until stopped.
     #[arg(long, value_name = "PLACE", requires = "validators_at")]
     pub serve: Option<usize>,
+    /// Have validators ask for no proof of work, however many requests come.
+    // Off by default, since floods of free requests are then not held back. Users do their own proofs in life,
+    // and the load does them all here, at 30 times a request's cost. Turn it on when a run with no such
+    // flood is void for its proofs of work. See journal/spread-generator.md.
+    #[arg(long)]
+    pub no_proofs_of_work: bool,
+    /// The first of the validators' ports, if it is not 7000.
+    #[arg(skip)]
+    pub first_port: Option<u16>,
     /// How many other networks of this run are on the same hosts, each with the next two ports.
     #[arg(skip)]
     pub beside: u16,
@@ -77,12 +89,16 @@ pub struct Rig {
     pub endpoints: Vec<Endpoint>,
     /// Whether they all run on this host.
     pub local: bool,
-    /// Otherwise, the one that does.
+    /// Reads what they use.
+    pub meter: Meter,
+    /// The one that runs here, if not all do.
     served: Option<usize>,
     folder: PathBuf,
     processes: Vec<Option<Child>>,
     disks: Vec<Disk>,
     conditions: Vec<Condition>,
+    /// The correction of this host's clock that they were last told.
+    host_behind_ns: i64,
 }
 
 impl Placement {
@@ -96,7 +112,8 @@ impl Placement {
 
     fn addresses(&self, count: usize) -> anyhow::Result<Vec<[String; 2]>> {
         if !self.validators_at.is_empty() {
-            let at = |host| [7000, 7001].map(|port| format!("{host}:{}", port + 2 * self.beside));
+            let first = self.first_port.unwrap_or(7000) + 2 * self.beside;
+            let at = |host| [first, first + 1].map(|port| format!("{host}:{port}"));
             return Ok(self.validators_at.iter().map(at).collect());
         }
         // Below the ports that the system hands to outgoing connections, which could take one of
@@ -170,7 +187,9 @@ impl Rig {
         let local = placement.validators_at.is_empty();
         let processes = founders.iter().map(|_| None).collect();
         let disks = (0..founders.len()).map(|place| Disk::new(node::home(&folder, place), None));
-        Ok(Self {
+        let rig = Self {
+            meter: Meter::new(&endpoints, local),
+            host_behind_ns: libc_shim::host_behind_ns(),
             disks: disks.collect::<Result<_, _>>()?,
             conditions: vec![Condition::default(); founders.len()],
             network: Network::new(file.genesis)?,
@@ -179,7 +198,11 @@ impl Rig {
             served: placement.serve,
             folder,
             processes,
-        })
+        };
+        if placement.no_proofs_of_work {
+            rig.lift_allowances()?;
+        }
+        Ok(rig)
     }
 
     /// Where its network file is.
@@ -211,6 +234,12 @@ impl Rig {
         fs::write(self.folder.join(Self::MACHINES), json(&machines))
     }
 
+    /// How many sockets each validator has for its public port.
+    pub fn sockets(&self) -> anyhow::Result<usize> {
+        let given = Machines::load(&self.folder)?.and_then(|machines| machines.sockets);
+        Ok(given.unwrap_or(RateLimits::default().connections).get() as usize)
+    }
+
     /// Replaces the genesis, before any validator has started.
     pub fn set_genesis(&mut self, genesis: Genesis) -> anyhow::Result<()> {
         let file = NetworkFile { genesis, endpoints: self.endpoints.clone() };
@@ -236,7 +265,9 @@ impl Rig {
             let mut command = crate::child::node();
             command.arg("rig-validator").arg(&self.folder).arg(place.to_string());
             let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
-            self.processes[place] = Some(process.context("cannot start a validator")?);
+            let process = process.context("cannot start a validator")?;
+            self.meter.set_pid(place, Some(process.id()));
+            self.processes[place] = Some(process);
             self.inject_fault(place, |_| ());
             self.shape(place, paths);
         }
@@ -260,6 +291,7 @@ impl Rig {
 
     /// Kills a validator, as a crash would.
     pub fn kill(&mut self, place: usize) {
+        self.meter.set_pid(place, None);
         if let Some(mut process) = self.processes[place].take() {
             let _ = process.kill().and_then(|()| process.wait());
         }
@@ -276,7 +308,15 @@ impl Rig {
     /// Changes a validator's clock or the speed of its disk, now and for later starts.
     pub fn inject_fault(&mut self, place: usize, change: impl FnOnce(&mut Condition)) {
         change(&mut self.conditions[place]);
-        self.tell(place, &Update::Condition(self.conditions[place]));
+        self.tell(place, &Update::Condition(self.conditions[place], self.host_behind_ns));
+    }
+
+    /// Passes on any new correction of this host's clock.
+    pub fn correct_clocks(&mut self) {
+        let behind_ns = libc_shim::host_behind_ns();
+        if std::mem::replace(&mut self.host_behind_ns, behind_ns) != behind_ns {
+            (0..self.processes.len()).for_each(|place| self.inject_fault(place, |_| ()));
+        }
     }
 
     /// Gives each validator here a file system of its own, which can lose power or fill up. Only the
@@ -309,6 +349,7 @@ impl Rig {
     pub fn ended(&mut self, place: usize) -> Option<String> {
         let status = self.processes[place].as_mut()?.try_wait().ok()??;
         self.processes[place] = None;
+        self.meter.set_pid(place, None);
         let log = fs::read_to_string(self.log(place)).unwrap_or_default();
         Some(format!("({status}): {}", log.lines().last().unwrap_or("")))
     }
@@ -345,11 +386,7 @@ impl Rig {
 
     /// What each validator that is running has used.
     pub async fn usage(&self) -> Vec<Option<Usage>> {
-        let each = self.processes.iter().enumerate().map(async |(place, process)| match process {
-            _ if !self.local => api::get(&self.endpoints[place], node::USAGE).await,
-            process => Usage::of(process.as_ref()?.id()),
-        });
-        futures::future::join_all(each).await
+        self.meter.usage().await
     }
 
     fn is_here(&self, place: usize) -> bool {

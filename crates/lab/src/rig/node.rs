@@ -26,7 +26,8 @@ pub(super) const USAGE: &str = "/lab/usage";
 #[derive(serde::Serialize, serde::Deserialize)]
 pub(super) enum Update {
     Paths(Paths),
-    Condition(Condition),
+    /// With how far the host's clock is behind, in nanoseconds.
+    Condition(Condition, i64),
 }
 
 /// What each validator has of its host, where that is not all.
@@ -36,6 +37,13 @@ pub struct Machines {
     pub cores: Option<NonZeroUsize>,
     /// Sockets for its public port.
     pub sockets: Option<NonZeroU32>,
+}
+
+impl Machines {
+    pub(super) fn load(folder: &Path) -> anyhow::Result<Option<Self>> {
+        let Ok(json) = std::fs::read(folder.join(Rig::MACHINES)) else { return Ok(None) };
+        Ok(Some(serde_json::from_slice(&json)?))
+    }
 }
 
 /// Runs a validator of the rig in this folder. One that is `attended` reads news of its
@@ -70,8 +78,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
             *limit = NonZeroU32::MAX;
         }
     }
-    if let Ok(machines) = std::fs::read(folder.join(Rig::MACHINES)) {
-        let Machines { cores, sockets } = serde_json::from_slice(&machines)?;
+    if let Some(Machines { cores, sockets }) = Machines::load(folder)? {
         config.rate_limits.connections = sockets.unwrap_or(config.rate_limits.connections);
         cores.map(|cores| pin(place, cores.get())).transpose()?;
     }
@@ -82,7 +89,10 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         let hear = move || match std::io::stdin().lines().next() {
             Some(Ok(line)) => match serde_json::from_str(&line).expect("the rig wrote it") {
                 Update::Paths(paths) => *wan.paths.write() = paths,
-                Update::Condition(condition) => libc_shim::PROCESS.set(condition),
+                Update::Condition(condition, host_behind_ns) => {
+                    libc_shim::PROCESS.set(condition);
+                    libc_shim::set_host_behind_ns(host_behind_ns);
+                }
             },
             _ => std::process::exit(0),
         };

@@ -53,6 +53,11 @@ impl Drop for Runtimes {
 }
 
 impl Spawner {
+    /// How many runtimes members have.
+    pub fn runtimes(&self) -> usize {
+        self.members.len()
+    }
+
     /// Runs a task of the member with this number. What that spawns stays on the same runtime.
     pub fn spawn(&self, member: usize, task: impl Future<Output = ()> + Send + 'static) {
         self.members[member % self.members.len()].spawn(task);

@@ -1,0 +1,156 @@
+//! The real wallet, under the real client's rules for spending, with no client around it.
+//!
+//! Every request is sealed and handed to a relay, whose real code forwards it.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::time::sleep;
+use tollgate_client::Treasury;
+use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{ChannelTerms, Network, RelayId, SecretKey};
+use tollgate_uplink::{Backoff, CallError, GatewayKeys, Route, Uplink};
+use tollgate_wallet::{ChannelSize, Gift, Pass, Wallet, WalletError};
+
+/// The wallet of one user, or of several.
+pub struct UserWallet {
+    treasury: Treasury,
+    users: NonZeroU32,
+    /// Whether its pass has shown its relays. Until then, one validator's word for them is not enough.
+    knows_relays: Arc<AtomicBool>,
+}
+
+/// A relay that carries a user's request.
+pub struct Hop {
+    /// The relay's way to the validators.
+    pub uplink: Uplink,
+    /// From the user to the relay and back.
+    pub round_trip: Duration,
+}
+
+/// A route to the ledger service of whichever relay a function names.
+struct RelayRoute<Pick>(Pick);
+
+type Routes = Vec<Arc<dyn Route>>;
+
+impl UserWallet {
+    /// A client has a route through the first hop of each of its two paths, and one to fall back on.
+    pub const ROUTES: usize = 3;
+
+    /// `hop` gives the relay of each route, unless the user cannot reach one. `wrap` sees what is not yet sealed.
+    pub fn new(
+        network: &Network,
+        key: SecretKey,
+        users: NonZeroU32,
+        hop: impl Fn(usize) -> Option<Hop> + Clone + Send + Sync + 'static,
+        wrap: impl FnOnce(Routes) -> Routes,
+    ) -> Self {
+        let knows_relays = Arc::new(AtomicBool::new(false));
+        let knows = knows_relays.clone();
+        let gateway_keys = GatewayKeys::new(network.clone()).knowing(move |_| knows.load(Relaxed));
+        let route = |place| {
+            let hop = hop.clone();
+            Arc::new(gateway_keys.through(RelayRoute(move || hop(place)))) as _
+        };
+        let uplink = Uplink::new(network.clone(), Vec::new());
+        uplink.set_ranked_routes(wrap((0..Self::ROUTES).map(route).collect()));
+        let wallet = Wallet::for_load_test(key, uplink, users);
+        let first_channel_bytes = tollgate_client::Config::default().first_channel_bytes;
+        Self { treasury: Treasury::new(wallet, first_channel_bytes), users, knows_relays }
+    }
+
+    pub fn wallet(&self) -> &Wallet {
+        &self.treasury.wallet
+    }
+
+    /// Begins as a regular user, whose account has credit and who knows its relays.
+    pub fn resume(&self) {
+        self.knows_relays.store(true, Relaxed);
+        self.treasury.open();
+    }
+
+    /// Begins as a newcomer.
+    pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
+        insist(|| self.treasury.take_gift(gift, false)).await?;
+        self.treasury.open();
+        Ok(())
+    }
+
+    /// Opens a channel, by default of the size that a client gives a new relay.
+    pub async fn open_channel(
+        &self,
+        relay: RelayId,
+        size: Option<ChannelSize>,
+    ) -> Result<(SecretKey, ChannelTerms), WalletError> {
+        let first_size = insist(|| self.treasury.ready()).await?;
+        open_channel(self.wallet(), relay, size.unwrap_or(first_size)).await
+    }
+
+    /// Buys a pass. A newcomer then asks for its relays, and has several validators confirm them.
+    /// Returns it, and how many relays it showed.
+    pub async fn buy_pass(&self) -> Result<(Pass, usize), WalletError> {
+        insist(|| self.treasury.ready()).await?;
+        let pass = insist(|| self.wallet().buy_pass()).await?;
+        if self.knows_relays.load(Relaxed) {
+            return Ok((pass, 0));
+        }
+        let uplink = self.wallet().uplink();
+        let request = pass.request();
+        let listings = insist(|| async { Ok(uplink.listings(&request).await?) }).await?;
+        self.knows_relays.store(true, Relaxed);
+        uplink.ask_several(&request).await.ok();
+        Ok((pass, listings.len()))
+    }
+
+    /// Shows a pass by every route for ever, as often as its users' clients would with 10-minute epochs.
+    pub async fn survey(&self, pass: &Pass) {
+        loop {
+            sleep(Duration::from_secs(rand::random_range(900..2400)) / self.users.get()).await;
+            Box::pin(self.wallet().uplink().ask_all(&pass.request())).await.ok();
+        }
+    }
+}
+
+/// Opens a channel, however long the ledger takes, and returns its key and terms.
+pub async fn open_channel(
+    wallet: &Wallet,
+    relay: RelayId,
+    size: ChannelSize,
+) -> Result<(SecretKey, ChannelTerms), WalletError> {
+    let funding = insist(|| wallet.open_channel(relay, size)).await?;
+    let opened = funding.proof.unverified().result.channel(funding.key.id());
+    let terms = opened.ok_or(CallError::Forged)?.terms;
+    Ok((funding.key, terms))
+}
+
+/// Repeats a call for as long as the ledger has not answered it. The call is boxed, since it takes tens of
+/// kilobytes, and a million tasks would otherwise keep that room while they sleep.
+async fn insist<T, Call: Future<Output = Result<T, WalletError>>>(
+    call: impl Fn() -> Call,
+) -> Result<T, WalletError> {
+    let mut backoff = Backoff::default();
+    loop {
+        match Box::pin(call()).await {
+            Err(WalletError::Ledger(CallError::Unanswered(_) | CallError::Forged)) => {}
+            // Other calls on the same wallet kept taking the notes that were bought for this one.
+            Err(WalletError::Contested) => {}
+            outcome => return outcome,
+        }
+        backoff.pause().await;
+    }
+}
+
+#[async_trait]
+impl<Pick: Fn() -> Option<Hop> + Send + Sync + 'static> Route for RelayRoute<Pick> {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let Hop { uplink, round_trip } = self.0().ok_or(RpcError::Unreachable)?;
+        sleep(round_trip / 2).await;
+        let reply = tollgate_relay::forward_request(&uplink, &request).await;
+        sleep(round_trip / 2).await;
+        Ok(rpc::encode(&reply).into())
+    }
+}
