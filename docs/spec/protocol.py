@@ -123,6 +123,16 @@ def merkle_root(text, item, path):
     return H("root", "(u64, Digest)", [path.leaves, digest])
 
 
+def are_adjacent(text: str, below: list[Struct] | None, above: list[Struct] | None, root: bytes) -> bool:
+    """Whether a table has no row between these two, each of which is a row and its path."""
+    if any(merkle_root(text, *side) != root for side in (below, above) if side):
+        return False
+    place = below[1].index + 1 if below else 0
+    if above:
+        return bool(place == above[1].index)
+    return bool(place == below[1].leaves if below else root == H("root", "(u64, Digest)", [0, bytes(32)]))
+
+
 class Network:
     def __init__(self, genesis):
         self.genesis = genesis
@@ -165,6 +175,9 @@ class Network:
             case ["RowProof", row]:
                 summary = value.summary.statement
                 check(merkle_root(row, value.row, value.path) == (summary.payouts if row == "Payout" else summary.probes), text)
+            case ["Absence", row]:
+                summary = value.summary.statement
+                check(are_adjacent(row, value.below, value.above, summary.payouts if row == "Payout" else summary.probes), text)
             case ["DrawProof"]:
                 check(H("tollgate/roster/3", "Roster", value.roster) == value.beacon.statement.roster, text)
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
     Digest, DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate,
-    RelayId, Role, Timestamp, ValidatorId,
+    RelayId, RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};
@@ -90,6 +90,12 @@ pub enum Entry {
     ReportsSaved { prober: ProberId, epoch: Epoch, channels: Vec<(ChannelId, ByteCount)> },
     /// This relay's channels, and the reports on it, are on another record, and are checked there.
     Elsewhere(RelayId),
+    /// It was proved that an epoch has no payout for a relay.
+    NoPayout(Epoch, RelayId),
+    /// The ledger gave these totals for a relay.
+    Totals(RelayId, Box<RelayRecord>),
+    /// The ledger gave this root for an epoch.
+    Root(Epoch, Digest),
 }
 
 /// Whose word a read is.

@@ -3,7 +3,7 @@
 
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
+    Action, Checkpoint, Digest, Epoch, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
     Report, Reports, Row, SignatureBatch, Spend, Timestamp, Transaction, TxResult,
 };
 
@@ -73,7 +73,12 @@ pub(crate) fn answered(
         (_, Response::Epoch(summary)) => {
             vec![Entry::Summary(summary.verify(network).ok()?.clone())]
         }
-        (_, Response::Payout(row)) => vec![Entry::Summary(row.verify(network).ok()?.1.clone())],
+        (_, Response::Payout(answer)) => {
+            let &Request::Payout(_, relay) = request else { return None };
+            let (row, summary) = answer.verify(network, relay).ok()?;
+            let denial = row.is_none().then_some(Entry::NoPayout(summary.epoch, relay));
+            [Entry::Summary(summary.clone())].into_iter().chain(denial).collect()
+        }
         (_, Response::Payouts(summary, rows)) => {
             let summary = summary.verify(network).ok()?;
             let table = Entry::Payouts(summary.epoch, rows.clone());
@@ -148,6 +153,12 @@ fn outcomes(
                 entries.push(Entry::Read { channel, saved, epoch, asked, by, query_id });
             }
             entries
+        }
+        (Transaction::Query { query: Query::Relay(relay), .. }, TxResult::Relay(record)) => {
+            vec![Entry::Totals(*relay, record.clone())]
+        }
+        (Transaction::Query { query: Query::Roots(first), .. }, TxResult::Roots(roots)) => {
+            (first.0..).zip(roots).map(|(epoch, &root)| Entry::Root(Epoch(epoch), root)).collect()
         }
         (Transaction::Query { query: Query::Accounts(ids), .. }, TxResult::Accounts(accounts)) => {
             ids.iter()

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelTerms, Checkpoint, Digest,
-    DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId, Role,
-    Timestamp, ValidatorId,
+    DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId,
+    RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::query::{RecorderId, Sightings};
@@ -43,6 +43,7 @@ pub(crate) struct History {
     pub epochs: BTreeMap<Epoch, EpochHistory>,
     /// The epochs in which the log took something from each prober.
     pub reporting: HashMap<ProberId, BTreeSet<Epoch>>,
+    pub totals: Vec<(RelayId, RelayRecord)>,
     pub swept: BTreeSet<(Epoch, ValidatorId)>,
     pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
     pub malformed: BTreeSet<(ValidatorId, String, String)>,
@@ -108,6 +109,10 @@ pub(crate) struct Read {
 #[derive(Default)]
 pub(crate) struct EpochHistory {
     pub summaries: Vec<EpochSummary>,
+    /// As the ledger gave it.
+    pub roots: Vec<Digest>,
+    /// The relays that were proved to have no payout.
+    pub denied: HashSet<RelayId>,
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
     pub draws: Vec<DrawProof>,
@@ -204,6 +209,9 @@ impl History {
                 distinct(self.checkpoints.entry(block.height).or_default(), block)
             }
             Entry::Summary(summary) => distinct(&mut self.epoch(summary.epoch).summaries, summary),
+            Entry::Root(epoch, root) => distinct(&mut self.epoch(epoch).roots, root),
+            Entry::NoPayout(epoch, relay) => _ = self.epoch(epoch).denied.insert(relay),
+            Entry::Totals(relay, record) => self.totals.push((relay, *record)),
             Entry::Payouts(epoch, rows) => self.epoch(epoch).payouts = Some(rows),
             Entry::Measurements(epoch, rows) => self.epoch(epoch).measurements = Some(rows),
             Entry::Shown { by, epoch, part, digest } => {

@@ -34,6 +34,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// Long enough for a whole epoch of 40,000 relays on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(20);
 const CHANNELS_A_ROUND: usize = 8;
+const TOTALS_AN_EPOCH: usize = 2;
+const TOTALS_AT_THE_END: usize = 256;
 const QUERIES_AT_ONCE: usize = 32;
 
 /// A member of the public who trusts no validator.
@@ -92,7 +94,11 @@ impl Reader {
             channels.chunks(Transaction::MAX_ITEMS).map(|ids| Query::Channels(ids.into()));
         let accounts =
             accounts.chunks(Transaction::MAX_ITEMS).map(|ids| Query::Accounts(ids.into()));
-        let queries: Vec<_> = channels.chain(accounts).enumerate().collect();
+        let queries: Vec<_> = channels
+            .chain(accounts)
+            .chain(self.history_queries(TOTALS_AT_THE_END)?)
+            .enumerate()
+            .collect();
         let ask = |(first, query)| async move {
             let request = Request::Submit(Transaction::query(query));
             for validator in self.validators.iter().cycle().skip(first).take(self.validators.len())
@@ -128,10 +134,25 @@ impl Reader {
             self.read_epoch(validator, Epoch(rand::random_range(0..=settled.0))).await;
             next = settled.next();
             let stakers = stakers.into_iter().sample(&mut rand::rng(), Transaction::MAX_ITEMS);
-            for query in [Query::Channels(channels), Query::Accounts(stakers)] {
-                self.call(validator, &Request::Submit(Transaction::query(query))).await;
-            }
+            let ask = async |query| {
+                self.call(validator, &Request::Submit(Transaction::query(query))).await
+            };
+            ask(Query::Channels(channels)).await;
+            let mut queries = self.history_queries(TOTALS_AN_EPOCH)?;
+            queries.push(Query::Accounts(stakers));
+            join_all(queries.into_iter().map(ask)).await;
         }
+    }
+
+    /// Reads of every known epoch's root, and of the totals of so many relays that one of them paid.
+    fn history_queries(&self, relays: usize) -> io::Result<Vec<Query>> {
+        self.recorder.with_history(|history| {
+            let table = history.paid_epochs().choose(&mut rand::rng()).map(|(_, rows)| rows);
+            let rows = table.into_iter().flatten().sample(&mut rand::rng(), relays);
+            let pages = (0..history.epochs.len() as u64).step_by(Transaction::MAX_ITEMS);
+            let totals = rows.iter().map(|row| Query::Relay(row.relay));
+            totals.chain(pages.map(|first| Query::Roots(Epoch(first)))).collect()
+        })
     }
 
     /// Every founder, relay and prober that the record has heard of.

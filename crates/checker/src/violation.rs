@@ -30,6 +30,8 @@ pub enum Breach {
     OverCap,
     /// Two readings of one epoch or block differ.
     ChangedEpoch,
+    /// The ledger's totals for a relay are not the sum of its rows.
+    WrongTotals,
     /// An epoch ended before its time.
     ShortEpoch,
     /// A score is above what a majority of its committee measured.
@@ -56,6 +58,7 @@ impl Breach {
             Self::Overdraft
                 | Self::OverCap
                 | Self::ChangedEpoch
+                | Self::WrongTotals
                 | Self::ShortEpoch
                 | Self::UnconfirmedScore
         )
@@ -68,7 +71,7 @@ impl Breach {
                 "promise 1"
             }
             Self::Overpayment | Self::Overdraft => "promise 2",
-            Self::ChangedEpoch | Self::ShortEpoch => "promise 3",
+            Self::ChangedEpoch | Self::WrongTotals | Self::ShortEpoch => "promise 3",
             Self::ScoreWithoutMajority | Self::UnconfirmedScore | Self::OverCap => "promise 4",
             Self::CutOff => "promise 5",
             Self::Unconserved => "conservation",

@@ -51,8 +51,8 @@ pub fn reply(bytes: &[u8]) {
                 .filter_map(|signature| blinded_note.unblind(signature).ok());
             Note::verify_all(network(), &notes.collect::<Vec<_>>());
         }
-        Ok(Response::Payout(row)) => _ = row.verify(network()),
-        Ok(Response::Measurement(row)) => _ = row.verify(network()),
+        Ok(Response::Payout(row)) => _ = row.verify(network(), key(0).id()),
+        Ok(Response::Measurement(row)) => _ = row.verify(network(), key(0).id()),
         Ok(Response::Payouts(_, rows)) => _ = Tree::new(&rows).root(),
         Ok(Response::Measurements(_, rows)) => rows.iter().for_each(|row| _ = row.remedy()),
         Ok(Response::Draw(draw)) => drop(draw.verify(network())),
@@ -106,7 +106,7 @@ pub fn replies() -> Vec<Vec<u8>> {
         Response::Tip(AUTHORITY.certify(checkpoint())),
         Response::Proof(channel_proof(1)),
         Response::Minted(Denomination::all().take(2).map(mint).collect()),
-        Response::Payout(Box::new(row.clone())),
+        Response::Payout(Box::new(RowAnswer::Row(row.clone()))),
         Response::Payouts(summary.clone(), settled.payouts),
         Response::Measurements(summary, settled.measurements),
         Response::Draw(draw),

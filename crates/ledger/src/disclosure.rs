@@ -72,8 +72,8 @@ impl BlockRun<'_> {
         // Until then the prober could still sign it away, and have it back twice.
         let left = (channel.terms.deposit - channel.saved).price().0;
         let odd = if channel.closed { left % Denomination::SMALLEST.value().0 } else { 0 };
-        let refund = self.params.open_fee.saturating_add(Amount(odd)).min(self.state.fees);
-        self.state.fees -= refund;
+        let due = self.params.open_fee.saturating_add(Amount(odd));
+        let refund = self.state.refunds.take(&mut self.state.fees, prober, due);
         self.state.accounts.credit(self.now, prober.account(), refund);
     }
 
@@ -102,7 +102,7 @@ impl BlockRun<'_> {
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
     /// and before any transaction can take them out.
     pub fn collect_debts(&mut self, payouts: &mut [Payout]) {
-        let State { probes, accounts, stakes, fees, .. } = self.state;
+        let State { probes, accounts, stakes, fees, refunds, .. } = self.state;
         let now = self.now;
         let kept_ppm = u128::from(1_000_000 - self.params.fee_ppm);
         probes.debts.retain(|&relay, debts| {
@@ -123,8 +123,7 @@ impl BlockRun<'_> {
                 let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);
                 accounts.debit(now, relay.account(), earned).expect("no more than it has is due");
                 // The rest of their price went to the fees.
-                let fee = (bytes.price() - earned).min(*fees);
-                *fees -= fee;
+                let fee = refunds.take(fees, *prober, bytes.price() - earned);
                 accounts.credit(now, prober.account(), earned + fee);
                 funds -= bytes;
                 row.returned_bytes += bytes;

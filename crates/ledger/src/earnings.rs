@@ -72,6 +72,11 @@ impl Earnings {
             .map_or(ByteCount::ZERO, |index| self.relays[index.0 as usize].held.total())
     }
 
+    /// Whether a relay has an entry.
+    pub fn has(&self, relay: RelayId) -> bool {
+        self.indexes.contains_key(&relay)
+    }
+
     /// How many channels lead to a relay.
     pub fn channel_count(&self, relay: RelayId) -> usize {
         self.indexes.get(&relay).map_or(0, |index| self.relays[index.0 as usize].channels as usize)

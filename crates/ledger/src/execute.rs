@@ -8,7 +8,7 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Beacon, Body, ByteCount, Certified, ChannelId, ChannelTerms, Checked, Checkpoint,
     Denomination, Note, Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal,
-    RelayId, Reports, Role, TxResult, Verified,
+    RelayId, Reports, Role, Transaction, TxResult, Verified,
 };
 
 use crate::accounts::Now;
@@ -263,6 +263,11 @@ impl BlockRun<'_> {
                 Ok(committee) => TxResult::Committee(committee),
                 Err(refusal) => TxResult::Refused(refusal),
             },
+            Query::Relay(id) => TxResult::Relay(Box::new(state.relay(*id))),
+            Query::Roots(first) => {
+                let roots = state.roots.iter().skip(usize::try_from(first.0).unwrap_or(usize::MAX));
+                TxResult::Roots(roots.take(Transaction::MAX_ITEMS).copied().collect())
+            }
             Query::Issued(notes) => TxResult::Notes(
                 notes
                     .iter()

@@ -5,24 +5,101 @@
 
 use std::io::Read;
 
-use tollgate_protocol::{Digest, Network, Version};
+use tollgate_protocol::{Amount, Checkpoint, Digest, EpochSummary, Network, Payout, Version};
 
+use crate::accounts::Accounts;
+use crate::channels::Channels;
+use crate::clock::Clock;
+use crate::earnings::Earnings;
 use crate::ledger::State;
+use crate::measurement::Scorer;
+use crate::notes::Notes;
+use crate::probes::Probes;
+use crate::stakes::Stakes;
 use crate::upgrades::Upgrades;
+use crate::validators::Validators;
 use crate::{BadSnapshot, Ledger, snapshot};
 
 const HEADER: [u8; 16] = *b"tollgate/state12";
 
+#[derive(borsh::BorshDeserialize)]
+struct OldState {
+    checkpoint: Option<Checkpoint>,
+    /// Of the last settled epoch.
+    root: Option<Digest>,
+    _upgrades: Upgrades,
+    clock: Clock,
+    issued: Amount,
+    fees: Amount,
+    burned: Amount,
+    validators: Validators,
+    stakes: Stakes,
+    scorer: Scorer,
+    probes: Probes,
+    earnings: Earnings,
+    accounts: Accounts,
+    notes: Notes,
+    channels: Channels,
+}
+
+impl From<OldState> for State {
+    fn from(old: OldState) -> Self {
+        let mut roots = vec![Digest::ZERO; old.clock.claiming().0.saturating_sub(1) as usize];
+        roots.extend(old.root);
+        Self {
+            checkpoint: old.checkpoint,
+            clock: old.clock,
+            issued: old.issued,
+            fees: old.fees,
+            burned: old.burned,
+            validators: old.validators,
+            stakes: old.stakes,
+            scorer: old.scorer,
+            probes: old.probes,
+            earnings: old.earnings,
+            accounts: old.accounts,
+            notes: old.notes,
+            channels: old.channels,
+            roots,
+            ..Self::default()
+        }
+    }
+}
+
 impl Ledger {
     /// Converts a snapshot in format 1 to the ledger before a new log's first block. Returns the old snapshot's digest too.
+    ///
+    /// That format kept one root and no totals. [`Self::recall_summary`] and [`Self::recall_rows`] supply the rest.
     pub fn from_format1(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
-        let (mut state, digest): (State, _) = snapshot::read(HEADER, from)?;
-        state.upgrades = Upgrades::default();
+        let (old, digest): (OldState, _) = snapshot::read(HEADER, from)?;
+        let mut state = State::from(old);
         if let Some(checkpoint) = &mut state.checkpoint {
             checkpoint.height = 0;
             checkpoint.version = Version::FIRST;
             checkpoint.upgrade_at = None;
         }
         Ok((Self::from_state(network, state)?, digest))
+    }
+
+    /// Notes the roots that a certified summary from format 1 gives, unless the ledger has another for its
+    /// epoch. Call it newest first, so that each is checked against the one after.
+    pub fn recall_summary(&mut self, summary: &EpochSummary) -> bool {
+        let root = summary.root();
+        match self.state.roots.get_mut(..=summary.epoch.0 as usize) {
+            Some([earlier @ .., known]) if *known == root || *known == Digest::ZERO => {
+                *known = root;
+                if let Some(previous) = earlier.last_mut() {
+                    *previous = summary.previous;
+                }
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Adds an epoch from format 1 to the relays' totals. Call it oldest first, through the last settled epoch.
+    pub fn recall_rows(&mut self, summary: &EpochSummary, rows: &[Payout]) {
+        let State { totals, earnings, .. } = &mut self.state;
+        totals.add(self.network.params(), summary, rows, |relay| earnings.has(relay));
     }
 }

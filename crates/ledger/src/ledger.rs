@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, Generation, Network, ProberId, PublicKey, RelayId, Role,
-    Supply, Timestamp, ValidatorId, Version,
+    Denomination, Digest, Draw, Epoch, Generation, Network, ProberId, PublicKey, RelayId,
+    RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -15,7 +15,9 @@ use crate::earnings::Earnings;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
+use crate::refunds::Refunds;
 use crate::stakes::{Entry, Stakes};
+use crate::totals::Totals;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
 use crate::{Candidate, Lookup};
@@ -72,8 +74,6 @@ state! {
     #[derive(Default)]
     pub(crate) struct State {
         pub checkpoint: Option<Checkpoint>,
-        /// The root of the last settled epoch.
-        pub root: Option<Digest>,
         pub upgrades: Upgrades,
         pub clock: Clock,
         pub issued: Amount,
@@ -87,6 +87,10 @@ state! {
         pub accounts: Accounts,
         pub notes: Notes,
         pub channels: Channels,
+        /// The root of every settled epoch.
+        pub roots: Vec<Digest>,
+        pub totals: Totals,
+        pub refunds: Refunds,
     }
 }
 
@@ -114,9 +118,14 @@ impl Ledger {
         self.state.checkpoint
     }
 
-    /// The root of the last settled epoch.
-    pub fn root(&self) -> Option<Digest> {
-        self.state.root
+    /// The root of every settled epoch, in order. One that an upgrade from format 1 found lost is zero.
+    pub fn roots(&self) -> &[Digest] {
+        &self.state.roots
+    }
+
+    /// A relay's running totals.
+    pub fn relay(&self, id: RelayId) -> RelayRecord {
+        self.state.relay(id)
     }
 
     /// Whether an epoch has ended and not settled. Blocks should then follow each other quickly.
@@ -274,6 +283,16 @@ impl State {
 
     pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {
         self.channels.state(&self.earnings, id)
+    }
+
+    pub fn relay(&self, id: RelayId) -> RelayRecord {
+        let (totals, months) = self.totals.of(id).unzip();
+        RelayRecord {
+            unsettled: self.clock.claiming(),
+            unsettled_bytes: self.earnings.signed(id),
+            totals,
+            months: months.unwrap_or_default(),
+        }
     }
 
     pub fn supply(&self) -> Supply {

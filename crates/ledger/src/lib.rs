@@ -43,10 +43,12 @@ mod nullifiers;
 mod preload;
 mod prober_pay;
 mod probes;
+mod refunds;
 mod settle;
 mod snapshot;
 mod stakes;
 mod table;
+mod totals;
 mod upgrades;
 mod validators;
 

@@ -17,12 +17,17 @@ use crate::{Event, Settlement};
 impl BlockRun<'_> {
     pub fn settle(&mut self, mut span: Span) {
         self.take_back_the_rest(span.epoch);
-        let State { clock, scorer, earnings, probes, stakes, accounts, fees, burned, .. } =
-            self.state;
+        let State {
+            clock, scorer, earnings, probes, stakes, accounts, fees, burned, refunds, ..
+        } = self.state;
         let scored = scorer.settle(self.params);
         let shares = probes.end_epoch(self.params, span.epoch, &scored.measurements);
         if scored.is_patchy() {
             clock.carry_over(self.params, &mut span);
+        }
+        for (prober, refund) in refunds.repay(*fees) {
+            *fees -= refund;
+            accounts.credit(self.now, prober.account(), refund);
         }
         for (prober, pay) in shares.divide(fees.saturating_sub(probes.reserve(self.params))) {
             *fees -= pay;
@@ -62,13 +67,15 @@ impl BlockRun<'_> {
             epoch: span.epoch,
             start_ms: span.start,
             end_ms: span.end,
-            previous: self.state.root.unwrap_or(Digest::ZERO),
+            previous: self.state.roots.last().copied().unwrap_or(Digest::ZERO),
             payouts: payout_tree.root(),
             probes: measurement_tree.root(),
             supply: self.state.supply(),
             version: self.state.upgrades.version(),
         };
-        self.state.root = Some(summary.root());
+        let State { roots, totals, earnings, .. } = self.state;
+        roots.push(summary.root());
+        totals.add(self.params, &summary, &payouts, |relay| earnings.has(relay));
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
         self.events.push(Event::Settled(Box::new(settled)));
         self.freeze();

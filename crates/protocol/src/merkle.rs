@@ -62,6 +62,16 @@ message! {
 }
 
 impl Path {
+    /// The item's place, from 0. [`Self::proves`] proves it too.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// How many items the tree has, likewise.
+    pub fn leaves(&self) -> u64 {
+        self.leaves
+    }
+
     /// Whether this path leads from the item to the root.
     pub fn proves<T: BorshSerialize>(&self, from: &T, to: Digest) -> bool {
         let mut index = self.index;

@@ -7,7 +7,7 @@
 use crate::merkle::Path;
 use crate::{
     Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
-    Params, ProberId, PublicKey, Role, Statement, Timestamp, Version,
+    Params, ProberId, PublicKey, RelayRecord, Role, Statement, Timestamp, Version,
 };
 
 message! {
@@ -66,6 +66,10 @@ message! {
         Drawn(Epoch),
         /// Answers a query: a relay's probers, as drawn.
         Committee(Vec<ProberId>),
+        /// Answers a query: a relay's running totals.
+        Relay(Box<RelayRecord>),
+        /// Answers a query: the roots of settled epochs. One that an upgrade from format 1 found lost is zero.
+        Roots(Vec<Digest>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.

@@ -10,9 +10,9 @@ use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
     Discover, DrawProof, Endpoint, Epoch, EpochSummary, FindRendezvous, GatewayKey, Generation,
-    Inquiry, IpPrefix, Listing, Locate, Measurement, NetworkFile, Payout, Proof, ProofOfWork,
-    Refusal, RelayId, RoutedPrefix, RowProof, Sealed, Sighting, Signed, Timestamp, Transaction,
-    ValidatorList,
+    Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement, NetworkFile, Payout, Proof,
+    ProofOfWork, Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed, Sighting, Signed, Timestamp,
+    Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -43,9 +43,9 @@ message! {
         Mint(Vec<(Generation, BlindedMessage)>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
-        /// One relay's payout. It waits likewise.
+        /// One relay's payout, or the proof that it has none. It waits likewise.
         Payout(Epoch, RelayId),
-        /// One relay's measurement. It waits likewise.
+        /// One relay's measurement, likewise.
         Measurement(Epoch, RelayId),
         /// All of a settled epoch's payouts.
         Payouts(Epoch),
@@ -75,6 +75,8 @@ message! {
         ShowValidators(Certified<ValidatorList>),
         /// Like `Discover`, for a user who must count the validators behind a relay.
         Inquire(Box<Inquiry>),
+        /// Which settled epochs this validator can show.
+        Holdings,
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -86,8 +88,8 @@ message! {
         /// `None` where no such note has been paid for.
         Minted(Vec<Option<BlindSignature>>),
         Epoch(Certified<EpochSummary>),
-        Payout(Box<RowProof<Payout>>),
-        Measurement(Box<RowProof<Measurement>>),
+        Payout(Box<RowAnswer<Payout>>),
+        Measurement(Box<RowAnswer<Measurement>>),
         Payouts(Certified<EpochSummary>, Vec<Payout>),
         Measurements(Certified<EpochSummary>, Vec<Measurement>),
         Draw(DrawProof),
@@ -102,6 +104,7 @@ message! {
         Sighting(Signed<Sighting>, Timestamp),
         Shown,
         Attested(Box<Attested>),
+        Holdings(Holdings),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -128,7 +131,7 @@ message! {
         WorkRequired(Challenge),
         #[error("the request was sealed to a key that is no longer in use")]
         StaleKey,
-        #[error("this validator has kept only the summary of that epoch; ask one that keeps more")]
+        #[error("this validator has not kept that part of the epoch; ask one that keeps more")]
         Pruned,
         #[error("the relay has announced another descriptor, whose serial is as high")]
         Outranked,

@@ -133,6 +133,10 @@ message! {
         Committee(Epoch, RelayId),
         /// Whether blinded notes have been paid for. The mint cannot prove that one has not.
         Issued(Vec<(Generation, BlindedMessage)>),
+        /// A relay's running totals.
+        Relay(RelayId),
+        /// The roots of the settled epochs from this one on, at most [`Transaction::MAX_ITEMS`] of them.
+        Roots(Epoch),
     }
 
     struct Consent {
@@ -244,6 +248,7 @@ impl Transaction {
                 reports.unverified().reports.len().max(reports.unverified().channels.len())
             }
             Self::Beacon(_) | Self::Query { query: Query::Committee(..), .. } => 0,
+            Self::Query { query: Query::Relay(_) | Query::Roots(_), .. } => 0,
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
             Self::Query { query: Query::Notes(ids), .. } => ids.len(),

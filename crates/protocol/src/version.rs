@@ -109,6 +109,7 @@ impl Transaction {
                 | Action::Collect => Version::FIRST,
             },
             Self::Query { query, .. } => match query {
+                Query::Relay(_) | Query::Roots(_) => Version::FIRST,
                 Query::Accounts(_) | Query::Channels(_) => Version::FIRST,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
             },

@@ -136,7 +136,8 @@ impl Transaction {
             Self::Beacon(_) => PAIRING,
             Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
-            Self::Query { query: Query::Committee(..), .. } => LOOKUP,
+            Self::Query { query: Query::Committee(..) | Query::Relay(_), .. } => LOOKUP,
+            Self::Query { query: Query::Roots(_), .. } => LOOKUP * Self::MAX_ITEMS,
             Self::Query { query: Query::Notes(ids), .. } => LOOKUP_ON_DISK * ids.len(),
             Self::Query { query: Query::Issued(notes), .. } => LOOKUP_ON_DISK * notes.len(),
         };

@@ -134,8 +134,8 @@ impl Overview {
             let [what, advice] = PAY_AT_RISK;
             overview.add_notice(true, what, advice);
         }
-        if relay.earnings.ahead.lock().is_some() {
-            let what = "The statement is behind: no validator can show one of its past epochs yet.";
+        if relay.earnings.accounts.lock().is_behind() {
+            let what = "The statement is behind: the ledger has not given the relay's totals yet.";
             let advice = "The relay is scored and paid meanwhile, and keeps asking.";
             overview.add_notice(false, what, advice);
         }

@@ -160,12 +160,6 @@ pub fn start_with(
     ));
     if let Some(quota) = config.quota() {
         tasks.spawn(crate::settle::quota::pace(quota, sources.clone()));
-        tasks.spawn(crate::settle::quota::recount(
-            id,
-            uplink.clone(),
-            earnings.clone(),
-            status.subscribe(),
-        ));
     }
     tasks.spawn(maintenance::expire_channels(uplink.clone(), sessions.clone()));
     tasks.spawn(maintenance::follow_ledger(

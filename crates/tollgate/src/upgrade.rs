@@ -8,7 +8,8 @@ use serde_json::json;
 use tollgate_app::output::Output;
 use tollgate_engine::Founding;
 use tollgate_platform::files::{self, FileError};
-use tollgate_validator::{Config, Upgrade};
+use tollgate_protocol::Epoch;
+use tollgate_validator::{Config, Past, Upgrade};
 
 use crate::found;
 
@@ -33,11 +34,25 @@ pub struct Arguments {
     // can still run. Use it before every upgrade. See journal/format-2.md.
     #[arg(long)]
     dry_run: bool,
+    /// Count relays' totals only from this epoch on. Every validator must give the same.
+    // 0 by default, since a later epoch leaves the totals incomplete. It lets validators that have pruned
+    // old rows upgrade. See journal/totals-on-the-ledger.md.
+    #[arg(long, value_name = "EPOCH", default_value_t = 0, requires = "export")]
+    totals_since: u64,
+    /// Go on without the epochs that no validator has. Every validator must give it.
+    // Off by default, since a validator that alone lacks a file would come to another state. It lets a
+    // network that has lost an epoch upgrade. See journal/epochs-by-root.md.
+    #[arg(long, requires = "export")]
+    accept_lost_epochs: bool,
 }
 
 pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config)?;
-    let upgrade = Upgrade::prepare(&config, arguments.export.as_deref())?;
+    let past = Past {
+        totals_since: Epoch(arguments.totals_since),
+        accept_lost_epochs: arguments.accept_lost_epochs,
+    };
+    let upgrade = Upgrade::prepare(&config, arguments.export.as_deref(), past)?;
     let digest = found::founding_digest(&upgrade.founding().to_bytes());
     let settled = upgrade.checkpoint().and_then(|checkpoint| checkpoint.settled);
     let value =

@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
-    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary,
-    Generation, Listing, Locate, Measurement, Note, Payout, ProberId, Proof, Query, Refusal,
-    RelayId, RoutedPrefix, Row, RowProof, SecretKey, Sighting, Signed, Timestamp, Transaction,
-    TxResult,
+    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, Epoch, Generation, Listing, Locate,
+    Note, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix, SecretKey, Sighting, Signed,
+    Timestamp, Transaction, TxResult,
 };
 
 use crate::Uplink;
@@ -208,72 +207,6 @@ impl Uplink {
         }
     }
 
-    /// A settled epoch. If it is about to settle, this waits.
-    pub async fn epoch(&self, epoch: Epoch) -> Result<EpochSummary, CallError> {
-        self.ask(&Request::Epoch(epoch), |response| {
-            let Response::Epoch(summary) = response else { return None };
-            summary.verify(self.network()).ok().filter(|summary| summary.epoch == epoch).cloned()
-        })
-        .await
-    }
-
-    /// One relay's payout, waiting likewise. Having none is [`RpcError::NotFound`].
-    pub async fn payout(
-        &self,
-        epoch: Epoch,
-        relay: RelayId,
-    ) -> Result<(Payout, EpochSummary), CallError> {
-        self.ask(&Request::Payout(epoch, relay), |response| {
-            let Response::Payout(proof) = response else { return None };
-            self.row(&proof, epoch, relay)
-        })
-        .await
-    }
-
-    /// How one relay was measured, waiting likewise.
-    pub async fn measurement(
-        &self,
-        epoch: Epoch,
-        relay: RelayId,
-    ) -> Result<(Measurement, EpochSummary), CallError> {
-        self.ask(&Request::Measurement(epoch, relay), |response| {
-            let Response::Measurement(proof) = response else { return None };
-            self.row(&proof, epoch, relay)
-        })
-        .await
-    }
-
-    /// Every payout of a settled epoch, with none left out.
-    pub async fn payouts(&self, epoch: Epoch) -> Result<(Vec<Payout>, EpochSummary), CallError> {
-        self.ask(&Request::Payouts(epoch), |response| {
-            let Response::Payouts(summary, rows) = response else { return None };
-            self.table(&summary, rows, epoch)
-        })
-        .await
-    }
-
-    /// Every measurement of a settled epoch, with none left out.
-    pub async fn measurements(
-        &self,
-        epoch: Epoch,
-    ) -> Result<(Vec<Measurement>, EpochSummary), CallError> {
-        self.ask(&Request::Measurements(epoch), |response| {
-            let Response::Measurements(summary, rows) = response else { return None };
-            self.table(&summary, rows, epoch)
-        })
-        .await
-    }
-
-    /// An epoch's roster and beacon, checked. If it is about to be drawn, this waits.
-    pub async fn draw(&self, epoch: Epoch) -> Result<DrawProof, CallError> {
-        self.ask(&Request::Draw(epoch), |response| {
-            let Response::Draw(draw) = response else { return None };
-            let beacon = *draw.beacon.verify(self.network()).ok()?;
-            (beacon.epoch == epoch && beacon == draw.roster.beacon()).then_some(draw)
-        })
-        .await
-    }
-
     /// The certificate for the IP prefix that validators see this node in. A liar can name another;
     /// pass the one expected, if it is known.
     pub async fn prefix(
@@ -365,27 +298,6 @@ impl Uplink {
             }
         }
         found
-    }
-
-    fn row<R: Row + Clone>(
-        &self,
-        proof: &RowProof<R>,
-        epoch: Epoch,
-        relay: RelayId,
-    ) -> Option<(R, EpochSummary)> {
-        let (row, summary) = proof.verify(self.network()).ok()?;
-        (summary.epoch == epoch && row.relay() == relay).then(|| (row.clone(), summary.clone()))
-    }
-
-    fn table<R: Row>(
-        &self,
-        summary: &Certified<EpochSummary>,
-        rows: Vec<R>,
-        epoch: Epoch,
-    ) -> Option<(Vec<R>, EpochSummary)> {
-        let summary = summary.verify(self.network()).ok()?.clone();
-        (summary.epoch == epoch && R::table(&summary) == R::tree(&rows, summary.version).root())
-            .then_some((rows, summary))
     }
 
     fn mint_request(&self, blinded_notes: &[BlindedNote]) -> Request {

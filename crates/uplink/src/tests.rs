@@ -449,6 +449,7 @@ async fn one_validator_that_answers_last_does_not_hide_that_the_rest_have_no_suc
     assert_eq!(failure([Pruned, NotFound, Pruned, CatchingUp]).await, Pruned.into());
     // Fewer than a quorum decide nothing.
     assert_eq!(failure([NotFound, NotFound, CatchingUp, CatchingUp]).await, CatchingUp.into());
+    assert_eq!(failure([CatchingUp, CatchingUp, CatchingUp, Pruned]).await, CatchingUp.into());
 }
 
 /// Counts how often it is asked.

@@ -279,38 +279,14 @@ impl Uplink {
                             .into();
                 }
                 Err(CallError::Unanswered(RpcError::Unreachable)) => {}
+                // Nor may liars alone say that there is none.
+                Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned))
+                    if not_found + pruned <= self.max_liars() => {}
                 // What somebody did say is more telling than who could not be reached, or lied.
                 Err(CallError::Forged) if !failure.is_unreachable() => {}
                 Err(error) => failure = error,
             }
         }
-    }
-
-    /// Whether more routes than may lie answer this with one of these errors.
-    pub async fn is_denied(&self, request: &Request, errors: &[RpcError]) -> bool {
-        self.is_denied_by(self.max_liars() + 1, request, errors).await
-    }
-
-    /// Whether every route does.
-    pub async fn is_denied_by_all(&self, request: &Request, errors: &[RpcError]) -> bool {
-        self.is_denied_by(self.routes().len(), request, errors).await
-    }
-
-    async fn is_denied_by(&self, least: usize, request: &Request, errors: &[RpcError]) -> bool {
-        let request = Bytes::from(rpc::encode(request));
-        let routes = self.routes();
-        let mut asked: FuturesUnordered<_> =
-            routes.iter().map(|route| exchange(&**route, request.clone())).collect();
-        let mut denials = 0;
-        while let Some(reply) = asked.next().await {
-            if matches!(reply, Err(CallError::Unanswered(error)) if errors.contains(&error)) {
-                denials += 1;
-            }
-            if denials >= least {
-                return true;
-            }
-        }
-        false
     }
 
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.

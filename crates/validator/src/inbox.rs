@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tollgate_engine::Inbox;
 use tollgate_limit::rate::Limit;
-use tollgate_protocol::ValidatorId;
+use tollgate_protocol::{ValidatorId, codec};
 
 use crate::context::Context;
 use crate::sync::batches::ANSWER_BYTES;
@@ -134,6 +134,10 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::Manifest => validator.snapshots.serve_manifest(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,
+        Fetch::Summaries { first, count } => {
+            Some(codec::encode(&validator.archive.summaries(first, count)))
+        }
+        Fetch::Holdings => Some(codec::encode(&validator.archive.holdings())),
         Fetch::Nullifiers { span, offset } => validator.nullifiers.serve(span, offset).await,
         Fetch::NullifierPage { span, page } => validator.nullifiers.serve_page(span, page).await,
     }

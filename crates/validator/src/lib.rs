@@ -47,5 +47,5 @@ pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
 pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
-pub use upgrade::{Upgrade, UpgradeError};
+pub use upgrade::{Past, Upgrade, UpgradeError};
 pub use validator::{Status, Validator};

@@ -6,6 +6,8 @@
 //! A validator converts only its own export, and the new log needs a quorum with the same result. That
 //! quorum shares an honest member with the quorum behind any old certificate, so nothing certified is lost.
 
+mod past;
+
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
@@ -14,12 +16,14 @@ use borsh::BorshDeserialize;
 use tollgate_engine::{BadFounding, Founding};
 use tollgate_ledger::{BadSnapshot, Ledger, Membership, Snapshot};
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::{Checkpoint, Digest, Network, ThresholdSignature, Version};
+use tollgate_protocol::{Checkpoint, Digest, Epoch, Network, ThresholdSignature, Version};
 
+pub use self::past::Past;
 use crate::config::{BASE, Config, ENGINE};
 use crate::execution::executor;
 use crate::execution::restart::Handover;
 use crate::storage::disk::{BATCHES_DIR, Disk, Folder, SNAPSHOTS_DIR};
+use crate::storage::epoch_files::EpochFiles;
 use crate::storage::snapshot::{self, Chunks};
 
 const EXPORT_HEADER: [u8; 19] = *b"tollgate/handover/5";
@@ -62,13 +66,27 @@ pub enum UpgradeError {
          run this again without --export"
     )]
     OtherState,
+    #[error(
+        "epochs/{0} is missing or damaged; copy it from another validator's data folder, or, if none has it, \
+         give every validator --accept-lost-epochs"
+    )]
+    LostSummary(Epoch),
+    #[error(
+        "this disk has all rows only from epoch {0} on; copy the older files in epochs/ from another validator, \
+         or give every validator the same --totals-since, of {0} or more"
+    )]
+    PrunedRows(Epoch),
 }
 
 impl Upgrade {
     /// Converts `export`, which the earlier release wrote from this disk. It blocks.
     ///
     /// With no export, the founding file must be a copy of an upgraded validator's.
-    pub fn prepare(config: &Config, export: Option<&Path>) -> Result<Self, UpgradeError> {
+    pub fn prepare(
+        config: &Config,
+        export: Option<&Path>,
+        past: Past,
+    ) -> Result<Self, UpgradeError> {
         let (network, _) = tollgate_config::load_network(&config.network)?;
         let lock = FolderLock::take(&config.data)?;
         let folder = Folder::open(&network, &config.data)?;
@@ -83,7 +101,9 @@ impl Upgrade {
         };
 
         let export = File::open(export).map_err(FileError::at(export))?;
-        let (mut handover, ledger) = read_export(&network, export)?;
+        let (mut handover, mut ledger) = read_export(&network, export)?;
+        let files = EpochFiles { network: &network, disk: &folder };
+        past.recall(&mut ledger, files, &handover.carried.uncertified)?;
         let export = handover.digest();
         let mut committee = ledger.validators();
         committee

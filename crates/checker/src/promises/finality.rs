@@ -2,7 +2,7 @@
 //! and every honest validator shows exactly what was certified, whenever it is asked. No epoch is
 //! short, so an outage cannot run deadlines out in a burst.
 
-use tollgate_protocol::{Digest, Epoch, Params};
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Params};
 
 use super::Violations;
 use crate::history::{EpochHistory, History};
@@ -23,6 +23,21 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
             settlement.summaries.iter().map(|summary| summary.end_ms.ms_since(summary.start_ms));
         if let Some(ms) = lengths.min().filter(|&ms| ms < params.epoch_ms) {
             violations.add(Breach::ShortEpoch, format_args!("epoch {epoch} lasted {ms} ms"));
+        }
+        let certified = settlement.summaries.first().map(EpochSummary::root);
+        let first = certified.or(settlement.roots.first().copied());
+        if settlement.roots.iter().any(|&root| Some(root) != first) {
+            violations.add(
+                Breach::ChangedEpoch,
+                format_args!("the ledger has another root for epoch {epoch}"),
+            );
+        }
+        for row in
+            settlement.payouts.iter().flatten().filter(|row| settlement.denied.contains(&row.relay))
+        {
+            let detail =
+                format_args!("{:.12} has a row in epoch {epoch}, and a proof of none", row.relay);
+            violations.add(Breach::ChangedEpoch, detail);
         }
         check_link(history, epoch, settlement, violations);
         check_shown(history, epoch, settlement, violations);

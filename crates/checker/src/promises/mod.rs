@@ -13,6 +13,7 @@ mod receipts;
 mod refunds;
 mod scores;
 mod stake;
+mod totals;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -33,6 +34,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     receipts::check(history, &closings, &mut violations);
     refunds::check(history, &closings, &mut violations);
     finality::check(history, network.params(), &mut violations);
+    totals::check(history, network.params(), &mut violations);
     scores::check(history, network, &mut violations);
     probes::check(history, network, &mut violations);
     caps::check(history, network.params(), &mut violations);

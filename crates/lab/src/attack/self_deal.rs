@@ -27,7 +27,7 @@ pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
     let params = attacker.network.params();
     let id: RelayId = attacker.key.id();
     let score = match uplink.tip().await?.settled {
-        Some(epoch) => uplink.payout(epoch, id).await.ok().and_then(|(row, _)| row.capacity_bps),
+        Some(epoch) => uplink.payout(epoch, id).await.ok().and_then(|(row, _)| row?.capacity_bps),
         None => None,
     };
     let cap = score.unwrap_or(MODEST_RATE).over_ms(params.epoch_ms);

@@ -1,13 +1,19 @@
 //! A settled epoch: one certificate over what every relay scored and was paid.
 
 mod format1;
+mod holdings;
+mod proof;
+mod totals;
 
 use self::format1::Leaf;
 pub use self::format1::{HasV1, MeasurementV1, PayoutV1};
-use crate::merkle::{Path, Tree};
+pub use self::holdings::{EpochRanges, Holdings};
+pub use self::proof::{Absence, RowAnswer, RowProof};
+pub use self::totals::{MonthTotal, RelayRecord, RelayTotals};
+use crate::merkle::Tree;
 use crate::{
-    Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Measurement, Network, Predecessor,
-    Rate, RelayId, Statement, Timestamp, Version,
+    Amount, ByteCount, Digest, Epoch, Measurement, Predecessor, Rate, RelayId, Statement,
+    Timestamp, Version,
 };
 
 document! {
@@ -138,30 +144,5 @@ impl Row for Measurement {
 
     fn relay(&self) -> RelayId {
         self.relay
-    }
-}
-
-message! {
-    /// One row and the certificate that covers it.
-    pub struct RowProof<R> {
-        row: R,
-        path: Path,
-        summary: Certified<EpochSummary>,
-    }
-}
-
-impl<R: Row> RowProof<R> {
-    /// Puts a proof together.
-    pub fn new(row: R, path: Path, summary: Certified<EpochSummary>) -> Self {
-        Self { row, path, summary }
-    }
-
-    /// The row and its epoch, if a quorum certified them.
-    pub fn verify(&self, network: &Network) -> Result<(&R, &EpochSummary), BadCertificate> {
-        let summary = self.summary.unverified();
-        if !self.path.proves(&Leaf(&self.row, summary.version), R::table(summary)) {
-            return Err(BadCertificate::NotCovered);
-        }
-        Ok((&self.row, self.summary.verify(network)?))
     }
 }

@@ -11,8 +11,6 @@ use super::{Accounts, EpochRecord};
 
 pub(crate) struct Earnings {
     pub accounts: Mutex<Accounts>,
-    /// The newest settled epoch, while the accounts wait for an older one that no validator shows.
-    pub ahead: Mutex<Option<EpochRecord>>,
     /// Bytes that streams have carried, and that the accounts do not have yet.
     pub carried: Arc<AtomicU64>,
     /// Likewise what was sent besides, which counts only against the quota.
@@ -25,7 +23,6 @@ impl Earnings {
     pub fn new(accounts: Accounts, uplink: Uplink) -> Self {
         Self {
             accounts: Mutex::new(accounts),
-            ahead: Mutex::default(),
             carried: Arc::default(),
             overhead: Arc::default(),
             is_archive_due: false.into(),
@@ -35,8 +32,7 @@ impl Earnings {
 
     /// The newest settled epoch that the relay has read.
     pub fn latest(&self) -> Option<EpochRecord> {
-        let ahead = self.ahead.lock().clone();
-        ahead.or_else(|| self.accounts.lock().epochs().back().cloned())
+        self.accounts.lock().epochs().back().cloned()
     }
 
     /// Moves the bytes that streams have counted into the accounts, and returns their total.

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::{Request, RpcError};
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     ByteCount, ChannelId, Epoch, EpochSummary, Measurement, Params, Payout, Rate, RelayId,
-    Timestamp, Transaction,
+    Transaction,
 };
-use tollgate_uplink::{Backoff, CallError, Uplink};
+use tollgate_uplink::{CallError, Followed, Uplink};
 
-use super::{Earnings, EpochRecord, ledger_time};
+use super::settled::Settled;
+use super::{Accounts, Earnings, EpochRecord, ledger_time};
 use crate::PayoutObserver;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
@@ -55,10 +56,8 @@ impl PayoutPolling {
     }
 }
 
-/// How far back a relay that was away looks.
+/// How many rows a relay that was away reads, to show them. Its sums need none.
 const MAX_MISSED_EPOCHS: u64 = 144;
-const TRIES_FOR_OLD_ROWS: usize = 8;
-const NO_ROW: CallError = CallError::Unanswered(RpcError::NotFound);
 
 /// Follows a relay's payouts.
 pub(crate) struct Payouts {
@@ -76,18 +75,33 @@ pub(crate) struct Payouts {
 impl Payouts {
     pub async fn run(self) {
         self.update_limits();
+        let missed_row = Notify::new();
+        tokio::join!(self.follow_rows(&missed_row), self.follow_totals(&missed_row));
+    }
+
+    async fn follow_rows(&self, missed_row: &Notify) {
         let polling = PayoutPolling::new(self.uplink.network().params());
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
+        let mut oldest = Epoch(0);
         loop {
-            let epoch = self.next_ended(polling.first_delay).await;
-            let (payout, summary) = self.fetch(&uplink, epoch).await.unzip();
-            let payout = payout.flatten();
-            if let Some((observer, summary)) = self.on_paid.as_ref().zip(summary.as_ref()) {
-                observer(&SettledEpoch {
-                    payout,
-                    summary: summary.clone(),
-                    covers: self.covers(epoch).await,
-                });
+            let epoch = self.next_ended(oldest, polling.first_delay).await;
+            let (payout, summary) = match uplink
+                .follow_payout(epoch, self.id, |error| self.handle_error(error))
+                .await
+            {
+                Followed::Row(row, summary) => (Some(row), summary),
+                Followed::Absent(summary) => (None, summary),
+                Followed::Unavailable => {
+                    tracing::warn!(%epoch, "no validator shows this epoch's rows; going on without it");
+                    // Validators prune the oldest first, so halving the distance soon finds one that is kept.
+                    let behind = ledger_time(&self.uplink).epoch.0.saturating_sub(epoch.0);
+                    oldest = epoch.plus((behind / 2).max(1));
+                    continue;
+                }
+            };
+            let end_ms = summary.end_ms;
+            if let Some(observer) = &self.on_paid {
+                observer(&SettledEpoch { payout, summary, covers: self.covers(epoch).await });
             }
             if let Some(row) = payout {
                 let score = row.capacity_bps.map_or("withheld".into(), |score| score.to_string());
@@ -97,51 +111,56 @@ impl Payouts {
                 sleep(polling.measurement_delay()).await;
             }
             let measurement = self.heed_measurement(&uplink, epoch).await;
-            let end_ms = summary.map_or_else(|| self.likely_end(epoch), |summary| summary.end_ms);
             let record = EpochRecord { epoch, end_ms, payout, measurement };
-            let unplaced = self.earnings.accounts.lock().unplaced_with(&record);
-            if let Some(unplaced) = unplaced {
-                // If this fails, receipts are held in doubt, and it is tried again with the next row.
-                timeout(Duration::from_secs(5), self.check_channels(unplaced, epoch)).await.ok();
+            self.settle(|accounts| accounts.with_row(&record)).await;
+            self.earnings.accounts.lock().keep(record);
+            if self.earnings.accounts.lock().is_behind() {
+                missed_row.notify_one();
             }
-            self.sessions.with(|sessions| {
-                let mut accounts = self.earnings.accounts.lock();
-                accounts.handle_settled(record, sessions.waiting_in_rows(epoch));
-                sessions.handle_unplaced(accounts.unplaced());
-            });
-            self.earnings.ahead.lock().take_if(|ahead| ahead.epoch <= epoch);
             self.update_limits();
             self.earnings.archive_soon();
+        }
+    }
+
+    /// Takes the accounts on to the sums that `later` gives, and returns whether it gave any.
+    pub(super) async fn settle(&self, later: impl Fn(&Accounts) -> Option<Settled>) -> bool {
+        let to_check = {
+            let accounts = self.earnings.accounts.lock();
+            later(&accounts)
+                .and_then(|settled| accounts.unplaced_with(&settled).zip(settled.last()))
+        };
+        if let Some((unplaced, last)) = to_check {
+            // If this fails, receipts are held in doubt, and it is tried again with the next row.
+            timeout(Duration::from_secs(5), self.check_channels(unplaced, last)).await.ok();
+        }
+        self.sessions.with(|sessions| {
+            let mut accounts = self.earnings.accounts.lock();
+            let Some(settled) = later(&accounts) else { return false };
+            let in_rows = settled.last().map(|last| sessions.waiting_in_rows(last));
+            accounts.handle_settled(settled, in_rows.unwrap_or_default());
+            sessions.handle_unplaced(accounts.unplaced());
+            true
+        })
+    }
+
+    fn handle_error(&self, error: &CallError) {
+        tracing::debug!(%error, "no payout yet");
+        // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
+        if let CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp) = error {
+            self.sessions.with(|sessions| sessions.claims.handle_slow_answer());
         }
     }
 
     /// Reads how the relay was measured, and closes the probes' channels that the row lists as open.
     async fn heed_measurement(&self, uplink: &Uplink, epoch: Epoch) -> Option<Measurement> {
         let read = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
-        let (row, _) = read.ok()?.ok()?;
+        let row = read.ok()?.ok()?.0?;
         if !row.open_probe_channels.is_empty() {
             // If this fails, the next row lists them again.
             let open = row.open_probe_channels.clone();
             timeout(Duration::from_secs(5), self.close_named(open)).await.ok();
         }
         Some(row)
-    }
-
-    /// Reads an epoch that the accounts cannot take yet. A relay that left probes' channels open meanwhile
-    /// would be barred.
-    async fn read_ahead(&self, uplink: &Uplink, epoch: Epoch) {
-        let measurement = self.heed_measurement(uplink, epoch).await;
-        let read = async {
-            match uplink.payout(epoch, self.id).await {
-                Err(error) if error == NO_ROW => Ok((None, uplink.epoch(epoch).await?)),
-                found => found.map(|(payout, summary)| (Some(payout), summary)),
-            }
-        };
-        if let Ok(Ok((payout, summary))) = timeout(Duration::from_secs(5), read).await {
-            let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
-            *self.earnings.ahead.lock() = Some(record);
-            self.update_limits();
-        }
     }
 
     /// Tells the scheduler of the newest score.
@@ -177,8 +196,8 @@ impl Payouts {
         }
     }
 
-    /// Waits until the next epoch that the accounts lack has ended, and `pause` more if it has only just ended.
-    async fn next_ended(&self, pause: Duration) -> Epoch {
+    /// Waits until the next epoch that the accounts lack, from `oldest` on, has ended, and `pause` more if it has only just ended.
+    async fn next_ended(&self, oldest: Epoch, pause: Duration) -> Epoch {
         const LEAST_NAP: Duration = Duration::from_millis(200);
         /// News of the ledger's clock can come with any answer.
         const LONGEST_NAP: Duration = Duration::from_secs(1);
@@ -189,7 +208,8 @@ impl Payouts {
             if self.status.borrow().has_heard_ledger {
                 let time = ledger_time(&self.uplink);
                 let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
-                let wanted = self.earnings.accounts.lock().next_epoch(first, self.recent());
+                let oldest = oldest.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
+                let wanted = self.earnings.accounts.lock().next_epoch(first).max(oldest);
                 if wanted < time.current_epoch() {
                     if has_waited {
                         sleep(pause).await;
@@ -201,93 +221,6 @@ impl Payouts {
             }
             sleep(nap.min(LONGEST_NAP)).await;
         }
-    }
-
-    /// The oldest epoch that is read whether or not the relay had a part in it.
-    fn recent(&self) -> Epoch {
-        Epoch(ledger_time(&self.uplink).epoch.0.saturating_sub(MAX_MISSED_EPOCHS))
-    }
-
-    /// For an epoch whose summary is lost. It is only shown, and an outage makes it inexact.
-    fn likely_end(&self, epoch: Epoch) -> Timestamp {
-        let epoch_ms = self.uplink.network().params().epoch_ms;
-        let last =
-            self.earnings.accounts.lock().epochs().back().map(|last| (last.epoch, last.end_ms));
-        let time = ledger_time(&self.uplink);
-        let (known, end) = last.unwrap_or((time.epoch, time.epoch_ends));
-        Timestamp((end.0 + epoch.0 * epoch_ms).saturating_sub(known.0 * epoch_ms))
-    }
-
-    /// `None` if a restart of the network has lost even the epoch's summary.
-    async fn fetch(&self, uplink: &Uplink, epoch: Epoch) -> Option<(Option<Payout>, EpochSummary)> {
-        let mut backoff = Backoff::default();
-        let mut denials = 0;
-        let mut failures = 0;
-        let mut halted = false;
-        let mut newest_read = epoch;
-        loop {
-            // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
-            if std::mem::take(&mut halted) {
-                self.sessions.with(|sessions| sessions.claims.handle_slow_answer());
-            }
-            match uplink.payout(epoch, self.id).await {
-                Ok((payout, summary)) => return Some((Some(payout), summary)),
-                Err(error) if error == NO_ROW => {
-                    denials += 1;
-                    if denials >= 3
-                        && let Ok(found) = self.after_denials(uplink, epoch).await
-                    {
-                        return Some(found);
-                    }
-                }
-                Err(CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp)) => {
-                    halted = true
-                }
-                Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
-            }
-            // Its rows may have been pruned everywhere, and newer epochs must not wait for ever.
-            failures += 1;
-            let is_too_old = failures >= TRIES_FOR_OLD_ROWS && epoch < self.recent();
-            let settled = uplink.latest().and_then(|tip| tip.settled);
-            let may_be_pruned = settled > Some(epoch) && failures > denials;
-            let request = Request::Payout(epoch, self.id);
-            if is_too_old
-                || (may_be_pruned && uplink.is_denied(&request, &[RpcError::Pruned]).await)
-            {
-                if let Ok(summary) = uplink.epoch(epoch).await {
-                    return Some((None, summary));
-                } else if uplink.is_denied(&Request::Epoch(epoch), &[RpcError::Pruned]).await {
-                    tracing::warn!(%epoch, "the network has lost this epoch; going on without it");
-                    return None;
-                }
-            }
-            // After a restart of the network, validators can wait for a row for as long as a member is away.
-            if failures >= TRIES_FOR_OLD_ROWS
-                && let Some(newest) = settled.filter(|&settled| settled > newest_read)
-            {
-                newest_read = newest;
-                self.read_ahead(uplink, newest).await;
-            }
-            // An outage's length must not decide how late the payout is noticed.
-            if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {
-                backoff = Backoff::default();
-            }
-        }
-    }
-
-    /// Only the whole table proves that a row is missing, so a relay reads it when it holds an
-    /// acknowledgement for the epoch. Even then it may have none: a receipt that is sent again after a
-    /// crash is acknowledged again, and was counted long ago.
-    async fn after_denials(
-        &self,
-        uplink: &Uplink,
-        epoch: Epoch,
-    ) -> Result<(Option<Payout>, EpochSummary), CallError> {
-        if self.earnings.accounts.lock().saved_for(epoch).0 == 0 {
-            return Ok((None, uplink.epoch(epoch).await?));
-        }
-        let (rows, summary) = uplink.payouts(epoch).await?;
-        Ok((rows.into_iter().find(|row| row.relay == self.id), summary))
     }
 
     /// A payout can overtake the acknowledgement of its last claims, so this gives them a moment.

@@ -17,9 +17,11 @@ use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{ByteCount, Checkpoint, NetworkId, Receipt, RelayId};
 use tollgate_session::relay::StoredChannel;
 
+use super::format1::OldAccounts;
 use super::{Accounts, Unsaved};
 
 const FORMAT: u32 = 8;
+const ACCOUNTS_FORMAT: u32 = 9;
 
 /// Whose files they are. Each begins with this. A network keeps its id through a restart.
 type Owner = (NetworkId, RelayId);
@@ -66,7 +68,7 @@ impl Store {
         let mut store = Self { folder: folder.to_owned(), owner, serial: 0, _lock: lock };
         let (checkpoint, channels, copy): (_, _, Receipts) =
             store.load("channels")?.unwrap_or_default();
-        let accounts = store.load("accounts")?.unwrap_or_default();
+        let accounts = store.load_accounts()?.unwrap_or_default();
         let archive = Archive { checkpoint, channels, accounts };
         let (serial, unsaved) = match store.load::<Receipts>("receipts")? {
             Some(receipts) if receipts.0 >= copy.0 => receipts,
@@ -90,7 +92,7 @@ impl Store {
             let owner = store.owner;
             if let Some(Archive { checkpoint, channels, accounts }) = archive {
                 files::save(&path("channels"), FORMAT, &(owner, checkpoint, channels, &receipts))?;
-                files::save(&path("accounts"), FORMAT, &(owner, accounts))?;
+                files::save(&path("accounts"), ACCOUNTS_FORMAT, &(owner, accounts))?;
             }
             files::save(&path("receipts"), FORMAT, &(owner, receipts))
         };
@@ -99,8 +101,27 @@ impl Store {
     }
 
     fn load<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, FileError> {
+        self.load_as(name, FORMAT)
+    }
+
+    fn load_accounts(&self) -> Result<Option<Accounts>, FileError> {
+        match self.load_as("accounts", ACCOUNTS_FORMAT) {
+            Err(FileError {
+                problem: Problem::Format { found: OldAccounts::FORMAT, .. }, ..
+            }) => Ok(self
+                .load_as::<OldAccounts>("accounts", OldAccounts::FORMAT)?
+                .map(Accounts::from)),
+            loaded => loaded,
+        }
+    }
+
+    fn load_as<T: BorshDeserialize>(
+        &self,
+        name: &str,
+        format: u32,
+    ) -> Result<Option<T>, FileError> {
         let path = self.folder.join(name);
-        match files::load::<(Owner, T)>(&path, FORMAT) {
+        match files::load::<(Owner, T)>(&path, format) {
             Err(error @ FileError { problem: Problem::Damaged, .. }) => {
                 tracing::warn!("{error}; carrying on without it");
                 std::fs::rename(&path, path.with_extension("damaged"))

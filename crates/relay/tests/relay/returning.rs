@@ -290,9 +290,9 @@ async fn receipts_on_an_old_disk_that_were_paid_long_ago_are_not_shown_as_lost()
         let statement = overview.statement;
         assert_eq!(statement.refused_bytes.0, 0, "{statement:?}");
         assert!(statement.signed_bytes.0 <= moved, "{statement:?}");
-        (overview.unsaved_channels == 0).then_some(statement)
+        (overview.unsaved_channels == 0 && statement.unknown_bytes.0 == 0).then_some(statement)
     };
-    assert_eq!(until("the ledger's answer", answered).await.unknown_bytes.0, moved);
+    assert_eq!(until("the ledger's answer", answered).await.saved_bytes.0, moved);
 }
 
 #[simulated]
@@ -534,6 +534,46 @@ async fn a_relay_slows_down_before_its_quota_ends_with_pay_held() {
     assert!(more.is_err(), "it still carries at full speed");
 }
 
+/// A validator that has kept no row at all.
+struct HasPrunedAll(Arc<Chain>);
+
+#[async_trait]
+impl Route for HasPrunedAll {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::Payout(..) | Request::Payouts(_) => Err(RpcError::Pruned),
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
+#[simulated]
+async fn an_empty_disk_gets_its_statement_and_its_quota_back_though_every_row_is_pruned() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 15 * MB).await;
+    let before = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    until("the receipts", || (relay.overview().statement.signed_bytes.0 == before).then_some(()))
+        .await;
+    relay.stop().await.unwrap();
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(3)));
+    for name in ["receipts", "channels", "accounts"] {
+        std::fs::remove_file(world.config(0).data.join(name)).unwrap();
+    }
+
+    let start = || {
+        let uplink =
+            Uplink::new(world.network().clone(), vec![Arc::new(HasPrunedAll(world.chain.clone()))]);
+        tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).ok()
+    };
+    let relay = until("the relay to start", start).await;
+    until("the month's count", || (relay.overview().month_bytes.0 >= before).then_some(())).await;
+    let statement = relay.overview().statement;
+    let shown = [statement.unrecorded_bytes, statement.saved_bytes, statement.held_bytes];
+    assert_eq!(shown, [ByteCount(before); 3]);
+}
+
 /// A validator that has kept only the summary of epoch 1.
 struct HasPruned(Arc<Chain>);
 
@@ -560,8 +600,8 @@ impl Route for HasLost {
     }
 }
 
-/// A validator that is looking for epoch 1 until the flag is set.
-struct IsFetching(Arc<Chain>, Arc<AtomicBool>);
+/// A validator that is looking for epoch 1 for ever.
+struct IsFetching(Arc<Chain>);
 
 #[async_trait]
 impl Route for IsFetching {
@@ -569,11 +609,7 @@ impl Route for IsFetching {
         match rpc::decode_request(&request).unwrap() {
             Request::Epoch(Epoch(1))
             | Request::Payout(Epoch(1), _)
-            | Request::Measurement(Epoch(1), _)
-                if !self.1.load(Relaxed) =>
-            {
-                Err(RpcError::CatchingUp)
-            }
+            | Request::Measurement(Epoch(1), _) => Err(RpcError::CatchingUp),
             _ => self.0.exchange(request).await,
         }
     }
@@ -728,10 +764,8 @@ async fn a_relay_that_waits_for_an_old_epoch_closes_probes_channels_and_shows_th
     world.chain.run_until(|checkpoint| checkpoint.settled == Some(Epoch(3)));
     assert!(!world.on_ledger(&probe).closed);
 
-    let is_found = Arc::<AtomicBool>::default();
     let start = || {
-        let validator =
-            |_| Arc::new(IsFetching(world.chain.clone(), is_found.clone())) as Arc<dyn Route>;
+        let validator = |_| Arc::new(IsFetching(world.chain.clone())) as Arc<dyn Route>;
         let uplink = Uplink::new(world.network().clone(), (0..4).map(validator).collect());
         tollgate_relay::start_with(world.config(0), key(0), uplink, RelayHooks::default()).ok()
     };
@@ -740,11 +774,9 @@ async fn a_relay_that_waits_for_an_old_epoch_closes_probes_channels_and_shows_th
         let notices = relay.overview().notices;
         notices.iter().any(|notice| notice.what.starts_with("The statement is behind"))
     };
-    until("the notice", || is_behind().then_some(())).await;
-    assert_eq!(relay.overview().latest.unwrap().epoch, Epoch(3));
+    until("the newest row", || relay.overview().latest.filter(|it| it.epoch == Epoch(3))).await;
     until("the channel to close", || world.on_ledger(&probe).closed.then_some(())).await;
 
-    is_found.store(true, Relaxed);
     until("the statement to catch up", || (!is_behind()).then_some(())).await;
     assert_eq!(relay.overview().statement.probe_bytes, ByteCount(1_000));
 }

@@ -99,6 +99,9 @@ fn encodings(examples: &Examples) -> Vec<Value> {
     let call =
         PunchRequest { relay: examples.relay.id(), port: 4, nonce: 5, proof: Digest([6; 32]) };
     let proof = Box::new(examples.channel_proof());
+    let rows = [examples.payout()];
+    let no_row =
+        RowAnswer::new(&rows, &merkle::Tree::new(&rows), examples.summary(), RelayId([255; 32]));
     let highest = [Highest::AsOffered, Highest::Signed(examples.receipt()), Highest::Saved(proof)];
     [
         all_variants("Transaction", &transactions(examples)),
@@ -119,6 +122,7 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Rejection", &zeroed_variants::<Rejection>()),
         all_variants("Ending", &zeroed_variants::<Ending>()),
         vec![
+            vector("RowAnswer<Payout>", &no_row),
             vector("AccountState", &account),
             vector("Predecessor", &examples.predecessor()),
             vector("ProofOfWork", &CHALLENGE.search(0..).unwrap()),
@@ -182,6 +186,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Sighting(relay),
         Request::ShowValidators(validator_list(examples)),
         Request::Inquire(Box::new(Inquiry { nonce: 15, pass: None })),
+        Request::Holdings,
     ]
 }
 
@@ -212,8 +217,8 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::Proof(examples.channel_proof()),
         Response::Minted(vec![Some(authority.mint(examples.note_request(0))), None]),
         Response::Epoch(examples.summary()),
-        Response::Payout(Box::new(payout)),
-        Response::Measurement(Box::new(examples.row_proof(examples.measurement()))),
+        Response::Payout(Box::new(RowAnswer::Row(payout))),
+        Response::Measurement(Box::new(RowAnswer::Row(examples.row_proof(examples.measurement())))),
         Response::Payouts(examples.summary(), vec![examples.payout()]),
         Response::Measurements(examples.summary(), vec![examples.measurement()]),
         Response::Draw(examples.draw()),
@@ -226,6 +231,11 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::Sighting(examples.sighting(), Timestamp(14)),
         Response::Shown,
         Response::Attested(Box::new(attested)),
+        Response::Holdings(Holdings {
+            end: Epoch(4),
+            summaries: [0, 2, 3].map(Epoch).into_iter().collect(),
+            rows: [Epoch(3)].into_iter().collect(),
+        }),
     ]
 }
 

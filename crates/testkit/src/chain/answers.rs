@@ -7,11 +7,10 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tollgate_ledger::Ledger;
-use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     Certified, Descriptor, Epoch, EpochSummary, IpPrefix, Listing, NetworkFile, NoteRequest,
-    Payout, Proof, RelayId, Row, RowProof, Signed, Timestamp, Transaction,
+    Payout, Proof, RelayId, RowAnswer, Signed, Timestamp, Transaction,
 };
 
 use super::{Chain, Pace, Settled, State, is_bonded};
@@ -56,14 +55,18 @@ impl Chain {
             Request::Epoch(epoch) => Response::Epoch(self.summary(&*self.settled(epoch).await?)),
             Request::Payout(epoch, relay) => {
                 let proof = self.payout(&*self.settled(epoch).await?, relay);
-                Response::Payout(proof.ok_or(RpcError::NotFound)?.into())
+                Response::Payout(proof.into())
             }
             Request::Measurement(epoch, relay) => {
                 let settled = self.settled(epoch).await?;
                 let tables = &settled.tables;
-                let proof =
-                    self.prove(&settled, &tables.measurements, &tables.measurement_tree, relay);
-                Response::Measurement(proof.ok_or(RpcError::NotFound)?.into())
+                let proof = RowAnswer::new(
+                    &tables.measurements,
+                    &tables.measurement_tree,
+                    self.summary(&settled),
+                    relay,
+                );
+                Response::Measurement(proof.into())
             }
             Request::Payouts(epoch) => {
                 let settled = self.settled(epoch).await?;
@@ -138,7 +141,8 @@ impl Chain {
         let state = self.state.lock();
         let newest = state.settled.values().next_back();
         let listing = |descriptor: Signed<Descriptor>| {
-            let payout = newest.and_then(|settled| self.payout(settled, descriptor.signer()));
+            let payout =
+                newest.and_then(|settled| self.payout(settled, descriptor.signer()).into_row());
             Listing { descriptor, payout }
         };
         Ok(Response::Listings(pick(&state, self.time(&state))?.into_iter().map(listing).collect()))
@@ -149,19 +153,9 @@ impl Chain {
         settled.summary.get_or_init(certify).clone()
     }
 
-    fn payout(&self, settled: &Settled, relay: RelayId) -> Option<RowProof<Payout>> {
-        self.prove(settled, &settled.tables.payouts, &settled.tables.payout_tree, relay)
-    }
-
-    fn prove<R: Row + Clone>(
-        &self,
-        settled: &Settled,
-        rows: &[R],
-        tree: &Tree,
-        relay: RelayId,
-    ) -> Option<RowProof<R>> {
-        let place = rows.iter().position(|row| row.relay() == relay)?;
-        Some(RowProof::new(rows[place].clone(), tree.path(place)?, self.summary(settled)))
+    fn payout(&self, settled: &Settled, relay: RelayId) -> RowAnswer<Payout> {
+        let tables = &settled.tables;
+        RowAnswer::new(&tables.payouts, &tables.payout_tree, self.summary(settled), relay)
     }
 
     async fn quorum(&self) -> Result<(), RpcError> {

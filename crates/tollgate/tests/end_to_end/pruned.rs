@@ -55,9 +55,7 @@ fn verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right()
     assert!(audit.status.success(), "an older network file was not enough");
 }
 
-/// Open: journal/bug-n224-verify-of-pruned-epochs.md.
 #[test]
-#[should_panic(expected = "it waited for the silent validator in each epoch")]
 fn verify_is_not_slowed_in_each_pruned_epoch_by_a_validator_that_is_silent() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     net.settle(11);

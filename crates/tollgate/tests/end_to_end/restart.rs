@@ -410,13 +410,13 @@ fn newcomers_to_a_restart_get_the_epochs_that_the_only_survivor_has_pruned() {
     let survivor = net.all("validator").remove(0);
     net.settle(4);
     let first = survivor.read("/v1/epochs/0");
-    let size = || Some(fs::metadata(survivor.data.join("epochs/0")).ok()?.len());
-    let whole = wait("the first epoch's file", size);
+    let rows = survivor.data.join("epochs/0");
+    wait("the first epoch's file", || rows.exists().then_some(()));
     // Rows are pruned at each start.
     net.stop(&survivor, Signal::TERM);
     set_history(&survivor, HISTORY);
     net.restart(&survivor);
-    wait("the rows to be pruned", || size().filter(|size| *size < whole));
+    wait("the rows to be pruned", || (!rows.exists()).then_some(()));
     survivor.read("/v1/supply");
 
     for founder in restart_from_one(&mut net, HISTORY, |_| {}) {
@@ -440,30 +440,34 @@ fn a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(data.join("epochs/0"), bytes).unwrap();
         fs::rename(data.join("epochs/1"), &found_later).unwrap();
+        fs::remove_file(data.join("epochs/summaries")).unwrap();
     });
     for founder in &founders {
         assert_eq!(root(founder, 0), roots[0]);
     }
     let verify = ["verify", "--network", &file(&witness, "restart/network.toml")];
-    let audit = String::from_utf8(tollgate(&verify).stderr).unwrap();
-    assert!(audit.contains("no validator could prove epoch 1"), "{audit}");
-    assert!(audit.contains("a restart has lost its file"), "{audit}");
+    assert_eq!(succeed(&verify)["lost_epochs"], serde_json::json!([1]));
 
     fs::rename(&found_later, witness.data.join("epochs/1")).unwrap();
     assert_eq!(root(&founders[1], 1), roots[1]);
-    assert_eq!(succeed(&verify)["pruned_epochs"], 1);
+    let verdict = succeed(&verify);
+    assert_eq!(verdict["pruned_epochs"], 1);
+    assert_eq!(verdict["lost_epochs"], serde_json::json!([]));
 }
 
-/// Open: journal/bug-n164-damaged-before-a-restart.md.
 #[test]
-#[should_panic(expected = "no validator could prove epoch 1")]
 fn verify_accepts_a_restart_whose_only_survivor_has_lost_an_epoch() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
     net.settle(4);
-    let lose = |data: &Path| fs::remove_file(data.join("epochs/1")).unwrap();
+    let lose = |data: &Path| {
+        for name in ["epochs/1", "epochs/summaries"] {
+            fs::remove_file(data.join(name)).unwrap();
+        }
+    };
     let founders = restart_from_one(&mut net, "recent_epochs = 2", lose);
-    let audit = tollgate(&["verify", "--network", &file(&founders[0], "restart/network.toml")]);
-    assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stderr));
+    let verdict = succeed(&["verify", "--network", &file(&founders[0], "restart/network.toml")]);
+    assert_eq!(verdict["lost_epochs"], serde_json::json!([1]));
+    assert_eq!(verdict["pruned_epochs"], 0, "more than that epoch was left unchecked");
 }
 
 #[test]

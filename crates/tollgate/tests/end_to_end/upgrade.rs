@@ -85,6 +85,39 @@ fn an_export_that_is_damaged_or_another_validators_is_refused_and_no_file_change
     }
 }
 
+#[test]
+fn validators_that_lack_different_epochs_come_to_one_state_or_are_told_what_to_do() {
+    let folder = unpack("founded");
+    let digest = |validator: &str, options: &[&str]| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["--json", "validator", "upgrade", "--export", "upgrade.bin", "--dry-run"]);
+        let done =
+            command.args(options).current_dir(folder.path().join(validator)).output().unwrap();
+        if !done.status.success() {
+            return Err(String::from_utf8(done.stderr).unwrap());
+        }
+        Ok(json(done)["digest"].take())
+    };
+    let since_2 = ["--totals-since", "2"];
+    let expected = digest("validator-1", &since_2).unwrap();
+    assert_ne!(digest("validator-1", &[]).unwrap(), expected);
+
+    // The earlier release pruned a file to its checksum, its version and its summary.
+    const HEAD_BYTES: usize = 32 + 1 + 177 + 48;
+    let file = folder.path().join("validator-2/data/epochs/1");
+    let head = &fs::read(&file).unwrap()[32..HEAD_BYTES];
+    fs::write(&file, [blake3::hash(head).as_bytes(), head].concat()).unwrap();
+    let refusal = digest("validator-2", &[]).unwrap_err();
+    assert!(refusal.contains("the same --totals-since, of 2 or more"), "{refusal}");
+    assert_eq!(digest("validator-2", &since_2).unwrap(), expected);
+
+    fs::remove_file(folder.path().join("validator-3/data/epochs/1")).unwrap();
+    let refusal = digest("validator-3", &since_2).unwrap_err();
+    assert!(refusal.contains("epochs/1 is missing"), "{refusal}");
+    let options = [&since_2[..], &["--accept-lost-epochs"]].concat();
+    assert_eq!(digest("validator-3", &options).unwrap(), expected);
+}
+
 fn loses_nothing(archive: &str) {
     let mut net = Devnet::stopped(unpack(archive));
     let expected = fs::read(net.path("expected.json")).unwrap();
@@ -100,9 +133,27 @@ fn loses_nothing(archive: &str) {
     fs::copy(config(&validators[0]).founding, config(&behind).founding).unwrap();
     json(tollgate(&["--json", "validator", "upgrade", "--config", &behind.command[4]]));
     validators.push(behind);
-    validators.iter().for_each(|validator| net.restart(validator));
-    for node in [net.all("prober"), net.all("relay")].concat() {
+    // With no validator up, a relay has only its own files.
+    let old_rows = expected.answers.iter().filter(|(path, _)| path.ends_with("/payouts"));
+    let old_rows = Vec::from_iter(old_rows.flat_map(|(_, rows)| rows.as_array().unwrap()));
+    let mut relays = Vec::new();
+    for relay in net.all("relay") {
+        net.restart(&relay);
+        let status = relay.read("/v1/status");
+        let own =
+            Vec::from_iter(old_rows.iter().copied().filter(|row| row["relay"] == status["id"]));
+        assert!(total(own.clone(), "signed_bytes") > 0);
+        for field in ["probe_bytes", "paid_bytes", "fee"] {
+            assert_eq!(status["statement"][field], total(own.clone(), field), "{field}");
+        }
+        relays.push((format!("/v1/relays/{}", status["id"].as_str().unwrap()), own));
+    }
+    for node in [validators.clone(), net.all("prober")].concat() {
         net.restart(&node);
+    }
+    for (path, own) in relays {
+        let totals = validators[0].read(&path)["totals"].take();
+        assert!(total([&totals], "signed_bytes") >= total(own, "signed_bytes"), "{totals}");
     }
 
     for validator in &validators {
@@ -145,6 +196,9 @@ fn loses_nothing(archive: &str) {
     };
     net.add(invited.clone());
     wait("the invitation to work", || origin.try_download(&invited, Proxy::Socks, 1_000).ok());
+    for node in [validators, net.all("relay"), net.all("prober"), vec![net.client()]].concat() {
+        assert!(!fs::read_to_string(&node.log).unwrap().contains("damaged"), "{}", node.name);
+    }
 }
 
 /// The old ledgers name fixed ports, so the calling test starts again in a network namespace.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_ledger::Candidate;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout};
+use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout, RelayId};
 
 use crate::api::state::ApiState;
 use crate::storage::epoch::Listed;
@@ -38,6 +38,7 @@ pub fn routes() -> Router<ApiState> {
         .route("/v1/epochs/{epoch}/payouts", get(table::<Payout>))
         .route("/v1/epochs/{epoch}/probes", get(table::<Measurement>))
         .route("/v1/channels/{id}", get(channel))
+        .route("/v1/relays/{id}", get(relay))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
         .route("/v1/endpoints", get(endpoints))
@@ -78,6 +79,11 @@ async fn channel(api: State<ApiState>, Path(id): Path<ChannelId>) -> Result<Json
         "expires_epoch": channel.terms.expires,
         "closed": channel.closed,
     })))
+}
+
+async fn relay(api: State<ApiState>, Path(id): Path<RelayId>) -> Result<Json<Value>, Failure> {
+    api.validator.freshen().await?;
+    Ok(Json(json!(api.validator.context.ledger.read().await.relay(id))))
 }
 
 async fn supply(api: State<ApiState>) -> Result<Json<Value>, Failure> {

@@ -106,18 +106,24 @@ impl Validator {
             Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
             Request::Epoch(epoch) => {
-                let epoch = self.archive.unless_lost(self.near(epoch)?)?;
-                Response::Epoch(self.archive.summary(epoch).await?)
+                Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
+            }
+            Request::Holdings => {
+                /// Going through this many epochs takes about as long as sending one row.
+                const EPOCHS_PER_ROW: u64 = 16;
+                self.charge_rows(
+                    from,
+                    self.context.tip().epoch.0.div_ceil(EPOCHS_PER_ROW) as usize,
+                )?;
+                Response::Holdings(self.archive.holdings())
             }
             Request::Payout(epoch, relay) => {
                 let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
-                Response::Payout(payouts.prove(relay, summary).ok_or(RpcError::NotFound)?.into())
+                Response::Payout(payouts.prove(relay, summary).into())
             }
             Request::Measurement(epoch, relay) => {
                 let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
-                Response::Measurement(
-                    probes.prove(relay, summary).ok_or(RpcError::NotFound)?.into(),
-                )
+                Response::Measurement(probes.prove(relay, summary).into())
             }
             Request::Payouts(epoch) => {
                 let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
@@ -229,7 +235,7 @@ impl Validator {
     }
 
     async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
-        self.archive.get(self.archive.unless_lost(self.near(epoch)?)?).await
+        self.archive.get(self.near(epoch)?).await
     }
 
     async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {

@@ -119,15 +119,11 @@ impl Executor {
 impl Cursor<'_> {
     async fn run(mut self, uncertified: Vec<Uncertified>) -> Stop {
         let executor = self.executor;
+        self.resume().await;
         for settled in uncertified {
-            executor
-                .archive
-                .expect(settled.epoch().previous(), Some(settled.summary.previous))
-                .await;
             let (settlement, draw) = settled.into_parts();
             executor.archive.add(settlement, draw);
         }
-        self.resume().await;
         if let Some((manifest, loaded)) = self.shortcut().await {
             self.jump(manifest, loaded).await;
         }
@@ -296,7 +292,7 @@ impl Cursor<'_> {
     async fn resume(&self) {
         let Executor { context, archive, .. } = self.executor;
         let ledger = context.ledger.read().await;
-        archive.expect(tip_of(&ledger).settled, ledger.root()).await;
+        archive.expect(ledger.roots()).await;
         self.publish(&ledger);
     }
 

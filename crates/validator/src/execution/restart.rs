@@ -28,8 +28,9 @@ use crate::execution::uncertified::Uncertified;
 use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
+use crate::storage::epoch_files::EpochFiles;
 use crate::storage::segment::Damaged;
-use crate::sync::epochs::{self, History};
+use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
 
 const HEADER: [u8; 19] = *b"tollgate/handover/6";
@@ -259,11 +260,15 @@ pub(crate) fn export(
         log.acknowledge(&ledger.nominees());
     }
     ledger.version().check_known(Version::NEWEST)?;
-    carried.uncertified.retain(|settled| !epochs::is_stored(network, &**disk, settled.epoch()));
-    let in_handover = Vec::from_iter(carried.uncertified.iter().map(Uncertified::epoch));
-    let settled = executor::tip_of(&ledger).settled;
-    if let Some(file) = epochs::lacking_file(network, &**disk, history, settled, &in_handover) {
-        return Err(ExportError::Damaged(file));
+    let files = EpochFiles { network, disk: &**disk };
+    carried.uncertified.retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
+    // Another survivor may have these rows, and may not join the new network.
+    let roots = (0..).map(Epoch).zip(ledger.roots());
+    for (epoch, &root) in roots.skip(history.oldest_recent(ledger.roots().len()).0 as usize) {
+        let is_carried = carried.uncertified.iter().any(|it| it.epoch() == epoch);
+        if !is_carried && !files.is_sound(epoch, root) {
+            return Err(ExportError::Damaged(EpochFiles::name(epoch)));
+        }
     }
 
     // Flushing makes the result the same whichever snapshot the replay began from.

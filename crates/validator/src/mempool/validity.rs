@@ -76,7 +76,8 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Beacon(_) => PAIRING,
         Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
-        Transaction::Query { query: Query::Committee(..), .. } => ITEM,
+        Transaction::Query { query: Query::Committee(..) | Query::Relay(_), .. } => ITEM,
+        Transaction::Query { query: Query::Roots(_), .. } => ITEM * Transaction::MAX_ITEMS,
         Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
         Transaction::Query { query: Query::Issued(notes), .. } => MARK * notes.len(),
     };

@@ -195,8 +195,9 @@ impl DirectoryService {
         let settled = self.standings.lock().clone();
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
-            let payout =
-                settled.as_ref().and_then(|settled| settled.payouts.prove(relay, &settled.summary));
+            let payout = settled
+                .as_ref()
+                .and_then(|settled| settled.payouts.prove(relay, &settled.summary).into_row());
             Listing { descriptor, payout }
         };
         Ok(picked.into_iter().map(listing).collect())

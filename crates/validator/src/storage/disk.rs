@@ -41,6 +41,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether there is such a file, even if it cannot be read.
     fn exists(&self, name: &str) -> bool;
 
+    /// A file's length, unless it is missing or unreadable.
+    fn size(&self, name: &str) -> Option<u64> {
+        Some(self.read(name, 0, usize::MAX)?.len() as u64)
+    }
+
     /// The names on a directory, without the directory's own, in any order.
     fn list(&self, dir: &str) -> Vec<String>;
 
@@ -157,6 +162,10 @@ impl Disk for Folder {
 
     fn exists(&self, name: &str) -> bool {
         !fs::symlink_metadata(self.path(name)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+    }
+
+    fn size(&self, name: &str) -> Option<u64> {
+        Some(fs::metadata(self.path(name)).ok()?.len())
     }
 
     fn list(&self, dir: &str) -> Vec<String> {

@@ -2,7 +2,7 @@
 //!
 //! The file is `checksum, version, certified summary, zstd(payouts, measurements, draw)`. The
 //! checksum lets a scrub find damage cheaply. What makes a file believable, from this disk or a peer's, is
-//! that its rows hash to the roots under the certificate. A *pruned* file ends after the summary.
+//! that its rows hash to the roots under the certificate.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Certified, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, RelayId, Row,
-    RowProof, Version, codec,
+    RowAnswer, Version, codec,
 };
 
 const VERSION: u8 = 5;
@@ -90,13 +90,8 @@ impl<R: Row + Clone> Table<R> {
         &rest[..rest.partition_point(|row| row.relay() <= last)]
     }
 
-    pub(crate) fn prove(
-        &self,
-        relay: RelayId,
-        summary: &Certified<EpochSummary>,
-    ) -> Option<RowProof<R>> {
-        let place = self.rows.binary_search_by_key(&relay, R::relay).ok()?;
-        Some(RowProof::new(self.rows[place].clone(), self.tree.path(place)?, summary.clone()))
+    pub(crate) fn prove(&self, relay: RelayId, summary: &Certified<EpochSummary>) -> RowAnswer<R> {
+        RowAnswer::new(&self.rows, &self.tree, summary.clone(), relay)
     }
 
     fn is_covered_by(&self, summary: &EpochSummary) -> bool {
@@ -130,12 +125,7 @@ impl Settled {
         with_checksum(file)
     }
 
-    /// The file that holds an epoch's summary alone.
-    pub(crate) fn pruned_file(summary: &Certified<EpochSummary>) -> Vec<u8> {
-        with_checksum(head(summary))
-    }
-
-    /// Whether a file was written without rows. One that was only cut short fails its checksum.
+    /// Whether it ends after the summary, as format 1 left a pruned epoch. One that was only cut short fails its checksum.
     pub(crate) fn is_pruned(file: &[u8]) -> bool {
         borsh::from_slice::<Head>(file).is_ok() && Self::is_whole(file)
     }
@@ -171,10 +161,10 @@ impl Settled {
         split(network, epoch, head).map(|(summary, _)| summary)
     }
 
-    /// The summary at the head of a file, if it has this root. That needs no certificate.
-    pub(crate) fn summary_with_root(root: Digest, head: &[u8]) -> Option<EpochSummary> {
+    /// The root of the summary at the head of a file, certified or not.
+    pub(crate) fn root_of(head: &[u8]) -> Option<Digest> {
         let (_, _, summary) = Head::deserialize(&mut &*head).ok()?;
-        Some(summary.unverified().clone()).filter(|summary| summary.root() == root)
+        Some(summary.unverified().root())
     }
 
     pub(crate) fn is_whole(file: &[u8]) -> bool {

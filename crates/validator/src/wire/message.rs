@@ -47,8 +47,12 @@ pub enum Fetch {
     Manifest,
     /// A piece of the snapshot at a height.
     Snapshot { height: u64, chunk: u32 },
-    /// A piece of a settled epoch's file. The last is short. The first is empty if the file is missing there too.
+    /// A piece of a settled epoch's file. The last is short.
     Epoch { epoch: Epoch, chunk: u32 },
+    /// Whichever it has of the certified summaries of so many epochs.
+    Summaries { first: Epoch, count: u8 },
+    /// Which epochs it has: its [`Holdings`](tollgate_protocol::Holdings).
+    Holdings,
     /// A chunk's worth of the file of the nullifiers that were made in a span of epochs.
     Nullifiers { span: Span, offset: u64 },
     /// One page of that file, with the checksums that prove it.

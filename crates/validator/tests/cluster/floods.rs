@@ -225,7 +225,7 @@ async fn readers_of_history_get_one_thread_even_if_they_hang_up() {
     };
     let mut answered = Vec::new();
     for request in
-        [Request::Payouts(Epoch(0)), Request::Payouts(Epoch(1)), Request::Epoch(Epoch(2))]
+        [Request::Payouts(Epoch(0)), Request::Payouts(Epoch(1)), Request::Measurements(Epoch(2))]
     {
         answered.push(is_answered(request).await);
     }

@@ -28,7 +28,9 @@ impl Interceptor for NoBackfill {
                 Topic::Application,
                 Ok(PeerMessage::Ask(
                     _,
-                    Fetch::Nullifiers { offset: 0, .. } | Fetch::Epoch { epoch: Epoch(0), .. }
+                    Fetch::Nullifiers { offset: 0, .. }
+                        | Fetch::Epoch { epoch: Epoch(0), .. }
+                        | Fetch::Summaries { first: Epoch(0), .. }
                 ))
             )
         );
@@ -117,12 +119,11 @@ async fn old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them() {
     let prune = async |rig: &mut Rig, validator| {
         rig.settle(validator, 3).await;
         let file = rig.data(validator).join("epochs/0");
-        let size = async || Some(fs::metadata(&file).ok()?.len());
-        let whole = eventually("the file", size).await;
+        eventually("the file", async || file.exists().then_some(())).await;
         rig.stop(validator).await;
         rig.set_history(validator, History { recent_epochs: NonZeroU64::MIN, max_bytes: 0 });
         rig.start(validator);
-        eventually("pruning", async || size().await.filter(|size| *size < whole)).await;
+        eventually("pruning", async || (!file.exists()).then_some(())).await;
         // Until then it may still have the rows in its cache.
         rig.stop(validator).await;
         rig.start(validator);

@@ -24,6 +24,7 @@ async fn a_receipt_becomes_the_same_certified_payout_on_every_validator() {
         rig.settle(validator, epoch).await;
         let uplink = rig.through(validator);
         let (row, summary) = uplink.payout(Epoch(epoch), rig.relay.id()).await.unwrap();
+        let row = row.unwrap();
         assert_eq!((row.signed_bytes, row.held_bytes), (ByteCount(5_000), ByteCount(5_000)));
         let shown = rig.get(validator, &format!("/v1/epochs/{epoch}")).await.unwrap();
         assert_eq!(shown["root"], summary.root().to_string());

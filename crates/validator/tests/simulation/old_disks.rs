@@ -174,19 +174,20 @@ fn keeps_no_epoch_of_a_fork(reboots: bool, harm: fn(&Disk, &str)) {
         assert!(forked.len() > 2 && forked.iter().all(Option::is_some));
 
         names.iter().for_each(|name| harm(&current.machine.disk(), name));
+        current.machine.disk().remove("epochs/summaries");
         if reboots {
             current.machine.kill();
             current.machine.boot();
         } else {
-            let reads = epochs.map(|epoch| Request::Epoch(Epoch(epoch)));
+            let reads = epochs.map(|epoch| Request::Payouts(Epoch(epoch)));
             current.ask_together(reads.collect()).await;
         }
         simulation.heal();
         simulation.wait(Duration::from_secs(30)).await;
         let kept = files(current);
         assert!(!kept.iter().any(|file| forked.contains(file)), "it has taken a fork's epoch");
-        // Both logs have the first. After a start, its root is unknown while a later epoch is lacking.
-        assert!(reboots || kept[0] == real[0], "nothing was repaired");
+        // Both logs have the first.
+        assert!(kept[0] == real[0], "nothing was repaired");
     });
 }
 
@@ -222,15 +223,13 @@ fn damaged_rows_are_repaired_behind_an_epoch_that_nobody_has() {
         site.machine.disk().write("epochs/1", damaged.into());
         site.machine.boot();
         simulation.wait(Duration::from_secs(30)).await;
-        site.ask_together(vec![Request::Epoch(Epoch(1))]).await;
+        site.ask_together(vec![Request::Payouts(Epoch(1))]).await;
         let is_repaired = || site.machine.disk().read("epochs/1").as_ref() == Some(&sound);
         simulation.expect("the rows to be repaired", IN_CALM, is_repaired).await;
     });
 }
 
-/// Open: journal/bug-n213-epochs-fetched-from-a-fork.md.
 #[test]
-#[should_panic(expected = "it has taken a fork's epoch")]
 fn epochs_that_are_missing_at_a_start_are_not_fetched_from_a_fork() {
     keeps_no_epoch_of_a_fork(true, Disk::remove);
 }

@@ -138,6 +138,7 @@ fn shows_only_real_epochs(rebooted: usize, within_s: u64, harm: fn(usize, &Disk,
 }
 
 fn replace_files(disk: &Disk, files: &[Bytes]) {
+    disk.remove("epochs/summaries");
     (0..INHERITED).for_each(|epoch| disk.remove(&name(epoch)));
     (0..).zip(files).for_each(|(epoch, file)| disk.write(&name(epoch), file.clone()));
 }

@@ -15,7 +15,7 @@ use tollgate_protocol::merkle::{Path, Tree};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     Amount, Certified, Checkpoint, Digest, EpochSummary, Outcome, Payout, Proof, Refusal, RelayId,
-    RowProof, Transaction, TxResult, codec,
+    RowAnswer, RowProof, Transaction, TxResult, codec,
 };
 
 use super::Liar;
@@ -25,7 +25,7 @@ struct Front {
     liar: Arc<Liar>,
     /// A real acknowledgement and a real payout, to make false ones from.
     acknowledgement: Mutex<Option<Proof>>,
-    payout: Mutex<Option<Box<RowProof<Payout>>>>,
+    payout: Mutex<Option<Box<RowAnswer<Payout>>>>,
 }
 
 pub(super) fn front(liar: Arc<Liar>, api: Router) -> Router {
@@ -119,11 +119,14 @@ impl Front {
             Response::Payout(proof) if lies => {
                 let earlier = self.payout.lock().replace(proof.clone());
                 let (row, path, summary): (Payout, Path, Certified<EpochSummary>) =
-                    borsh::from_slice(&codec::encode(&proof)).ok()?;
-                let altered = Box::new(RowProof::new(inflate(row), path, summary));
-                match rand::random_range(0..3) {
+                    borsh::from_slice(&codec::encode(&proof.into_row()?)).ok()?;
+                let no_neighbours = codec::encode(&(None::<()>, None::<()>, &summary));
+                let denial = RowAnswer::Absent(borsh::from_slice(&no_neighbours).ok()?);
+                let altered = Box::new(RowAnswer::Row(RowProof::new(inflate(row), path, summary)));
+                match rand::random_range(0..4) {
                     0 => Ok(Response::Payout(altered)),
                     1 => Ok(Response::Payout(earlier.unwrap_or(altered))),
+                    2 => Ok(Response::Payout(Box::new(denial))),
                     _ => Err(RpcError::NotFound),
                 }
             }

@@ -66,9 +66,8 @@ impl Claims {
         let network = &self.context.setup.network;
         match (request, response) {
             (Request::Payout(..), Response::Payout(proof)) => {
-                let (row, summary) = proof.verify(network).ok()?;
-                let own = row.relay == self.context.key().id();
-                own.then(|| {
+                let (row, summary) = proof.verify(network, self.context.key().id()).ok()?;
+                row.map(|_| {
                     self.context.observe(&Observation::Paid {
                         relay: self.relay,
                         epoch: summary.epoch,

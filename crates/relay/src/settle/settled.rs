@@ -1,0 +1,171 @@
+//! The sums of a relay's settled epochs: a copy of the ledger's totals, and its own from before those began.
+//!
+//! The ledger's totals begin anew if a relay leaves and comes back, and may begin late after an upgrade.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{ByteCount, Epoch, RelayRecord, RelayTotals};
+
+use super::EpochRecord;
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settled {
+    /// The first epoch that is not counted. New accounts learn it with the ledger's totals.
+    next: Option<Epoch>,
+    earlier: RelayTotals,
+    current: Option<RelayTotals>,
+}
+
+impl Settled {
+    /// Sums that the relay made by itself, of the epochs through `last`.
+    pub fn own(totals: RelayTotals, last: Option<Epoch>) -> Self {
+        Self { next: last.map(Epoch::next), current: Some(totals), ..Self::default() }
+    }
+
+    /// The last epoch that is counted.
+    pub fn last(&self) -> Option<Epoch> {
+        self.next?.previous()
+    }
+
+    pub fn totals(&self) -> RelayTotals {
+        self.earlier.followed_by(self.current.unwrap_or_default())
+    }
+
+    /// What was signed for, and can be traced to a probe, to pay, or to being held or burned.
+    pub fn signed(&self) -> ByteCount {
+        self.totals().signed_bytes.min(self.traced())
+    }
+
+    /// What was held when the ledger's earlier totals were last seen, and has since been paid or burned.
+    pub fn untraced(&self) -> ByteCount {
+        self.totals().signed_bytes - self.signed()
+    }
+
+    /// What was held from before the first row that is counted.
+    pub fn brought(&self) -> ByteCount {
+        self.traced() - self.signed()
+    }
+
+    /// The same with one more epoch, if it is the next.
+    pub fn with_row(self, record: &EpochRecord) -> Option<Self> {
+        let current =
+            self.current.into_iter().chain(totals_of(record)).reduce(RelayTotals::followed_by);
+        (self.next == Some(record.epoch)).then(|| Self {
+            next: Some(record.epoch.next()),
+            current,
+            ..self
+        })
+    }
+
+    /// The same with the ledger's totals, unless those are older. `read` has the rows that the relay has kept.
+    pub fn with_totals(self, record: &RelayRecord, read: &VecDeque<EpochRecord>) -> Option<Self> {
+        let before = match (self.current, record.totals) {
+            (Some(own), Some(ledger)) if own.since < ledger.since => {
+                without(own, self.overlap(ledger, read))
+            }
+            (Some(own), None) => own,
+            _ => RelayTotals::default(),
+        };
+        let next = Some(record.unsettled);
+        (next >= self.next).then(|| Self {
+            next,
+            earlier: self.earlier.followed_by(before),
+            current: record.totals,
+        })
+    }
+
+    /// The part of the ledger's totals that is counted here too. If its rows are gone, it is at most all of them.
+    fn overlap(&self, ledger: RelayTotals, read: &VecDeque<EpochRecord>) -> RelayTotals {
+        let shared = ledger.since..self.next.unwrap_or_default();
+        if !shared.is_empty() && read.front().is_none_or(|oldest| oldest.epoch > ledger.since) {
+            return ledger;
+        }
+        let rows =
+            read.iter().filter(|record| shared.contains(&record.epoch)).filter_map(totals_of);
+        rows.fold(RelayTotals::default(), RelayTotals::followed_by)
+    }
+
+    fn traced(&self) -> ByteCount {
+        let totals = self.totals();
+        totals.probe_bytes + totals.paid_bytes + totals.held_bytes + totals.burned_bytes
+    }
+}
+
+fn totals_of(record: &EpochRecord) -> Option<RelayTotals> {
+    Some(RelayTotals::of(record.epoch, &record.payout?))
+}
+
+fn without(all: RelayTotals, later: RelayTotals) -> RelayTotals {
+    let paid_bytes = all.paid_bytes.saturating_sub(later.paid_bytes);
+    let fee = all.fee.saturating_sub(later.fee).min(paid_bytes.price());
+    RelayTotals {
+        signed_bytes: all.signed_bytes.saturating_sub(later.signed_bytes),
+        probe_bytes: all.probe_bytes.saturating_sub(later.probe_bytes),
+        returned_bytes: all.returned_bytes.saturating_sub(later.returned_bytes),
+        burned_bytes: all.burned_bytes.saturating_sub(later.burned_bytes),
+        amount: paid_bytes.price() - fee,
+        paid_bytes,
+        fee,
+        ..all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tollgate_protocol::{RelayId, Timestamp, testing};
+
+    use super::*;
+
+    /// Epoch `n` pays `2^n` bytes, so a sum shows which epochs are in it.
+    fn record(epoch: u64) -> EpochRecord {
+        let payout = Some(testing::payout(RelayId([1; 32]), None, ByteCount(1 << epoch)));
+        EpochRecord { epoch: Epoch(epoch), end_ms: Timestamp(0), payout, measurement: None }
+    }
+
+    fn sum(epochs: Range<u64>) -> Option<RelayTotals> {
+        epochs.filter_map(|epoch| totals_of(&record(epoch))).reduce(RelayTotals::followed_by)
+    }
+
+    fn ledger(epochs: Range<u64>) -> RelayRecord {
+        RelayRecord {
+            unsettled: Epoch(epochs.end),
+            unsettled_bytes: ByteCount::ZERO,
+            totals: sum(epochs),
+            months: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn own_sums_and_the_ledgers_count_each_epoch_once_wherever_the_ledgers_begin() {
+        let own =
+            Settled::own(RelayTotals { since: Epoch(0), ..sum(2..6).unwrap() }, Some(Epoch(5)));
+        let read = VecDeque::from_iter((2..6).map(record));
+        for since in 0..=8 {
+            let expected = sum(2..6).unwrap().paid_bytes.0 | sum(since..9).unwrap().paid_bytes.0;
+            let settled = own.with_totals(&ledger(since..8), &read).unwrap();
+            let settled = settled.with_row(&record(8)).unwrap();
+            assert_eq!(settled.totals().paid_bytes.0, expected, "since {since}");
+            let again = settled.with_totals(&ledger(since..9), &VecDeque::new()).unwrap();
+            assert_eq!(again.totals(), settled.totals());
+        }
+    }
+
+    #[test]
+    fn nothing_is_counted_twice_when_the_shared_rows_are_no_longer_kept() {
+        let own = Settled::own(sum(0..6).unwrap(), Some(Epoch(5)));
+        let settled = own.with_totals(&ledger(2..6), &VecDeque::from([record(5)])).unwrap();
+        assert_eq!(settled.totals(), sum(0..6).unwrap());
+    }
+
+    #[test]
+    fn a_row_out_of_turn_and_totals_that_a_row_has_overtaken_are_not_taken() {
+        let read = VecDeque::new();
+        assert!(Settled::default().with_row(&record(0)).is_none());
+        let settled = Settled::default().with_totals(&ledger(0..3), &read).unwrap();
+        assert!([2, 4].iter().all(|&epoch| settled.with_row(&record(epoch)).is_none()));
+        assert!(settled.with_row(&record(3)).unwrap().with_totals(&ledger(0..3), &read).is_none());
+    }
+}

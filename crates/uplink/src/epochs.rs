@@ -1,0 +1,203 @@
+//! Reading settled epochs. That a relay has no row is proved, as a row is.
+
+use std::time::Duration;
+
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{
+    Certified, Digest, DrawProof, Epoch, EpochSummary, Holdings, Measurement, Payout, Query,
+    RelayId, RelayRecord, Row, RowAnswer, Transaction, TxResult,
+};
+
+use crate::{Backoff, CallError, Uplink};
+
+/// What came of [following](Uplink::follow_payout) a relay's row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Followed {
+    /// The row, and its epoch.
+    Row(Payout, EpochSummary),
+    /// The epoch is proved to have no row for the relay.
+    Absent(EpochSummary),
+    /// A later epoch has settled, and no validator shows this one. [`Uplink::relay`] has what it added.
+    Unavailable,
+}
+
+impl Uplink {
+    /// A settled epoch. If it is about to settle, this waits.
+    pub async fn epoch(&self, epoch: Epoch) -> Result<EpochSummary, CallError> {
+        self.epoch_with(epoch, None).await
+    }
+
+    /// The same, but only with this root, if one is given. A fork's epochs are certified too.
+    pub async fn epoch_with(
+        &self,
+        epoch: Epoch,
+        root: Option<Digest>,
+    ) -> Result<EpochSummary, CallError> {
+        self.ask(&Request::Epoch(epoch), |response| {
+            let Response::Epoch(summary) = response else { return None };
+            self.summary(&summary, epoch, root)
+        })
+        .await
+    }
+
+    /// One relay's payout, or that it has none. It waits likewise.
+    pub async fn payout(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Result<(Option<Payout>, EpochSummary), CallError> {
+        self.ask(&Request::Payout(epoch, relay), |response| {
+            let Response::Payout(answer) = response else { return None };
+            self.row(&answer, epoch, relay)
+        })
+        .await
+    }
+
+    /// Asks for a payout until it is proved one way or the other, or is overdue. `on_error` sees each failure.
+    pub async fn follow_payout(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+        mut on_error: impl FnMut(&CallError),
+    ) -> Followed {
+        const TRIES_WHEN_OVERDUE: usize = 4;
+        /// An outage's length must not decide how late the payout is noticed.
+        const LONGEST_PAUSE: Duration = Duration::from_millis(700);
+        let mut backoff = Backoff::between(Duration::from_millis(100), LONGEST_PAUSE);
+        let mut overdue_tries = 0;
+        while overdue_tries < TRIES_WHEN_OVERDUE {
+            overdue_tries += usize::from(self.latest().and_then(|tip| tip.settled) > Some(epoch));
+            let error = match self.payout(epoch, relay).await {
+                Ok((Some(row), summary)) => return Followed::Row(row, summary),
+                Ok((None, summary)) => return Followed::Absent(summary),
+                Err(error) => error,
+            };
+            backoff.pause().await;
+            on_error(&error);
+        }
+        Followed::Unavailable
+    }
+
+    /// How one relay was measured, or that it was not on the roster. It waits for an epoch that is about to settle.
+    pub async fn measurement(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Result<(Option<Measurement>, EpochSummary), CallError> {
+        self.ask(&Request::Measurement(epoch, relay), |response| {
+            let Response::Measurement(answer) = response else { return None };
+            self.row(&answer, epoch, relay)
+        })
+        .await
+    }
+
+    /// Every payout of a settled epoch, with none left out.
+    pub async fn payouts(&self, epoch: Epoch) -> Result<(Vec<Payout>, EpochSummary), CallError> {
+        self.payouts_with(epoch, None).await
+    }
+
+    /// Every measurement of a settled epoch, with none left out.
+    pub async fn measurements(
+        &self,
+        epoch: Epoch,
+    ) -> Result<(Vec<Measurement>, EpochSummary), CallError> {
+        self.measurements_with(epoch, None).await
+    }
+
+    /// Both tables of exactly this summary.
+    pub async fn tables(
+        &self,
+        summary: &EpochSummary,
+    ) -> Result<(Vec<Payout>, Vec<Measurement>), CallError> {
+        let root = Some(summary.root());
+        let ((payouts, _), (measurements, _)) = tokio::try_join!(
+            self.payouts_with(summary.epoch, root),
+            self.measurements_with(summary.epoch, root)
+        )?;
+        Ok((payouts, measurements))
+    }
+
+    /// An epoch's roster and beacon, checked. If it is about to be drawn, this waits.
+    pub async fn draw(&self, epoch: Epoch) -> Result<DrawProof, CallError> {
+        self.ask(&Request::Draw(epoch), |response| {
+            let Response::Draw(draw) = response else { return None };
+            let beacon = *draw.beacon.verify(self.network()).ok()?;
+            (beacon.epoch == epoch && beacon == draw.roster.beacon()).then_some(draw)
+        })
+        .await
+    }
+
+    /// A relay's running totals as of some moment during this call.
+    pub async fn relay(&self, id: RelayId) -> Result<RelayRecord, CallError> {
+        match self.submit(Transaction::query(Query::Relay(id))).await?.result {
+            TxResult::Relay(record) => Ok(*record),
+            _ => Err(CallError::Forged),
+        }
+    }
+
+    /// The ledger's roots from this epoch on. Fewer than [`Transaction::MAX_ITEMS`] reach the last settled one.
+    pub async fn roots(&self, first: Epoch) -> Result<Vec<Digest>, CallError> {
+        match self.submit(Transaction::query(Query::Roots(first))).await?.result {
+            TxResult::Roots(roots) => Ok(roots),
+            _ => Err(CallError::Forged),
+        }
+    }
+
+    /// One validator's word on which epochs it has.
+    pub async fn holdings(&self) -> Result<Holdings, CallError> {
+        self.ask(&Request::Holdings, |response| {
+            let Response::Holdings(holdings) = response else { return None };
+            Some(holdings)
+        })
+        .await
+    }
+
+    async fn payouts_with(
+        &self,
+        epoch: Epoch,
+        root: Option<Digest>,
+    ) -> Result<(Vec<Payout>, EpochSummary), CallError> {
+        self.ask(&Request::Payouts(epoch), |response| {
+            let Response::Payouts(summary, rows) = response else { return None };
+            table(self.summary(&summary, epoch, root)?, rows)
+        })
+        .await
+    }
+
+    async fn measurements_with(
+        &self,
+        epoch: Epoch,
+        root: Option<Digest>,
+    ) -> Result<(Vec<Measurement>, EpochSummary), CallError> {
+        self.ask(&Request::Measurements(epoch), |response| {
+            let Response::Measurements(summary, rows) = response else { return None };
+            table(self.summary(&summary, epoch, root)?, rows)
+        })
+        .await
+    }
+
+    fn summary(
+        &self,
+        summary: &Certified<EpochSummary>,
+        epoch: Epoch,
+        root: Option<Digest>,
+    ) -> Option<EpochSummary> {
+        let summary = summary.verify(self.network()).ok()?;
+        (summary.epoch == epoch && root.is_none_or(|root| root == summary.root()))
+            .then(|| summary.clone())
+    }
+
+    fn row<R: Row>(
+        &self,
+        answer: &RowAnswer<R>,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Option<(Option<R>, EpochSummary)> {
+        let (row, summary) = answer.verify(self.network(), relay).ok()?;
+        (summary.epoch == epoch).then(|| (row.cloned(), summary.clone()))
+    }
+}
+
+fn table<R: Row>(summary: EpochSummary, rows: Vec<R>) -> Option<(Vec<R>, EpochSummary)> {
+    (R::table(&summary) == R::tree(&rows, summary.version).root()).then_some((rows, summary))
+}

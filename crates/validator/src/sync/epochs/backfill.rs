@@ -1,0 +1,242 @@
+//! Fetches the summaries and rows that a validator lacks, by their roots.
+//!
+//! Each round asks all peers what they have, and then fetches from those that have it. A missing epoch is
+//! *awaited*: a recent one keeps the validator from counting as caught up, and any keeps a nominee waiting.
+//! That ends when no member has it, or after a minute when a quorum lacks it. The search goes on all the same,
+//! so a wrong verdict loses nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tollgate_protocol::{Epoch, Holdings, ValidatorId};
+
+use super::Archive;
+use super::index::{Gap, Index};
+use crate::storage::epoch::Settled;
+use crate::storage::epoch_files::EpochFiles;
+use crate::sync::peers::Attempt;
+use crate::wire::message::{CHUNK_BYTES, Fetch};
+
+const FETCHES_AT_ONCE: usize = 4;
+/// Every holder gets a short turn before any gets a longer one. The last is Driftway's 50 MB across 200 ms.
+const TURNS: [Duration; 3] =
+    [Duration::from_secs(2), Duration::from_secs(10), Duration::from_secs(60)];
+/// The one member that still has an epoch's rows may be the last to connect.
+const AWAIT_ALL_PEERS: Duration = Duration::from_secs(60);
+/// All that a silent peer can add to the first round.
+const FIRST_SURVEY: Duration = Duration::from_millis(500);
+const AWAITED_RETRY: Duration = Duration::from_millis(300);
+/// A member may come back, or an operator may find a copy.
+const UNAWAITED_RETRY: Duration = Duration::from_secs(20);
+
+/// Recent epochs have rounds of their own, so that they never queue behind weeks of old ones.
+#[derive(Clone, Copy)]
+pub enum Age {
+    Recent,
+    Old,
+}
+
+/// One try at each gap.
+struct Round<'a> {
+    archive: &'a Archive,
+    holdings: BTreeMap<ValidatorId, Holdings>,
+    /// The epochs that have a file on this disk, sound or not.
+    listed: BTreeSet<Epoch>,
+    /// How many members may be unheard, or say that they have something, when the wait for it ends.
+    doubters: usize,
+    /// For how many epochs in a row each peer has used up its turns.
+    failures: Mutex<BTreeMap<ValidatorId, usize>>,
+}
+
+impl Age {
+    fn epochs(self, index: &Index) -> Range<Epoch> {
+        match self {
+            Self::Recent => index.oldest_recent()..index.end(),
+            Self::Old => Epoch(0)..index.oldest_recent(),
+        }
+    }
+}
+
+impl Archive {
+    pub(super) async fn backfill(self: Arc<Self>, age: Age) {
+        let context = &self.context;
+        let is_waiting = |index: &Index| index.awaited.range(age.epochs(index)).next().is_some();
+        let mut waiting_since = None;
+        loop {
+            if self.index.read(is_waiting) {
+                context.host.sleep(AWAITED_RETRY).await;
+            } else {
+                waiting_since = None;
+                context.host.within(UNAWAITED_RETRY, self.index.until(is_waiting)).await;
+            }
+            let gaps = self.update(|index| {
+                let epochs = age.epochs(index);
+                let gaps = index.gaps(epochs.start, epochs.end);
+                let lacking = BTreeSet::from_iter(gaps.iter().map(|gap| gap.epoch));
+                index.awaited.retain(|epoch| lacking.contains(epoch) || !epochs.contains(epoch));
+                gaps
+            });
+            if gaps.is_empty() {
+                continue;
+            }
+            let holdings =
+                self.survey(waiting_since.is_none() && self.index.read(is_waiting)).await;
+            let is_patient =
+                context.now() < *waiting_since.get_or_insert(context.now()) + AWAIT_ALL_PEERS;
+            let round = Round {
+                archive: &self,
+                holdings,
+                listed: self.on_disk(|files| files.list().collect()).await,
+                doubters: if is_patient { 0 } else { context.committee().max_faults() },
+                failures: Mutex::default(),
+            };
+            round.fetch_summaries(&gaps).await;
+            stream::iter(gaps)
+                .for_each_concurrent(FETCHES_AT_ONCE, |gap| round.fill(gap.epoch))
+                .await;
+        }
+    }
+
+    async fn survey(&self, is_hurried: bool) -> BTreeMap<ValidatorId, Holdings> {
+        let ask = async |peer| {
+            let answer = self.peers.ask(peer, Fetch::Holdings).await?;
+            Some((peer, borsh::from_slice::<Holdings>(&answer).ok()?))
+        };
+        let mut asked: FuturesUnordered<_> = self.peers.shuffled().into_iter().map(ask).collect();
+        let mut holdings = BTreeMap::new();
+        let hear_all = async {
+            while let Some(answer) = asked.next().await {
+                holdings.extend(answer);
+            }
+        };
+        if is_hurried {
+            self.context.host.within(FIRST_SURVEY, hear_all).await;
+        } else {
+            hear_all.await;
+        }
+        holdings
+    }
+}
+
+impl Round<'_> {
+    async fn fetch_summaries(&self, gaps: &[Gap]) {
+        let archive = self.archive;
+        let is_lacking =
+            |epoch: &Epoch| archive.index.read(|index| index.summary(*epoch).is_none());
+        for (peer, holdings) in self.peers() {
+            let offered =
+                gaps.iter().map(|gap| gap.epoch).filter(|&it| !holdings.lacks_summary(it));
+            let mut wanted = BTreeSet::from_iter(offered.filter(is_lacking));
+            while let Some(&first) = wanted.first() {
+                let later = wanted.split_off(&first.plus(u8::MAX.into()));
+                let page = std::mem::replace(&mut wanted, later);
+                let count = page.last().map_or(0, |last| last.next().0 - first.0);
+                archive.keep_summaries(archive.ask_summaries(peer, first, count as u8).await).await;
+                if page.iter().any(is_lacking) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Tries for an epoch's rows if there is still room for them, and decides whether it is still awaited.
+    async fn fill(&self, epoch: Epoch) {
+        let archive = self.archive;
+        let gap = || archive.index.read(|index| index.gaps(epoch, epoch.next()).pop());
+        let mut unsound = BTreeSet::new();
+        if let Some(gap) = gap().filter(|gap| gap.lacks_rows)
+            && !self.read_again(gap).await
+        {
+            self.fetch_rows(gap, &mut unsound).await;
+        }
+        let is_awaited = gap().is_some_and(|gap| {
+            let lacks_rows =
+                |peer, holdings: &Holdings| holdings.lacks_rows(epoch) || unsound.contains(&peer);
+            (gap.lacks_summary && !self.is_gone(|_, holdings| holdings.lacks_summary(epoch)))
+                || (gap.lacks_rows && !self.is_gone(lacks_rows))
+        });
+        if !is_awaited && archive.index.read(|index| index.awaited.contains(&epoch)) {
+            archive.update(|index| index.awaited.remove(&epoch));
+            if gap().is_some_and(|gap| gap.lacks_summary || self.listed.contains(&epoch)) {
+                tracing::warn!(%epoch, "no member has a sound file of this epoch; going on without it");
+            }
+        }
+    }
+
+    /// The read that failed may have been the only one, or an operator may have put a copy there.
+    async fn read_again(&self, Gap { epoch, root, .. }: Gap) -> bool {
+        let read = move |files: EpochFiles| {
+            files.set_fork_aside(epoch, root);
+            Some((files.read(epoch, root)?.summary, files.size(epoch)?))
+        };
+        if self.listed.contains(&epoch)
+            && let Some((summary, bytes)) = self.archive.on_disk(read).await
+        {
+            self.archive.enter_file(summary, bytes).await;
+            return true;
+        }
+        false
+    }
+
+    /// Peers whose whole file came and failed its check are put in `unsound`.
+    async fn fetch_rows(&self, Gap { epoch, root, .. }: Gap, unsound: &mut BTreeSet<ValidatorId>) {
+        let archive = self.archive;
+        let mut holders = self.peers();
+        holders.retain(|(peer, holdings)| {
+            !holdings.lacks_rows(epoch) && self.failures.lock().get(peer) < Some(&FETCHES_AT_ONCE)
+        });
+        for turn in TURNS {
+            for (peer, holdings) in std::mem::take(&mut holders) {
+                let attempt = Attempt { peer, ends: archive.context.now() + turn };
+                let Some(file) = self.download(attempt, epoch).await else {
+                    if archive.context.now() >= attempt.ends && Some(&turn) != TURNS.last() {
+                        holders.push((peer, holdings));
+                    } else {
+                        *self.failures.lock().entry(peer).or_default() += 1;
+                    }
+                    continue;
+                };
+                match archive.on_disk(move |files| files.parse(epoch, root, &file)).await {
+                    Some(settled) => {
+                        self.failures.lock().remove(&peer);
+                        return archive.store(Arc::new(settled)).await;
+                    }
+                    None if turn == TURNS[0] => {}
+                    None => *self.failures.lock().entry(peer).or_default() += 1,
+                }
+                unsound.insert(peer);
+            }
+        }
+    }
+
+    async fn download(&self, attempt: Attempt, epoch: Epoch) -> Option<Vec<u8>> {
+        let mut file = Vec::new();
+        for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
+            let piece = self.archive.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
+            file.extend_from_slice(&piece);
+            if piece.len() != CHUNK_BYTES {
+                break;
+            }
+        }
+        Some(file)
+    }
+
+    /// Those that have said what they have, in the order in which to ask them.
+    fn peers(&self) -> Vec<(ValidatorId, &Holdings)> {
+        let mut peers = self.archive.peers.shuffled();
+        self.archive.peers.put_laggards_last(&mut peers);
+        peers.into_iter().filter_map(|peer| Some((peer, self.holdings.get(&peer)?))).collect()
+    }
+
+    fn is_gone(&self, lacks: impl Fn(ValidatorId, &Holdings) -> bool) -> bool {
+        let context = &self.archive.context;
+        let may_have = |&&member: &&ValidatorId| {
+            member != context.me && !self.holdings.get(&member).is_some_and(|it| lacks(member, it))
+        };
+        context.committee().members().iter().filter(may_have).count() <= self.doubters
+    }
+}

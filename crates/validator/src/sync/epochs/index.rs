@@ -1,0 +1,222 @@
+//! Which epochs are settled, and what this validator has of each. It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Holdings};
+
+use super::{CACHED, History};
+use crate::storage::epoch::Settled;
+use crate::storage::epoch_files::Summary;
+
+#[derive(Default)]
+pub struct Index {
+    history: History,
+    /// The ledger's.
+    roots: Vec<Digest>,
+    /// Executed here, and not yet both certified and on disk.
+    pending: BTreeSet<Epoch>,
+    /// The newest that were certified here.
+    published: BTreeMap<Epoch, Arc<Settled>>,
+    /// All that are on disk, under their roots. Some may be ahead of the ledger, or a fork's.
+    summaries: BTreeMap<(Epoch, Digest), Summary>,
+    /// The size of each file of rows that has not failed a check.
+    files: BTreeMap<Epoch, u64>,
+    /// Epochs of which something is missing, that peers are expected to have.
+    pub awaited: BTreeSet<Epoch>,
+}
+
+/// What is missing of one epoch.
+#[derive(Clone, Copy)]
+pub struct Gap {
+    pub epoch: Epoch,
+    pub root: Digest,
+    pub lacks_summary: bool,
+    /// Only if there is room for them.
+    pub lacks_rows: bool,
+}
+
+impl Index {
+    pub fn new(history: History) -> Self {
+        Self { history, ..Self::default() }
+    }
+
+    /// The first epoch that is not settled.
+    pub fn end(&self) -> Epoch {
+        Epoch(self.roots.len() as u64)
+    }
+
+    pub fn root(&self, epoch: Epoch) -> Option<Digest> {
+        self.roots.get(usize::try_from(epoch.0).ok()?).copied()
+    }
+
+    /// The first epoch for which it does not have the same root as these.
+    pub fn agrees_until(&self, roots: &[Digest]) -> Epoch {
+        Epoch(self.roots.iter().zip(roots).take_while(|(own, other)| own == other).count() as u64)
+    }
+
+    /// Goes on from another ledger. `sizes` has the files of the epochs that are new to it.
+    pub fn follow(&mut self, roots: &[Digest], sizes: Vec<(Epoch, u64)>) {
+        let first = self.agrees_until(roots);
+        self.pending.split_off(&first);
+        self.published.split_off(&first);
+        self.files.split_off(&first);
+        self.awaited.split_off(&first);
+        self.roots = roots.to_vec();
+        self.files.extend(sizes);
+        let gaps = self.gaps(first, self.end());
+        self.awaited.extend(gaps.iter().map(|gap| gap.epoch));
+    }
+
+    /// The ledger has just settled this epoch, or has inherited it without a certificate.
+    pub fn begin(&mut self, summary: &EpochSummary) {
+        if summary.epoch == self.end() {
+            self.roots.push(summary.root());
+        }
+        assert!(self.is_own(summary), "an epoch is not the ledger's");
+        self.awaited.remove(&summary.epoch);
+        self.files.remove(&summary.epoch);
+        self.pending.insert(summary.epoch);
+    }
+
+    pub fn publish(&mut self, settled: Arc<Settled>) {
+        if self.is_own(settled.summary.unverified()) {
+            self.published.insert(settled.epoch(), settled);
+        }
+        if self.published.len() > CACHED {
+            self.published.pop_first();
+        }
+    }
+
+    pub fn add_summaries(&mut self, summaries: Vec<Summary>) {
+        for summary in summaries {
+            self.summaries
+                .insert((summary.unverified().epoch, summary.unverified().root()), summary);
+        }
+    }
+
+    pub fn add_file(&mut self, summary: &EpochSummary, bytes: u64) {
+        if self.is_own(summary) {
+            self.files.insert(summary.epoch, bytes);
+            self.pending.remove(&summary.epoch);
+            self.awaited.remove(&summary.epoch);
+        }
+    }
+
+    /// Returns whether that is news.
+    pub fn lose_file(&mut self, epoch: Epoch) -> bool {
+        self.files.remove(&epoch).is_some() && self.awaited.insert(epoch)
+    }
+
+    /// Forgets the files that there is no room for, and returns them.
+    pub fn prune(&mut self) -> Vec<Epoch> {
+        let kept = self.files.split_off(&self.oldest_with_room());
+        std::mem::replace(&mut self.files, kept).into_keys().collect()
+    }
+
+    /// Newest first.
+    pub fn published(&self) -> impl Iterator<Item = &Arc<Settled>> {
+        self.published.values().rev()
+    }
+
+    pub fn newest(&self) -> Option<Epoch> {
+        self.published.keys().next_back().max(self.files.keys().next_back()).copied()
+    }
+
+    pub fn files(&self) -> Vec<(Epoch, Digest)> {
+        self.files.keys().filter_map(|&epoch| Some((epoch, self.root(epoch)?))).collect()
+    }
+
+    pub fn summary(&self, epoch: Epoch) -> Option<&Summary> {
+        let published = self.published.get(&epoch).map(|settled| &settled.summary);
+        published.or_else(|| self.summary_with(epoch, self.root(epoch)?))
+    }
+
+    pub fn summary_with(&self, epoch: Epoch, root: Digest) -> Option<&Summary> {
+        self.summaries.get(&(epoch, root))
+    }
+
+    /// Whatever their roots.
+    pub fn all_summaries(&self, epoch: Epoch) -> impl Iterator<Item = &Summary> {
+        let keys = (epoch, Digest::ZERO)..(epoch.next(), Digest::ZERO);
+        self.summaries.range(keys).map(|(_, summary)| summary)
+    }
+
+    /// Those on disk that have the ledger's roots, in order.
+    pub fn own_summaries(&self) -> impl Iterator<Item = &Summary> {
+        let own =
+            self.summaries.iter().filter(|((epoch, root), _)| self.root(*epoch) == Some(*root));
+        own.map(|(_, summary)| summary)
+    }
+
+    /// Whether a summary is the ledger's, and is not on disk.
+    pub fn needs(&self, summary: &EpochSummary) -> bool {
+        self.is_own(summary) && self.summary_with(summary.epoch, summary.root()).is_none()
+    }
+
+    /// The root of an epoch whose rows can be shown, or else its [excuse](Self::excuse).
+    pub fn stored_root(&self, epoch: Epoch) -> Option<Result<Digest, RpcError>> {
+        if self.published.contains_key(&epoch) || self.files.contains_key(&epoch) {
+            return self.root(epoch).map(Ok);
+        }
+        self.excuse(epoch).map(Err)
+    }
+
+    /// What to tell whoever asks for a missing part of an epoch. `None` means that it is on its way.
+    pub fn excuse(&self, epoch: Epoch) -> Option<RpcError> {
+        let error =
+            if self.awaited.contains(&epoch) { RpcError::CatchingUp } else { RpcError::Pruned };
+        (epoch < self.end() && !self.pending.contains(&epoch)).then_some(error)
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        Holdings {
+            end: self.first_pending().unwrap_or(self.end()),
+            summaries: self.own_summaries().map(|summary| summary.unverified().epoch).collect(),
+            rows: self.files.keys().copied().collect(),
+        }
+    }
+
+    /// What is missing from `first` until just before `end`, newest first.
+    pub fn gaps(&self, first: Epoch, end: Epoch) -> Vec<Gap> {
+        let oldest_with_room = self.oldest_with_room();
+        let gap = |epoch| {
+            let root = self.root(epoch).filter(|root| *root != Digest::ZERO)?;
+            let lacks_summary = self.summary_with(epoch, root).is_none();
+            let lacks_rows = epoch >= oldest_with_room && !self.files.contains_key(&epoch);
+            let is_gap = (lacks_summary || lacks_rows) && !self.pending.contains(&epoch);
+            is_gap.then_some(Gap { epoch, root, lacks_summary, lacks_rows })
+        };
+        (first.0..end.0).rev().map(Epoch).filter_map(gap).collect()
+    }
+
+    pub fn first_pending(&self) -> Option<Epoch> {
+        self.pending.first().copied()
+    }
+
+    pub fn first_recent_awaited(&self) -> Option<Epoch> {
+        self.awaited.range(self.oldest_recent()..).next().copied()
+    }
+
+    pub fn oldest_recent(&self) -> Epoch {
+        self.history.oldest_recent(self.roots.len())
+    }
+
+    /// There is room for an epoch's rows if it is recent, or if later files take under `max_bytes`.
+    pub fn oldest_with_room(&self) -> Epoch {
+        let mut left = self.history.max_bytes;
+        let mut oldest = self.end();
+        let mut newest_first = self.files.iter().rev();
+        while left > 0 {
+            let Some((&epoch, &bytes)) = newest_first.next() else { return Epoch(0) };
+            left = left.saturating_sub(bytes);
+            oldest = epoch;
+        }
+        oldest.min(self.oldest_recent())
+    }
+
+    fn is_own(&self, summary: &EpochSummary) -> bool {
+        self.root(summary.epoch) == Some(summary.root())
+    }
+}
