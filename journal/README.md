@@ -13,6 +13,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | Entry | The question |
 | --- | --- |
 | [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? ([The model](sustained_scores.py)) |
+| [census](census.md) | How does one link count once, however many IP prefixes it is in? |
 | [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what was done about it? |
 | [probing](probing.md) | How is a link probed, and how little of it is enough? **Largely superseded** by [sustained-scores](sustained-scores.md): short probes no longer raise a score. |
 | [scoring](scoring.md) | How do nine reports become a score? ([The model](scoring_model.py)) **Largely superseded** by [sustained-scores](sustained-scores.md). The majority and the count of failures remain. |

@@ -96,6 +96,10 @@ pub enum Entry {
     Totals(RelayId, Box<RelayRecord>),
     /// The ledger gave this root for an epoch.
     Root(Epoch, Digest),
+    /// A prober signed these totals of a census.
+    Counted { epoch: Epoch, prober: ProberId, had_room: bool, places_bps: Vec<(u32, u32)> },
+    /// A relay showed this tally, which that prober had signed.
+    Tallied { epoch: Epoch, prober: ProberId, relay: RelayId, bytes: ByteCount },
 }
 
 /// Whose word a read is.

@@ -1,10 +1,11 @@
 //! What a request and its reply put on record. An answer that does not verify is a liar's or a
 //! broken link's, and says nothing about the ledger.
 
+use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     Action, Checkpoint, Digest, Epoch, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
-    Report, Reports, Row, SignatureBatch, Spend, Timestamp, Transaction, TxResult,
+    Report, Reports, Row, SignatureBatch, Signed, Spend, Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, QueryId, ReadSource};
@@ -16,6 +17,7 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             Ok(reports) => reported(network, signed.signer(), reports),
             Err(_) => Vec::new(),
         },
+        Some(Transaction::Census(signed)) => counted(network, signed),
         Some(Transaction::Claims(signed)) if !signed.unverified().close.is_empty() => {
             let close = signed.verify(network.id()).into_iter().flat_map(|claims| &claims.close);
             close.map(|&channel| Entry::Released { channel, by: signed.signer() }).collect()
@@ -34,6 +36,32 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             vec![Entry::Asked(QueryId::of(read))]
         }
         _ => Vec::new(),
+    }
+}
+
+fn counted(network: &Network, signed: &Signed<CensusReport>) -> Vec<Entry> {
+    let Ok(&CensusReport { epoch, ref findings }) = signed.verify(network.id()) else {
+        return Vec::new();
+    };
+    match findings {
+        Findings::Totals { state, places_bps } => {
+            let had_room = *state == SinkState::HadRoom;
+            vec![Entry::Counted {
+                epoch,
+                prober: signed.signer(),
+                had_room,
+                places_bps: places_bps.clone(),
+            }]
+        }
+        Findings::Appeals(appeals) => {
+            let relay = signed.signer();
+            let tallied = |appeal: &ProberTally| {
+                appeal.key.verify(network.id()).and(appeal.tally.verify(network.id())).ok()?;
+                let bytes = appeal.bytes(epoch, relay)?;
+                Some(Entry::Tallied { epoch, prober: appeal.key.signer(), relay, bytes })
+            };
+            appeals.iter().filter_map(tallied).collect()
+        }
     }
 }
 

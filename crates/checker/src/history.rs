@@ -116,6 +116,7 @@ pub(crate) struct EpochHistory {
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
     pub draws: Vec<DrawProof>,
+    pub census: crate::promises::census::Signings,
     pub reported: HashMap<(RelayId, ProberId), Reported>,
     pub shown: BTreeSet<(EpochPart, ValidatorId, Digest)>,
 }
@@ -184,6 +185,14 @@ impl History {
                 let highest = self.epoch(epoch).reported.entry((relay, prober)).or_default();
                 highest.bps = bps.max(highest.bps);
                 highest.pull_bps = pull_bps.unwrap_or_default().max(highest.pull_bps);
+            }
+            Entry::Counted { epoch, prober, had_room, places_bps } => {
+                let census = &mut self.epoch(epoch).census;
+                census.had_room.extend(had_room.then_some(prober));
+                census.totals.push((prober, places_bps));
+            }
+            Entry::Tallied { epoch, prober, relay, bytes } => {
+                self.epoch(epoch).census.tallies.push((prober, relay, bytes))
             }
             Entry::Drawn(draw) => distinct(&mut self.epoch(draw.roster.epoch).draws, *draw),
             Entry::ProbeDisclosed(channel) => self.channel(channel).named = true,

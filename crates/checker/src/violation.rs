@@ -38,6 +38,8 @@ pub enum Breach {
     ScoreWithoutMajority,
     /// A score is above the claim, or above what most of its long pulls read.
     UnconfirmedScore,
+    /// A relay is dealt by more or less than its score and the census give.
+    Misdealt,
     /// A funded channel stopped working in a partition.
     CutOff,
     /// Money appeared or vanished, or a note was spent twice.
@@ -73,6 +75,7 @@ impl Breach {
             Self::Overpayment | Self::Overdraft => "promise 2",
             Self::ChangedEpoch | Self::WrongTotals | Self::ShortEpoch => "promise 3",
             Self::ScoreWithoutMajority | Self::UnconfirmedScore | Self::OverCap => "promise 4",
+            Self::Misdealt => "the census",
             Self::CutOff => "promise 5",
             Self::Unconserved => "conservation",
             Self::LostStake => "honest stake",

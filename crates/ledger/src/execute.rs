@@ -4,6 +4,7 @@
 //! claims of the block that settles an epoch still count in it. A transaction is checked in full
 //! before it changes anything. One that has run before changes nothing, and is answered as it was.
 
+use tollgate_protocol::census::CensusReport;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Beacon, Body, ByteCount, Certified, ChannelId, ChannelTerms, Checked, Checkpoint,
@@ -95,6 +96,7 @@ impl BlockRun<'_> {
             Ok(Body::Spend { notes, purpose, name }) => self.spend(notes, *purpose, *name),
             Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
             Ok(Body::Reports { prober, reports }) => self.reports(*prober, reports),
+            Ok(Body::Census { signer, report }) => self.census_report(*signer, report),
             Ok(Body::Beacon(beacon)) => self.draw(beacon),
             Ok(Body::Query(query)) => Ok(self.query(query)),
         };
@@ -148,10 +150,11 @@ impl BlockRun<'_> {
     }
 
     fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
-        let State { scorer, probes, .. } = self.state;
+        let State { scorer, probes, census, clock, .. } = self.state;
         if let Some(proof) = scorer.draw(self.params, beacon)? {
             let draw = scorer.committees().expect("the committees have just been drawn");
             probes.begin_epoch(self.params, draw.clone());
+            census.begin_epoch(self.params, draw, clock.running().end);
             self.events.push(Event::Drawn(proof));
         }
         Ok(TxResult::Drawn(beacon.unverified().epoch))
@@ -173,6 +176,16 @@ impl BlockRun<'_> {
             self.disclose(prober, channel);
         }
         Ok(TxResult::Saved { epoch: claiming, refused, total: ByteCount::ZERO })
+    }
+
+    fn census_report(
+        &mut self,
+        signer: PublicKey,
+        report: &CensusReport,
+    ) -> Result<TxResult, Refusal> {
+        let count = self.state.census.running_mut().ok_or(Refusal::WrongEpoch)?;
+        count.report(self.params, signer, report)?;
+        Ok(TxResult::Saved { epoch: report.epoch, refused: Vec::new(), total: ByteCount::ZERO })
     }
 
     fn spend(
@@ -268,6 +281,12 @@ impl BlockRun<'_> {
                 let roots = state.roots.iter().skip(usize::try_from(first.0).unwrap_or(usize::MAX));
                 TxResult::Roots(roots.take(Transaction::MAX_ITEMS).copied().collect())
             }
+            &Query::Sink(epoch, prober) => {
+                TxResult::Sink(state.census.running().and_then(|count| count.ticket(epoch, prober)))
+            }
+            &Query::Counted(epoch, relay) => TxResult::Counted(
+                state.census.running().and_then(|count| count.counted(epoch, relay)),
+            ),
             Query::Issued(notes) => TxResult::Notes(
                 notes
                     .iter()

@@ -9,6 +9,7 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::{Accounts, Now};
+use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
 use crate::clock::Clock;
 use crate::earnings::Earnings;
@@ -91,6 +92,7 @@ state! {
         pub roots: Vec<Digest>,
         pub totals: Totals,
         pub refunds: Refunds,
+        pub census: Census,
     }
 }
 
@@ -146,6 +148,11 @@ impl Ledger {
     /// The committees of the epoch being measured, once they are drawn.
     pub fn draw(&self) -> Option<&Arc<Draw>> {
         self.state.scorer.committees()
+    }
+
+    /// The census of the epoch being measured, if it has one.
+    pub fn census(&self) -> Option<&CensusCount> {
+        self.state.census.running()
     }
 
     /// Says who votes on the next block, and who has been dealt shares to take over from them, if

@@ -30,6 +30,7 @@ macro_rules! state {
 mod account_txs;
 mod accounts;
 mod block;
+mod census;
 mod channels;
 mod clock;
 mod disclosure;
@@ -53,6 +54,7 @@ mod upgrades;
 mod validators;
 
 pub use block::{Block, Event, Executed, Settlement};
+pub use census::{CensusCount, CensusStandings};
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, replay_scores};
 pub use nullifiers::{

@@ -20,6 +20,7 @@ impl BlockRun<'_> {
         let State {
             clock, scorer, earnings, probes, stakes, accounts, fees, burned, refunds, ..
         } = self.state;
+        let draw = scorer.committees().cloned();
         let scored = scorer.settle(self.params);
         let shares = probes.end_epoch(self.params, span.epoch, &scored.measurements);
         if scored.is_patchy() {
@@ -61,6 +62,9 @@ impl BlockRun<'_> {
 
         let mut measurements = scored.measurements;
         self.list_open_probe_channels(span.epoch, &mut measurements);
+        let roster = draw.as_ref().map(|draw| draw.roster());
+        self.state.census.end_epoch(self.params, roster, &mut measurements);
+        crate::census::deal(&measurements, &mut payouts);
         let payout_tree = Tree::new_parallel(&payouts);
         let measurement_tree = Tree::new_parallel(&measurements);
         let summary = EpochSummary {

@@ -4,6 +4,7 @@
 //! when nobody is left to measure it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,11 +21,12 @@ use tollgate_wallet::{ChangeTo, ChannelSize};
 
 use crate::round::ProbeRound;
 use crate::state::{ChannelUse, ProberState};
-use crate::{Disclosures, Plan, UndisclosedChannels, probe};
+use crate::{Disclosures, Plan, UndisclosedChannels, census, probe};
 
 /// Does a prober's part in the epoch of this draw, which may be the first since the prober started.
 pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
     let epoch = draw.roster().epoch;
+    let window = census::join(&prober, &draw).await;
     // A probe would otherwise take up an earlier epoch's channel, which has that epoch's allowance.
     if let Err(error) = prober.wallet.finish_spends().await {
         tracing::debug!(%error, "a channel is still being opened");
@@ -47,7 +49,7 @@ pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
             Ok(tip) if tip.epoch > draw.roster().epoch => return,
             Ok(tip) if tip.epoch == draw.roster().epoch && tip.epoch_ends > planned_for => {
                 planned_for = tip.epoch_ends;
-                pass(&prober, &draw, tip, &mut done).await;
+                pass(&prober, &draw, tip, &window, &mut done).await;
             }
             _ => sleep(pause).await,
         }
@@ -58,6 +60,7 @@ async fn pass(
     prober: &Arc<ProberState>,
     draw: &Arc<Draw>,
     tip: Checkpoint,
+    census: &Range<Timestamp>,
     done: &mut BTreeSet<RelayId>,
 ) {
     let network = prober.uplink.network();
@@ -67,7 +70,9 @@ async fn pass(
     let start = ends.checked_sub(epoch).unwrap_or_else(Instant::now);
     let now_ms = start.elapsed().as_millis() as u64;
     let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
-    let plan = Plan::new(network.params(), draw, &prober.key, now_ms, wanted);
+    let in_plan = |time| network.params().epoch_ms.saturating_sub(tip.epoch_ends.ms_since(time));
+    let census_ms = in_plan(census.start)..in_plan(census.end);
+    let plan = Plan::around(census_ms, network.params(), draw, &prober.key, now_ms, wanted);
     prober.status.planned(tip.epoch, network.params().epoch_ms, &plan);
     let round = Arc::new(ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan));
     round

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{ChannelId, Epoch, RelayId, Report};
+use tollgate_protocol::{ByteCount, ChannelId, Epoch, RelayId, Report};
 use tollgate_transport::ReceiptObserver;
 
 use crate::Origin;
@@ -26,6 +26,11 @@ pub trait Conduct: Send + Sync + 'static {
     /// What to sign for a report, if anything.
     fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
         Some(report)
+    }
+
+    /// What to report of a relay from which it counted so many bytes in a census.
+    fn census_total(&self, _epoch: Epoch, _relay: RelayId, counted: ByteCount) -> ByteCount {
+        counted
     }
 }
 

@@ -92,6 +92,7 @@ async fn accept(
             let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
             match purpose {
                 Purpose::Download => timeout(DOWNLOAD_TIME, serve_downloads(&mut stream)).await?,
+                Purpose::SinkJob => remote::serve_sink(stream, &local).await,
                 Purpose::ProbeJob => remote::serve_job(stream, &local).await,
             }
         }));

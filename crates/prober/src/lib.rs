@@ -9,10 +9,13 @@
 //! pull at once when one cannot fill the relay's link. Only afterwards does a report disclose the
 //! channels, so that what they carried goes back to the prober.
 //!
+//! In an epoch with a census, the measurers are also *sinks*: they take bytes from many relays at once.
+//!
 //! `docs/measurement.md` has the whole scheme.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod census;
 mod config;
 mod disclosure;
 mod epoch;
@@ -34,6 +37,7 @@ mod target;
 mod trace;
 mod wire;
 
+pub use census::{SinkCredentials, SinkJob, SinkOutcome, SinkTarget};
 pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
 pub use disclosure::{Disclosures, UndisclosedChannels};
 pub use error::StartError;
@@ -41,6 +45,7 @@ pub use hooks::{Conduct, Hooks, ProbeNotice};
 pub use host::{Host, host_key};
 pub use origin::{Download, Origin};
 pub use plan::{Plan, PlannedProbe, PullKind};
+pub use probe::fills;
 pub use prober::{Prober, start};
 pub use short_probe::ShortProbe;
 pub use trace::{Trace, pull_window};

@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
+use tollgate_protocol::census::SinkState;
 use tollgate_protocol::{Amount, Bond, Epoch, ProbeStatus, Role, Urgency};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
@@ -64,6 +65,13 @@ fn notices(prober: &ProberState, view: &View) -> Markup {
         @if let Some(notice) = view.upgrade { (page::upgrade_notice(notice)) }
         @if let Some(problem) = &view.problem {
             (page::notice(Tone::Bad, problem, format_args!("This prober's account is {}.", prober.id.account().to_bech32m())))
+        }
+        @if view.epochs.iter().rev().find_map(|counts| counts.census) == Some(SinkState::Full) {
+            (page::notice(
+                Tone::Warning,
+                "The prober's link was full in the last census.",
+                "A census is void unless 3/4 of the stake has room. Add a measurer, or bond less.",
+            ))
         }
         @if now.left_out > 0 {
             (page::notice(

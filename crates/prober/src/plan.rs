@@ -81,6 +81,18 @@ impl Plan {
         now_ms: u64,
         wanted: impl Fn(&RosterRelay) -> bool,
     ) -> Self {
+        Self::around(0..0, params, draw, prober, now_ms, wanted)
+    }
+
+    /// The same, in an epoch of which a census takes this part.
+    pub fn around(
+        census_ms: Range<u64>,
+        params: &Params,
+        draw: &Draw,
+        prober: &SecretKey,
+        now_ms: u64,
+        wanted: impl Fn(&RosterRelay) -> bool,
+    ) -> Self {
         let roster = draw.roster();
         let Some(link) = roster.prober_place(prober.id()).map(|place| roster.probers[place].link)
         else {
@@ -89,6 +101,7 @@ impl Plan {
         let mut assignments = assignments(params, draw, prober, wanted);
         let mut times = Times::new(params, now_ms);
         let mut schedule = LinkSchedule::new(link, times.span.clone());
+        schedule.block(census_ms);
         let mut plan = Self::default();
 
         // A crowd of newcomers must leave room for everyone's quorum, and the reverse.
@@ -432,6 +445,14 @@ impl LinkSchedule {
     fn new(link: Rate, span: Range<u64>) -> Self {
         let slots = span.end.saturating_sub(span.start) / Self::SLOT_MS;
         Self { link, start_ms: span.start, booked: vec![Rate::ZERO; slots as usize] }
+    }
+
+    /// Books the whole link for a while.
+    fn block(&mut self, span: Range<u64>) {
+        let slot = |ms: u64| ms.saturating_sub(self.start_ms).div_ceil(Self::SLOT_MS) as usize;
+        for booked in self.booked.iter_mut().take(slot(span.end)).skip(slot(span.start)) {
+            *booked = self.link;
+        }
     }
 
     /// The link's rate times the span's milliseconds.

@@ -86,6 +86,12 @@ impl Machine {
         *self.lost.lock() = Some(Instant::now());
     }
 
+    /// Takes the whole link, for as long as it is polled.
+    pub async fn occupy(&self) {
+        let _whole = self.free.acquire_many(kbps(self.link)).await;
+        std::future::pending().await
+    }
+
     /// What fetches have taken of its link just now.
     pub fn busy(&self) -> Rate {
         Rate((u64::from(kbps(self.link)) - self.free.available_permits() as u64) * 1000)
@@ -127,6 +133,10 @@ mod tests {
 
     #[async_trait::async_trait]
     impl Measurer for Absent {
+        async fn sink(&self, _: crate::SinkJob) -> Result<crate::SinkOutcome, MeasurerLost> {
+            Err(MeasurerLost)
+        }
+
         async fn begin(&self, _: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
             Err(MeasurerLost)
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use tollgate_protocol::{Descriptor, ProbeStatus, Rate, Report, RosterRelay, RoutedPrefix};
+use tollgate_protocol::{
+    Descriptor, Network, ProbeStatus, Rate, Report, RosterRelay, RoutedPrefix,
+};
 
 use crate::round::ProbeRound;
 use crate::target::ProbeTarget;
@@ -52,7 +54,7 @@ async fn measure<'a>(
     let mut reports = Vec::new();
     let mut found = Vec::new();
     for (relay, located) in probe.relays.iter().zip(round.locate(&probe.relays).await) {
-        match located.map(|descriptor| check(round, relay, descriptor)) {
+        match located.map(|descriptor| check(round.prober.uplink.network(), relay, descriptor)) {
             Some(Ok(descriptor)) => found.push((*relay, descriptor)),
             Some(Err(status)) => {
                 let pull_bps = probe.pull.map(|_| Rate::ZERO);
@@ -146,19 +148,19 @@ async fn fetch(
 }
 
 /// Whether a reading is so near what the prober could take in that it is only a floor.
-fn fills(reading: Rate, link: Rate) -> bool {
+pub fn fills(reading: Rate, link: Rate) -> bool {
     reading.0 > link.0 / 5 * 4
 }
 
 /// Whether a relay is where its tag says. Otherwise identities on one link could pass for unrelated relays.
-fn check(
-    round: &ProbeRound,
+pub fn check(
+    network: &Network,
     relay: &RosterRelay,
     found: Option<Descriptor>,
 ) -> Result<Descriptor, ProbeStatus> {
     let descriptor = found.ok_or(ProbeStatus::NotListed)?;
     let certificate = descriptor.prefix.as_ref().ok_or(ProbeStatus::WrongAddress)?;
-    let prefix = certificate.verify(round.prober.uplink.network()).ok();
+    let prefix = certificate.verify(network).ok();
     let is_there = prefix == Some(&RoutedPrefix::of(descriptor.contact.address.ip()));
     if is_there && certificate.tag() == relay.tag {
         Ok(descriptor)

@@ -91,12 +91,13 @@ impl ProbeRound {
 
     /// Each relay's descriptor if the directory has one, or `None` where it could not be asked.
     pub async fn locate(&self, relays: &[RosterRelay]) -> Vec<Option<Option<Descriptor>>> {
-        let listed = self.listed.get_or_try_init(|| self.ask_directory(&self.relays)).await;
+        let listed =
+            self.listed.get_or_try_init(|| self.prober.locate(self.epoch(), &self.relays)).await;
         let known = |id: &RelayId| listed.as_ref().ok().and_then(|listed| listed.get(id));
         // One that was missing then may have been starting up.
         let missing: Vec<_> =
             relays.iter().map(|relay| relay.id).filter(|id| known(id).is_none()).collect();
-        let late = self.ask_directory(&missing).await;
+        let late = self.prober.locate(self.epoch(), &missing).await;
         let find = |id: RelayId| match known(&id) {
             Some(descriptor) => Some(Some(descriptor.clone())),
             None => late.as_ref().ok().map(|late| late.get(&id).cloned()),
@@ -141,16 +142,20 @@ impl ProbeRound {
         }
         None
     }
+}
 
-    async fn ask_directory(
+impl ProberState {
+    /// Asks the directory for relays that the prober is drawn for in this epoch.
+    pub async fn locate(
         &self,
+        epoch: Epoch,
         relays: &[RelayId],
     ) -> Result<BTreeMap<RelayId, Descriptor>, CallError> {
         let mut found = BTreeMap::new();
         for relays in relays.chunks(Transaction::MAX_ITEMS) {
-            let locate = Locate { epoch: self.epoch(), relays: relays.to_vec() };
-            let locate = Signed::new(self.prober.uplink.network().id(), &self.prober.key, locate);
-            let descriptors = self.prober.uplink.locate(locate).await?;
+            let locate = Locate { epoch, relays: relays.to_vec() };
+            let locate = Signed::new(self.uplink.network().id(), &self.key, locate);
+            let descriptors = self.uplink.locate(locate).await?;
             for descriptor in descriptors {
                 found.insert(descriptor.contact.relay, descriptor);
             }

@@ -9,6 +9,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+use tollgate_protocol::census::SinkState;
 use tollgate_protocol::{
     AccountState, ByteCount, Epoch, ProbeStatus, Rate, RelayId, Report, UpgradeNotice,
 };
@@ -60,6 +61,8 @@ pub struct EpochView {
     pub failed: usize,
     pub acknowledged: usize,
     pub fetched_bytes: ByteCount,
+    /// How its census went, if it had one.
+    pub census: Option<SinkState>,
 }
 
 /// One finished probe to one relay.
@@ -161,6 +164,10 @@ impl Status {
             recent.push_front(ReportView { epoch, relay, expected_bps, bps, status, pull_bps });
             recent.truncate(Self::REPORTS);
         }
+    }
+
+    pub fn counted(&self, epoch: Epoch, state: SinkState) {
+        self.count(epoch, |counts| counts.census = Some(state));
     }
 
     pub fn acknowledged(&self, epoch: Epoch, reports: usize) {

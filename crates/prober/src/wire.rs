@@ -13,7 +13,7 @@ use tollgate_runtime::net::TcpStream;
 use tollgate_transport::tls::TlsIdentity;
 use tollgate_transport::{Transport, tcp};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// What a prober's hosts know each other by.
 #[derive(Clone)]
@@ -38,6 +38,7 @@ pub(crate) enum Purpose {
     /// Sizes follow, each answered with so many bytes.
     Download,
     ProbeJob,
+    SinkJob,
 }
 
 /// Opens a connection to a host, once TLS is up.

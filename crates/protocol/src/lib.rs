@@ -14,6 +14,7 @@ mod account;
 mod address;
 mod amount_text;
 mod attestation;
+pub mod census;
 mod certificate;
 mod channel;
 pub mod codec;

@@ -4,6 +4,7 @@
 //! validators certify a [`Checkpoint`] over its outcomes. A [`Proof`] of one outcome is then a
 //! receipt's acknowledgement, a channel's credentials, or the answer to a read.
 
+use crate::census::SinkTicket;
 use crate::merkle::Path;
 use crate::{
     Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
@@ -70,6 +71,10 @@ message! {
         Relay(Box<RelayRecord>),
         /// Answers a query: the roots of settled epochs. One that an upgrade from format 1 found lost is zero.
         Roots(Vec<Digest>),
+        /// Answers a query: a prober's part in that epoch's census, if there is one.
+        Sink(Option<SinkTicket>),
+        /// Answers a query: the rate that stands at each of a relay's places, once enough probers have reported.
+        Counted(Option<Vec<u32>>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.

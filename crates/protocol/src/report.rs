@@ -1,5 +1,6 @@
 //! What probers measured, and what the ledger made of it.
 
+use crate::census::CensusRecord;
 use crate::{
     ByteCount, ChannelId, Epoch, LotteryTicket, ProberId, Rate, Receipt, RelayId, Signature,
     SignatureBatch, Signed, Statement,
@@ -93,6 +94,8 @@ document! {
         pub before: ScoreHistory,
         /// Channels that probers disclosed in earlier epochs, and that the relay has still to close.
         pub open_probe_channels: Vec<ChannelId>,
+        /// Its standing in the census.
+        pub census: CensusRecord,
     }
 
     /// One prober's figure.
@@ -224,6 +227,11 @@ impl ProbeStatus {
 }
 
 impl Measurement {
+    /// What the directory deals the relay by: its score, or less if that is all that it showed in the census.
+    pub fn dealt_bps(&self) -> Option<Rate> {
+        self.census.dealt(self.capacity_bps)
+    }
+
     /// Each report, once for every place that its prober holds.
     pub fn reports_by_place(&self) -> impl Iterator<Item = &ProberReport> {
         let report =

@@ -13,8 +13,9 @@ use crate::rpc::{Reply, Request, Response};
 use crate::{
     Allocation, Amount, BlindSignature, BlindedNote, ByteCount, Certified, Checkpoint,
     Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Inquiry,
-    IpPrefix, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey,
-    Sighting, Signed, Statement, Timestamp, ValidatorId, ValidatorList,
+    IpPrefix, Measurement, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate,
+    Reason, RelayId, ScoreHistory, SecretKey, Sighting, Signed, Statement, Timestamp, ValidatorId,
+    ValidatorList,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -165,5 +166,22 @@ pub fn payout(relay: RelayId, score: Option<Rate>, bytes: ByteCount) -> Payout {
         capacity_bps: score,
         measured_epoch: score.map(|_| Epoch(0)),
         dealt_bps: score,
+    }
+}
+
+/// The measurement of a relay that has had this score for a while, without the reports.
+pub fn measurement(relay: RelayId, score: Rate) -> Measurement {
+    Measurement {
+        relay,
+        committee: Vec::new(),
+        reports: Vec::new(),
+        tickets: Vec::new(),
+        sustained_bps: score,
+        capacity_bps: Some(score),
+        reason: Reason::Claim,
+        claim_bps: score,
+        before: ScoreHistory { majority_bps: score, ..Default::default() },
+        open_probe_channels: Vec::new(),
+        census: Default::default(),
     }
 }

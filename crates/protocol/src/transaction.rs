@@ -6,6 +6,7 @@
 use std::iter::{once, repeat};
 use std::sync::Arc;
 
+use crate::census::CensusReport;
 use crate::{
     AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Digest, Endpoint,
     Epoch, Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt,
@@ -33,6 +34,8 @@ message! {
             /// What to read.
             query: Query,
         },
+        /// A prober's totals in a census, or a relay's appeals against them.
+        Census(Signed<CensusReport>),
     }
 
     /// Receipts to save, and channels to close afterwards.
@@ -137,6 +140,10 @@ message! {
         Relay(RelayId),
         /// The roots of the settled epochs from this one on, at most [`Transaction::MAX_ITEMS`] of them.
         Roots(Epoch),
+        /// A prober's part in the census, while that epoch is being measured.
+        Sink(Epoch, ProberId),
+        /// What a relay's sinks have reported, likewise.
+        Counted(Epoch, RelayId),
     }
 
     struct Consent {
@@ -247,6 +254,8 @@ impl Transaction {
             Self::Reports(reports) => {
                 reports.unverified().reports.len().max(reports.unverified().channels.len())
             }
+            Self::Census(report) => report.unverified().items(),
+            Self::Query { query: Query::Sink(..) | Query::Counted(..), .. } => 0,
             Self::Beacon(_) | Self::Query { query: Query::Committee(..), .. } => 0,
             Self::Query { query: Query::Relay(_) | Query::Roots(_), .. } => 0,
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
@@ -359,6 +368,10 @@ impl Transaction {
                 reports.verify_in(batch);
                 reports.unverified().gather(reports.signer(), batch);
             }
+            Self::Census(report) => {
+                report.verify_in(batch);
+                report.unverified().gather(batch);
+            }
             Self::Beacon(_) | Self::Query { .. } => {}
         }
     }
@@ -399,6 +412,11 @@ impl Transaction {
                 let prober = reports.signer();
                 let reports = reports.unverified().clone();
                 (signed(1 + reports.signature_count()), Body::Reports { prober, reports })
+            }
+            Self::Census(report) => {
+                let signer = report.signer();
+                let report = report.unverified().clone();
+                (signed(1 + report.signature_count()), Body::Census { signer, report })
             }
             Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
             Self::Query { query, .. } => (true, Body::Query(query)),
@@ -457,6 +475,10 @@ pub enum Body {
     },
     Beacon(Certified<Beacon>),
     Query(Query),
+    Census {
+        signer: PublicKey,
+        report: CensusReport,
+    },
 }
 
 #[cfg(test)]

@@ -93,7 +93,9 @@ impl Transaction {
     pub fn version(&self) -> Version {
         // No arm is a wildcard, so a new variant does not compile until it is given a version.
         match self {
-            Self::Claims(_) | Self::Reports(_) | Self::Beacon(_) => Version::FIRST,
+            Self::Claims(_) | Self::Reports(_) | Self::Beacon(_) | Self::Census(_) => {
+                Version::FIRST
+            }
             Self::Spend(spend) => match spend.purpose {
                 Purpose::Channel(_) | Purpose::Pass | Purpose::Deposit(_) => Version::FIRST,
             },
@@ -111,6 +113,7 @@ impl Transaction {
             Self::Query { query, .. } => match query {
                 Query::Relay(_) | Query::Roots(_) => Version::FIRST,
                 Query::Accounts(_) | Query::Channels(_) => Version::FIRST,
+                Query::Sink(..) | Query::Counted(..) => Version::FIRST,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
             },
         }

@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use crate::census::CensusReport;
 use crate::rpc::Request;
 use crate::{Action, Body, Digest, Note, Purpose, Query, Reports, Transaction};
 
@@ -133,7 +134,9 @@ impl Transaction {
                 _ => RECORD,
             },
             Self::Reports(reports) => reports_us(reports.unverified()),
+            Self::Census(report) => census_us(report.unverified()),
             Self::Beacon(_) => PAIRING,
+            Self::Query { query: Query::Sink(..) | Query::Counted(..), .. } => LOOKUP,
             Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Committee(..) | Query::Relay(_), .. } => LOOKUP,
@@ -161,6 +164,7 @@ impl Body {
         let own = match self {
             Self::Claims { receipts, close, .. } => claims_us(receipts.len(), close.len()),
             Self::Reports { reports, .. } => reports_us(reports),
+            Self::Census { report, .. } => census_us(report),
             _ => return None,
         };
         Some((REQUEST + own) as u64)
@@ -169,6 +173,11 @@ impl Body {
 
 fn claims_us(receipts: usize, closes: usize) -> usize {
     SIGNATURE * receipts + LOOKUP * closes
+}
+
+fn census_us(report: &CensusReport) -> usize {
+    const TOTALS_PER_US: usize = 16;
+    report.items() / TOTALS_PER_US + SIGNATURE * report.signature_count()
 }
 
 fn reports_us(reports: &Reports) -> usize {

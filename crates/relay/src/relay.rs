@@ -21,6 +21,7 @@ use crate::carry::{
     self, AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
     Priority, RendezvousService, Server, Services,
 };
+use crate::census::{Census, CensusPlanner};
 use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::overview::Sources;
 use crate::reachability::{CheckLimit, Host, last_prefix};
@@ -54,6 +55,8 @@ pub struct RelayHooks {
     pub on_paid: Option<PayoutObserver>,
     /// Told of each receipt that it takes from a client.
     pub on_receipt: Option<ReceiptObserver>,
+    /// Sees, and may change, what it is about to send in a census.
+    pub census: Option<CensusPlanner>,
 }
 
 /// Why a relay could not start.
@@ -339,6 +342,16 @@ fn assemble_server(
             status.subscribe(),
         ),
         ledger,
+        census: Arc::new(Census {
+            key: key.clone(),
+            uplink: uplink.clone(),
+            scheduler: scheduler.clone(),
+            status: status.subscribe(),
+            sent: earnings.overhead.clone(),
+            planner: hooks.census.clone(),
+            tasks: tasks.clone(),
+            newest: Default::default(),
+        }),
     };
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Arc::new(Server {

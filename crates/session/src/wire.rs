@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
 //! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
+//! | `POST` [`CENSUS_PATH`] | A sink's messages, answered with the bytes that it counts |
 //! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay; with [`UDP_HEADER`], of datagrams |
 //! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see the tunnel crate's `punch` |
 //!
@@ -37,6 +38,8 @@ pub const STANDBY_PATH: &str = "/v2/standby";
 pub const CALL_PATH: &str = "/v2/call";
 /// Tries to connect to the asker, to see whether anyone can.
 pub const CALLBACK_PATH: &str = "/v1/callback";
+/// A prober's stream in a census.
+pub const CENSUS_PATH: &str = "/v1/census";
 /// On a `CONNECT`, the [`Contact`] of the relay that is said to be there, in hexadecimal.
 pub const CONTACT_HEADER: &str = "next-hop";
 /// On a `CONNECT`, says that the destination is a UDP port. The stream then carries [`datagram`]s.

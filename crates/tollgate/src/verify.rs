@@ -2,6 +2,7 @@
 
 mod audit;
 mod books;
+mod census;
 #[cfg(test)]
 mod histories;
 mod sources;

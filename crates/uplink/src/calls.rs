@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use tollgate_protocol::census::{CensusReport, SinkTicket};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
@@ -121,6 +122,60 @@ impl Uplink {
         match self.submit(Transaction::query(Query::Committee(epoch, relay))).await?.result {
             TxResult::Committee(committee) => Ok(committee),
             _ => Err(CallError::Forged),
+        }
+    }
+
+    /// A prober's part in the census of the epoch that is being measured, and the proof of it, if there is one.
+    pub async fn sink_ticket(
+        &self,
+        epoch: Epoch,
+        prober: ProberId,
+    ) -> Result<Option<(SinkTicket, Proof)>, CallError> {
+        let answer = self.submit(Transaction::query(Query::Sink(epoch, prober))).await?;
+        match answer.result {
+            TxResult::Sink(ticket) => Ok(ticket.zip(Some(answer.proof))),
+            _ => Err(CallError::Forged),
+        }
+    }
+
+    /// The rates that stand at a relay's places in that census, once enough probers have reported.
+    pub async fn counted(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Result<Option<Vec<u32>>, CallError> {
+        match self.submit(Transaction::query(Query::Counted(epoch, relay))).await?.result {
+            TxResult::Counted(places_bps) => Ok(places_bps),
+            _ => Err(CallError::Forged),
+        }
+    }
+
+    /// Signs a census report, and sends it until the ledger has taken or refused it, or its epoch has settled.
+    pub async fn report_census(
+        &self,
+        key: &SecretKey,
+        report: CensusReport,
+    ) -> Result<(), CallError> {
+        let epoch = report.epoch;
+        let signed = Transaction::Census(Signed::new(self.network().id(), key, report));
+        self.until_settled(epoch, || self.submit(signed.clone())).await.map(drop)
+    }
+
+    /// Repeats a call until it succeeds or is refused, or this epoch has settled.
+    pub async fn until_settled<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        epoch: Epoch,
+        call: impl Fn() -> F,
+    ) -> Result<T, CallError> {
+        let mut backoff = crate::Backoff::default();
+        loop {
+            let outcome = call().await;
+            let is_over = self.latest().is_some_and(|tip| tip.settled >= Some(epoch));
+            if is_over || matches!(outcome, Ok(_) | Err(CallError::Refused(_))) {
+                return outcome;
+            }
+            drop(outcome);
+            backoff.pause().await;
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod caps;
+pub(crate) mod census;
 mod closing;
 mod conservation;
 mod finality;
@@ -36,6 +37,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     finality::check(history, network.params(), &mut violations);
     totals::check(history, network.params(), &mut violations);
     scores::check(history, network, &mut violations);
+    census::check(history, network.params(), &mut violations);
     probes::check(history, network, &mut violations);
     caps::check(history, network.params(), &mut violations);
     partition::check(history, &mut violations);

@@ -57,6 +57,13 @@ impl Link {
         carried
     }
 
+    /// What a census gets of it at this speed.
+    pub fn census_bps(&self, speed_bps: f64) -> f64 {
+        speed_bps
+            * (1.0 - self.load(speed_bps).clamp(1.0 / 16.0, 1.0 / 8.0))
+            * rand::random_range(0.95..1.0)
+    }
+
     /// What a probe finds when it is allowed this speed.
     fn probe_bps(&self, speed_bps: f64) -> f64 {
         (speed_bps - self.booked_bps.clamp(0.0, speed_bps / 10.0)) * rand::random_range(0.95..1.0)

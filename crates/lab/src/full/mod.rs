@@ -13,6 +13,7 @@
 //! [`Plan`]: tollgate_prober::Plan
 
 mod attackers;
+mod census;
 mod channel;
 mod claiming;
 mod faults;

@@ -86,6 +86,7 @@ impl ModelProber {
         {
             return;
         }
+        tokio::spawn(super::census::count(world.clone(), round.draw.clone(), self.index));
         let mut done = BTreeSet::new();
         let epoch = round.epoch();
         self.send(&world, &round, &[]);

@@ -44,6 +44,8 @@ pub enum Discrepancy {
     Pull(RelayId),
     #[error("relay {0}'s score does not follow from its reports")]
     Score(RelayId),
+    #[error("relay {0}'s standing in the census does not follow from what probers counted")]
+    Census(RelayId),
 }
 
 /// Works an epoch's scores out again from its draw and the reports in its rows. It returns each
@@ -68,7 +70,8 @@ pub fn replay_scores(
         if due.committee != row.committee {
             return Err(Discrepancy::Committee(row.relay));
         }
-        // Which channels are open is no part of the score.
+        // The census and the open channels are no part of the score.
+        let due = Measurement { census: row.census.clone(), ..due };
         if (Measurement { open_probe_channels: row.open_probe_channels.clone(), ..due }) != *row {
             return Err(Discrepancy::Score(row.relay));
         }
@@ -144,6 +147,7 @@ fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -
         claim_bps: relay.claim,
         before: evidence.before,
         open_probe_channels: Vec::new(),
+        census: Default::default(),
     }
 }
 

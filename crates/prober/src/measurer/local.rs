@@ -18,7 +18,7 @@ use super::{
     ChannelUsage, ClaimWhen, Fetched, Flow, Limits, Measurer, MeasurerLost, ProbeJob, RelayChannel,
 };
 use crate::origin::{OwnHosts, WebFiles};
-use crate::{Download, MeasurerConfig, Origin, StartError, Trace};
+use crate::{Download, MeasurerConfig, Origin, SinkJob, SinkOutcome, StartError, Trace};
 
 /// For a connection and its first round trip. A user would have gone elsewhere by then.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
@@ -72,6 +72,11 @@ impl Local {
 
 #[async_trait]
 impl Measurer for Local {
+    async fn sink(&self, job: SinkJob) -> Result<SinkOutcome, MeasurerLost> {
+        // A sink says who it is, so it always gives the same address away.
+        Ok(job.run(&self.network, self.sources.iter().min().copied()).await)
+    }
+
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
         let ProbeJob { relay, exit, first_hop, claim } = job;
         let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());

@@ -12,13 +12,16 @@ use tollgate_protocol::{
 };
 
 pub use self::local::Local;
-use crate::{Trace, UndisclosedChannels};
+use crate::{SinkJob, SinkOutcome, Trace, UndisclosedChannels};
 
 /// A machine that can be sent to a relay.
 #[async_trait]
 pub trait Measurer: Send + Sync {
     /// Takes on a job, without touching the relay yet.
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost>;
+
+    /// Is a sink for some relays in a census.
+    async fn sink(&self, job: SinkJob) -> Result<SinkOutcome, MeasurerLost>;
 }
 
 /// A measurer's dealings with one relay.

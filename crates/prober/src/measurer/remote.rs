@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tollgate_protocol::ProbeStatus;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Transport, tls};
@@ -18,6 +18,7 @@ use super::{
     ChannelUsage, Fetched, Flow, Limits, Local, Measurer, MeasurerLost, ProbeJob, RelayChannel,
 };
 use crate::wire::{HostCredential, Purpose, greet, receive, send};
+use crate::{SinkJob, SinkOutcome};
 
 /// Another of the prober's hosts.
 pub struct Remote {
@@ -56,6 +57,16 @@ pub async fn serve_job(mut prober: impl Transport, local: &Local) -> io::Result<
     }
 }
 
+/// Is a sink for the prober at the other end. A job takes long to arrive, so its times count from a greeting.
+pub async fn serve_sink(mut prober: impl Transport, local: &Local) -> io::Result<()> {
+    let greeted = Instant::now();
+    send(&mut prober, &()).await?;
+    let mut job: SinkJob = timeout(TIMEOUT, receive(&mut prober, MAX_SINK_BYTES)).await??;
+    job.opens_in_ms = job.opens_in_ms.saturating_sub(greeted.elapsed().as_millis() as u64);
+    let outcome = local.sink(job).await.or(Err(io::ErrorKind::Other))?;
+    send(&mut prober, &outcome).await
+}
+
 /// Hanging up is the command to leave.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Command {
@@ -66,16 +77,38 @@ enum Command {
 
 /// A trace of a minute.
 const MAX_BYTES: usize = 1 << 20;
+/// The contacts of 200,000 relays.
+const MAX_SINK_BYTES: usize = 64 << 20;
 /// Beyond what the measurer itself may wait.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
+impl Remote {
+    async fn connect(&self, purpose: Purpose) -> io::Result<impl Transport + use<>> {
+        let stream = TcpStream::connect(self.address, self.source).await?;
+        let (mut host, _) = tls::connect(stream, self.credential.identity.info).await?;
+        greet(&mut host, self.credential.password, purpose).await.map(|()| host)
+    }
+}
+
 #[async_trait]
 impl Measurer for Remote {
+    async fn sink(&self, mut job: SinkJob) -> Result<SinkOutcome, MeasurerLost> {
+        let opens = Instant::now() + Duration::from_millis(job.opens_in_ms);
+        let exchange = async {
+            let mut host = self.connect(Purpose::SinkJob).await?;
+            let greeted = Instant::now();
+            receive::<()>(&mut host, 0).await?;
+            job.opens_in_ms = (opens - (greeted + greeted.elapsed() / 2)).as_millis() as u64;
+            send(&mut host, &job).await?;
+            receive(&mut host, MAX_SINK_BYTES).await
+        };
+        // No window is much longer than the timeout.
+        timeout_at(opens + 2 * TIMEOUT, exchange).await.or(Err(MeasurerLost))?.or(Err(MeasurerLost))
+    }
+
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
         let reach = async {
-            let stream = TcpStream::connect(self.address, self.source).await?;
-            let (mut host, _) = tls::connect(stream, self.credential.identity.info).await?;
-            greet(&mut host, self.credential.password, Purpose::ProbeJob).await?;
+            let mut host = self.connect(Purpose::ProbeJob).await?;
             send(&mut host, &job).await.map(|()| host)
         };
         let host =

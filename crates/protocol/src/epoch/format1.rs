@@ -80,6 +80,7 @@ convert!(PayoutV1, Payout {
 convert!(MeasurementV1, Measurement {
     relay, committee, reports, tickets, sustained_bps, capacity_bps, reason, claim_bps, before,
     open_probe_channels;
+    census: Default::default(),
 });
 
 /// Encodes as the Merkle leaf of a row, in an epoch of this version.

@@ -21,6 +21,7 @@ mod replay;
 mod resolver;
 mod resume;
 mod server;
+mod sink;
 mod site;
 mod small_frames;
 mod source_address;

@@ -161,11 +161,20 @@ impl OverheadAccount {
 
     /// The scheduler has let so much payload through.
     pub fn handle_carried(&self, direction: Direction, bytes: usize) {
+        self.cover(bytes, direction != Direction::Up);
+    }
+
+    /// The scheduler has let so many bytes of a census through.
+    pub fn handle_census(&self, bytes: usize) {
+        self.cover(bytes, true);
+    }
+
+    fn cover(&self, bytes: usize, is_written: bool) {
         let mut state = self.state.lock();
         // On a crowded link chunks are small, and each is a write of its own.
         let framing = bytes / FRAMING_DIVISOR + bytes.min(BYTES_PER_WRITE);
         state.framing = MOST_SAVED_BYTES.min(state.framing + framing);
-        if direction != Direction::Up {
+        if is_written {
             state.payload += bytes;
         }
     }

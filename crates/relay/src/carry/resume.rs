@@ -109,9 +109,13 @@ impl ResumeEntry {
     pub fn handle_credit(&self, window: ByteCount) {
         if window > ByteCount::ZERO {
             self.legs.wait_for_legs();
-            // A window of payload also carries frame headers and control messages.
-            self.legs.raise_capacity(window.0 + window.0 / 8 + Sequence::LEAST_CAPACITY);
+            self.raise_capacity(window);
         }
+    }
+
+    /// Lets the session have so much payload in flight, with its frame headers and control messages.
+    pub fn raise_capacity(&self, payload: ByteCount) {
+        self.legs.raise_capacity(payload.0 + payload.0 / 8 + Sequence::LEAST_CAPACITY);
     }
 }
 

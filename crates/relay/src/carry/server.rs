@@ -34,13 +34,14 @@ use super::admission::Slot;
 use super::blocked_uploads::BlockedUploads;
 use super::dial_limits::DialLimits;
 use super::meter::Meter;
-use super::overhead::Charged;
+use super::overhead::{Charged, OverheadAccount};
 use super::resume::{CarriedSession, ResumeEntry};
 use super::small_frames::Yielding;
 use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
     RendezvousService, Tickets,
 };
+use crate::census::Census;
 use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
@@ -84,6 +85,7 @@ pub(crate) struct Services {
     pub pipes: Arc<Pipes>,
     pub ledger: Arc<LedgerProxy>,
     pub rendezvous: RendezvousService,
+    pub census: Arc<Census>,
 }
 
 /// The other end of one connection, as its requests see it.
@@ -98,7 +100,8 @@ pub(super) struct Peer {
     pub requests: Mutex<Bucket>,
     pub blocked_uploads: BlockedUploads,
     pub open_requests: Semaphore,
-    ticket: ResumeEntry,
+    pub ticket: ResumeEntry,
+    pub overhead: Arc<OverheadAccount>,
     connected: Instant,
     has_control: AtomicBool,
 }
@@ -225,7 +228,8 @@ impl Server {
             .handshake(Yielding::new(Charged::new(stream, overhead.clone())));
         let connection = timeout(timers::HANDSHAKE, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {
-            meter: Meter::open(&self.sessions, overhead),
+            meter: Meter::open(&self.sessions, overhead.clone()),
+            overhead,
             ticket,
             connected: Instant::now(),
             address,
@@ -300,7 +304,7 @@ impl Server {
         request: Request<RecvStream>,
         mut respond: SendResponse<Bytes>,
     ) -> Option<BoxFuture<'a, bool>> {
-        let Services { control, pipes, ledger, rendezvous } = &self.services;
+        let Services { control, pipes, ledger, rendezvous, census } = &self.services;
         peer.ticket.openings.record();
         match (request.method(), request.uri().path()) {
             (&Method::CONNECT, _) => {
@@ -321,6 +325,11 @@ impl Server {
             (&Method::POST, wire::STANDBY_PATH) if !peer.has_control.swap(true, Relaxed) => {
                 Some(rendezvous.stand_by(peer, request.into_body(), respond).map(|_| true).boxed())
             }
+            (&Method::POST, wire::CENSUS_PATH) if !peer.has_control.swap(true, Relaxed) => Some(
+                super::sink::serve(census, peer, request.into_body(), respond)
+                    .map(|_| true)
+                    .boxed(),
+            ),
             (&Method::POST, wire::SESSION_PATH) if !peer.has_control.swap(true, Relaxed) => {
                 let send = respond.send_response(wire::session_answer(Version::NEWEST), false).ok();
                 let serve = async move {

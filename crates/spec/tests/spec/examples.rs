@@ -250,6 +250,7 @@ impl Examples {
                 epochs_unpulled: 9,
             },
             open_probe_channels: vec![self.channel().id()],
+            census: Default::default(),
         }
     }
 

@@ -120,10 +120,16 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Reason", &zeroed_variants::<Reason>()),
         all_variants("RpcError", &zeroed_variants::<RpcError>()),
         all_variants("Rejection", &zeroed_variants::<Rejection>()),
+        all_variants("FromSink", &from_sink(examples)),
+        all_variants("SinkState", &zeroed_variants::<census::SinkState>()),
+        all_variants("VoidCause", &zeroed_variants::<census::VoidCause>()),
+        all_variants("Findings", &zeroed_variants::<census::Findings>()),
         all_variants("Ending", &zeroed_variants::<Ending>()),
         vec![
             vector("RowAnswer<Payout>", &no_row),
             vector("AccountState", &account),
+            vector("SinkTicket", &sink_ticket(examples)),
+            vector("CensusRecord", &census_record()),
             vector("Predecessor", &examples.predecessor()),
             vector("ProofOfWork", &CHALLENGE.search(0..).unwrap()),
             vector("Invitation", &Invitation { gift: None, ..examples.invitation() }),
@@ -148,6 +154,10 @@ fn encodings(examples: &Examples) -> Vec<Value> {
 fn transactions(examples: &Examples) -> Vec<Transaction> {
     let channel = examples.channel().id();
     let claims = Claims { receipts: vec![examples.receipt()], close: vec![channel] };
+    let appeal = census::CensusReport {
+        epoch: EPOCH,
+        findings: census::Findings::Appeals(vec![tally(examples)]),
+    };
     vec![
         Transaction::Claims(examples.sign(&examples.relay, claims)),
         examples.opening(),
@@ -155,7 +165,50 @@ fn transactions(examples: &Examples) -> Vec<Transaction> {
         Transaction::Reports(examples.reports()),
         Transaction::Beacon(examples.draw().beacon),
         Transaction::Query { nonce: 11, query: Query::Channels(vec![channel]) },
+        Transaction::Census(examples.sign(&examples.relay, appeal)),
     ]
+}
+
+fn from_sink(examples: &Examples) -> Vec<census::FromSink> {
+    use census::FromSink::*;
+    let hello = census::SinkHello {
+        ticket: examples.channel_proof(),
+        first: tally(examples),
+        expected: Rate(18),
+    };
+    vec![Hello(Box::new(hello)), Open([19; 32]), Tally(tally(examples).tally), Close]
+}
+
+fn sink_ticket(examples: &Examples) -> census::SinkTicket {
+    let DrawProof { roster, beacon } = examples.draw();
+    let randomness = beacon.signature().randomness();
+    let arc = census::StakeArc::draw(&roster.probers, randomness)[0];
+    census::SinkTicket {
+        epoch: EPOCH,
+        opens: Timestamp(20),
+        randomness,
+        prober: roster.probers[0].id,
+        arc,
+    }
+}
+
+fn census_record() -> census::CensusRecord {
+    let void = census::VoidCensus { epoch: EPOCH, cause: census::VoidCause::Outage, run: 1 };
+    census::CensusRecord {
+        status: census::CensusStatus { in_force: Some(Epoch(3)), void: Some(void) },
+        figure_bps: Some(Rate(21)),
+        turnout: Some(census::Turnout { had_room_ppm: 900_000, full_ppm: 22 }),
+        places_bps: vec![23; census::PLACES],
+    }
+}
+
+fn tally(examples: &Examples) -> census::ProberTally {
+    let key = SecretKey::from_seed([16; 32]);
+    let tally = census::Tally { epoch: EPOCH, relay: examples.relay.id(), bytes: ByteCount(17) };
+    census::ProberTally {
+        key: examples.sign(&examples.prober, census::TallyKey { epoch: EPOCH, key: key.public() }),
+        tally: examples.sign(&key, tally),
+    }
 }
 
 fn requests(examples: &Examples) -> Vec<Request> {

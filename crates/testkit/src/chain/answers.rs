@@ -112,6 +112,10 @@ impl Chain {
                 let is_drawn = |prober, epoch, relay| {
                     let draw = state.ledger.draw().filter(|draw| draw.roster().epoch == epoch);
                     draw.is_some_and(|draw| draw.place(prober, relay).is_some())
+                        || state
+                            .ledger
+                            .census()
+                            .is_some_and(|census| census.is_sink(epoch, prober, relay))
                 };
                 state.directory.locate(&request, is_drawn)
             })?,

@@ -211,6 +211,15 @@ impl Network {
         self.owners.insert(*address, machine);
     }
 
+    /// Gives a machine one more address, this many up from its own.
+    pub fn add_address(&mut self, machine: MachineId, distance: u32) -> IpAddr {
+        let IpAddr::V4(own) = self.address(machine) else { unreachable!("machines have IPv4") };
+        let address = IpAddr::V4((own.to_bits() + distance).into());
+        self.routes.insert(address, machine);
+        self.owners.insert(address, machine);
+        address
+    }
+
     /// Leaves a machine this share of its uplink, and loses this many more of its packets each way.
     pub fn degrade(&mut self, machine: MachineId, share: f64, extra_loss: f64) {
         let Interface { access, up, down, .. } = &mut self.interfaces[machine.0];
@@ -317,7 +326,7 @@ impl Network {
             return self.schedule(self.now + LOOPBACK_DELAY, delivery);
         }
         let interface = &mut self.interfaces[sender.0];
-        if interface.address != from.ip() {
+        if self.routes.get(&from.ip()) != Some(&sender) {
             return;
         }
         if datagram.packet.opens() {
@@ -345,7 +354,7 @@ impl Network {
     }
 
     fn deliver(&mut self, machine: MachineId, Datagram { from, to, packet }: Datagram) {
-        if self.address(machine) != to.ip() && !to.ip().is_loopback() {
+        if self.routes.get(&to.ip()) != Some(&machine) && !to.ip().is_loopback() {
             return;
         }
         (self.now, from, to, packet.wire_bytes()).hash(&mut self.digest);

@@ -90,6 +90,8 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
         measurement.claim_bps,
     );
     writeln!(text, "{}", measurement.pull_summary())?;
+    let census = measurement.census.explanation(measurement.capacity_bps);
+    writeln!(text, "{census}")?;
     for prober in &measurement.committee {
         match measurement.reports.iter().find(|report| report.prober == *prober) {
             None => write!(text, "\n  prober {prober:.8} {:>12}  no report", "")?,
@@ -108,6 +110,7 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
     }
     let value = json!({
         "epoch": epoch, "explanation": explanation, "remedy": remedy, "measurement": measurement,
+        "dealt_bps": measurement.dealt_bps(), "census": census,
     });
     output.show(&value, text)
 }

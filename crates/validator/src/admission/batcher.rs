@@ -94,6 +94,7 @@ pub fn is_authentic(network: &Network, transaction: &Transaction) -> bool {
     match transaction {
         Transaction::Claims(claims) => claims.verify(network.id()).is_ok(),
         Transaction::Reports(reports) => reports.verify(network.id()).is_ok(),
+        Transaction::Census(report) => report.verify(network.id()).is_ok(),
         _ => false,
     }
 }

@@ -6,6 +6,7 @@
 //! submission in the staked queue, which takes none of its quota, and for which no grace waits.
 
 use tollgate_ledger::Ledger;
+use tollgate_protocol::census::PLACES;
 use tollgate_protocol::{ChannelId, Claims, Receipt, RelayId, Reports, Role, Transaction};
 
 use crate::admission::backlog::{Standing, Submission};
@@ -31,6 +32,13 @@ pub fn submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submissi
                 && channels.iter().any(|channel| ledger.is_undisclosed(channel.receipt.channel));
             let is_new = settled < Some(*epoch) || discloses;
             (reports.signer(), Role::Prober, items, Transaction::MAX_ITEMS, is_new)
+        }
+        Transaction::Census(signed) => {
+            let report = signed.unverified();
+            let settled = ledger.checkpoint().and_then(|tip| tip.settled);
+            let is_new = ledger.census().is_some() && settled < Some(report.epoch);
+            // Totals cost next to nothing beside a signature.
+            (signed.signer(), report.role(), 1 + report.signature_count(), 2 * PLACES, is_new)
         }
         _ => return None,
     };

@@ -210,6 +210,7 @@ impl Charges {
             let (sender, role) = match body {
                 Body::Claims { sender, .. } => (sender.key(), Role::Relay),
                 Body::Reports { prober, .. } => (prober.key(), Role::Prober),
+                Body::Census { signer, report } => (*signer, report.role()),
                 _ => continue,
             };
             let (Some(stake), Some(cost_us)) = (ledger.stake(sender, role), body.bonded_cost_us())

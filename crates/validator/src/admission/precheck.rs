@@ -21,6 +21,12 @@ pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusa
             let had_part = ledger.may_disclose(reports.signer(), reports.unverified().epoch);
             if had_part { Ok(()) } else { Err(Refusal::NotDrawn) }
         }
+        Transaction::Census(report) => {
+            let ticket = ledger
+                .census()
+                .and_then(|count| count.ticket(report.unverified().epoch, report.signer()));
+            ticket.map(drop).ok_or(Refusal::NotDrawn)
+        }
         Transaction::Account(order) => {
             let unused = ledger.account(order.signer::<AccountId>()) == AccountState::default();
             if !unused || ledger.has_executed(transaction.digest()) {

@@ -73,7 +73,11 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
             let reports = reports.unverified();
             ITEM * reports.reports.len() + 3 * SIGNATURE * reports.channels.len()
         }
+        Transaction::Census(report) => {
+            report.unverified().items() / 16 + SIGNATURE * report.unverified().signature_count()
+        }
         Transaction::Beacon(_) => PAIRING,
+        Transaction::Query { query: Query::Sink(..) | Query::Counted(..), .. } => ITEM,
         Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Committee(..) | Query::Relay(_), .. } => ITEM,

@@ -157,9 +157,11 @@ impl DirectoryService {
 
     pub async fn locate(&self, request: Signed<Locate>) -> Result<Vec<Listing>, RpcError> {
         let draw = self.context.ledger.read().await.draw().cloned();
+        let census = self.context.ledger.read().await.census().cloned();
         let is_drawn = move |prober, epoch, relay| {
             let draw = draw.as_ref().filter(|draw| draw.roster().epoch == epoch);
             draw.is_some_and(|draw| draw.place(prober, relay).is_some())
+                || census.as_ref().is_some_and(|census| census.is_sink(epoch, prober, relay))
         };
         // A prober asks every validator for hundreds, and has no use for their payouts.
         let found = self.pick(move |directory| directory.locate(&request, is_drawn)).await?;

@@ -1,0 +1,92 @@
+//! The census, as the ledger keeps it: which epochs have one, and the figures that stand.
+//!
+//! [`count`] takes one census's reports. The rule that turns them into figures is in [`standings`], which
+//! needs nothing but published rows.
+
+mod count;
+mod standings;
+
+use std::sync::Arc;
+
+use tollgate_protocol::census::{Timing, VoidCause};
+use tollgate_protocol::{Draw, Epoch, Measurement, Params, Payout, Roster, Timestamp};
+
+pub use self::count::CensusCount;
+pub use self::standings::CensusStandings;
+
+state! {
+    /// All that the ledger keeps for the census.
+    #[derive(Default)]
+    pub struct Census {
+        standings: CensusStandings,
+        /// The epoch of the newest census that a beacon picked.
+        regular: Option<Epoch>,
+        /// That of the newest other. A block of epochs has at most one.
+        extra: Option<Epoch>,
+        is_extra_wanted: bool,
+        running: Option<CensusCount>,
+    }
+}
+
+impl Census {
+    /// Begins a census in the epoch of this draw, if one is due.
+    pub fn begin_epoch(&mut self, params: &Params, draw: &Arc<Draw>, epoch_ends: Timestamp) {
+        let epoch = draw.roster().epoch;
+        let Some(timing) = Timing::of(params) else { return };
+        let Some(block) = timing.block(epoch) else { return };
+        if draw.groups().iter().all(|group| group.committee.is_empty()) {
+            return;
+        }
+        if self.regular < Some(block.start) && timing.is_picked(epoch, draw.randomness()) {
+            self.regular = Some(epoch);
+        } else if self.extra < Some(block.start) && self.is_extra_wanted {
+            self.extra = Some(epoch);
+        } else {
+            return;
+        }
+        self.running = Some(CensusCount::new(draw.clone(), timing.opens(epoch_ends)));
+    }
+
+    /// The census of the epoch being measured, if it has one.
+    pub fn running(&self) -> Option<&CensusCount> {
+        self.running.as_ref()
+    }
+
+    /// The same, to take reports.
+    pub fn running_mut(&mut self) -> Option<&mut CensusCount> {
+        self.running.as_mut()
+    }
+
+    /// Ends an epoch: fills in the census's part of its rows, which are in the order of its roster.
+    pub fn end_epoch(
+        &mut self,
+        params: &Params,
+        roster: Option<&Roster>,
+        rows: &mut [Measurement],
+    ) {
+        if let Some(count) = self.running.take() {
+            count.publish(rows);
+        }
+        self.standings.enter(params, roster, rows);
+        // Probers whose links were full would be full again.
+        let is_worth_repeating =
+            self.standings.status().void.is_some_and(|void| void.cause != VoidCause::ProbersFull);
+        let scored = || rows.iter().filter(|row| row.capacity_bps.is_some());
+        let waiting = scored().filter(|row| row.dealt_bps().is_none()).count();
+        self.is_extra_wanted = is_worth_repeating || 4 * waiting > scored().count();
+    }
+}
+
+/// Gives each payout row the figure by which its relay is dealt. Both lists are in order of relay.
+pub fn deal(rows: &[Measurement], payouts: &mut [Payout]) {
+    let mut rows = rows.iter();
+    for payout in payouts.iter_mut().filter(|payout| payout.capacity_bps.is_some()) {
+        let row = rows.find(|row| row.relay == payout.relay);
+        payout.dealt_bps = row.and_then(Measurement::dealt_bps);
+    }
+}
+
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,456 @@
+//! Censuses of real relays by real probers, with the real ledger, on simulated links and virtual time.
+
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
+use std::future::pending;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_prober::{
+    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, RemoteMeasurer, SinkCredentials,
+    host_key,
+};
+use tollgate_protocol::census::{Findings, FromSink, SinkTicket, Timing, VoidCause};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+use tollgate_relay::{CensusPlan, RelayHooks};
+use tollgate_runtime::net::TcpStream;
+use tollgate_testkit::libc_overrides::{self, now};
+use tollgate_testkit::machine::Machine;
+use tollgate_testkit::net::{self, Access, Filter, MachineId, Shape, SharedNetwork};
+use tollgate_testkit::{Chain, Pace};
+use tollgate_transport::{MessageSender, RelayConnection, TunnelError, wire};
+use tollgate_uplink::Route;
+
+const EPOCH_MS: u64 = 90_000;
+const LINK_MBPS: f64 = 5.0;
+const PROBERS: u8 = 10;
+/// The prober that cheats, where one does.
+const LIAR: u8 = 100;
+
+#[test]
+fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
+    simulate(|world| {
+        let honest = world.honest_relays(2);
+        let ring = world.link(&[50, 51, 52], &RelayHooks::default());
+        world.probers(0..PROBERS, 20.0);
+        let first = world.census();
+        assert_eq!(first[0].census.status.void.map(|void| void.cause), Some(VoidCause::Outage));
+        assert_whole(&first, &[honest.clone(), ring.clone()].concat());
+
+        let second = world.census();
+        assert_whole(&second, &honest);
+        assert!(links(&second, &ring, |row| row.capacity_bps) > 1.5);
+        let dealt = links(&second, &ring, Measurement::dealt_bps);
+        // Thirty new connections that overrun one link lose much of a short window to retransmission.
+        assert!((0.4..1.15).contains(&dealt), "{dealt}");
+    });
+}
+
+#[test]
+fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
+    struct Liar;
+    impl Conduct for Liar {
+        fn census_total(&self, _: Epoch, relay: RelayId, _: ByteCount) -> ByteCount {
+            ByteCount(if [50, 51].iter().any(|&id| relay == key(id).id()) { 1 << 40 } else { 0 })
+        }
+    }
+    simulate(|world| {
+        let honest = world.honest_relays(2);
+        let skip_some = |plan: &mut CensusPlan| {
+            let mut places = plan.places.remove(&key(LIAR).id()).unwrap();
+            plan.places.retain(|_, held| {
+                places += *held;
+                places - *held < census::ENOUGH_PLACES
+            });
+            plan.link = Rate((LINK_MBPS * 0.5e6) as u64);
+        };
+        let hooks = RelayHooks { census: Some(Arc::new(skip_some)), ..RelayHooks::default() };
+        let ring = world.link(&[50, 51], &hooks);
+        world.prober(LIAR, 20.0, Hooks { conduct: Some(Arc::new(Liar)), ..Hooks::default() });
+        world.probers(1..PROBERS, 20.0);
+        let rows = world.valid_census();
+        assert_whole(&rows, &honest);
+        let dealt = links(&rows, &ring, Measurement::dealt_bps);
+        assert!((1.1..1.35).contains(&dealt), "{dealt}");
+        let is_appeal = |sent: &&Transaction| matches!(sent, Transaction::Census(report) if matches!(report.unverified().findings, Findings::Appeals(_)));
+        assert_eq!(world.chain.log().iter().filter(is_appeal).count(), honest.len());
+    });
+}
+
+#[test]
+fn a_sink_that_opens_early_and_signs_nothing_gets_little_and_cuts_nobody() {
+    simulate(|world| {
+        let relays = world.honest_relays(1);
+        world.probers(1..PROBERS, 20.0);
+        let uplink = world.chain.uplink();
+        world.call(async move {
+            let stake = uplink.network().params().prober_stake;
+            let bond = Action::Prober { stake, link: Rate::mbps(20) };
+            uplink.submit(uplink.sign_order(&key(LIAR), bond).await.unwrap()).await.unwrap();
+        });
+        let epoch = world.until_drawn().epoch;
+        let uplink = world.chain.uplink();
+        let relay = relays[0];
+        let taken = world.call(async move {
+            let network = uplink.network().id();
+            let (_, ticket) = uplink.sink_ticket(epoch, key(LIAR).id()).await.unwrap().unwrap();
+            let locate = Signed::new(network, &key(LIAR), Locate { epoch, relays: vec![relay] });
+            let contact = uplink.locate(locate).await.unwrap().remove(0).contact;
+            let hello = |by, epoch, to| {
+                SinkCredentials::new(network, &key(by), epoch, ticket.clone())
+                    .hello(to, Rate::mbps(1_000))
+            };
+            for forged in [
+                hello(99, epoch, relay),
+                hello(LIAR, epoch.next(), relay),
+                hello(LIAR, epoch, key(99).id()),
+            ] {
+                assert!(take(&contact, forged).await.is_err());
+            }
+            take(&contact, hello(LIAR, epoch, relay)).await.unwrap()
+        });
+        let window = LINK_MBPS * 125.0 * world.timing().window_ms() as f64;
+        assert!(taken > 0 && (taken as f64) < window / 25.0, "{taken}");
+        let rows = world.rows(epoch);
+        assert_eq!(rows[0].census.status.in_force, Some(epoch));
+        assert_whole(&rows, &relays);
+    });
+}
+
+/// Opens the window at once, and counts what comes.
+async fn take(contact: &Contact, hello: FromSink) -> Result<usize, TunnelError> {
+    let connection = RelayConnection::connect(contact, None).await?;
+    let (answer, messages) = connection.post(wire::CENSUS_PATH).await?;
+    let mut messages = MessageSender::new(messages);
+    messages.send(&hello)?;
+    messages.send(&FromSink::Open([0; 32]))?;
+    let mut bytes = RelayConnection::granted(answer.await?)?;
+    let mut taken = 0;
+    while let Some(Ok(chunk)) = bytes.data().await {
+        taken += chunk.len();
+    }
+    Ok(taken)
+}
+
+#[test]
+fn where_probers_lack_the_rate_the_census_is_void_and_says_so() {
+    simulate(|world| {
+        let relays = world.honest_relays(8);
+        world.probers(0..5, 7.0);
+        let rows = world.census();
+        assert_eq!(rows[0].census.status.void.map(|void| void.cause), Some(VoidCause::ProbersFull));
+        assert!(rows[0].census.explanation(rows[0].capacity_bps).contains("void, and cut nobody"));
+        assert_whole(&rows, &relays);
+    });
+}
+
+#[test]
+fn a_partition_in_the_window_voids_the_census_and_the_next_epoch_has_another() {
+    simulate(|world| {
+        let relays = world.honest_relays(3);
+        let cut_off = world.machines.last().unwrap().id;
+        let probers = world.probers(0..5, 20.0);
+        let ticket = world.until_drawn();
+        world.run_to(ticket.opens.plus_ms(world.timing().window_ms() / 3));
+        for &prober in &probers {
+            world.network.lock().add_filter(cut_off, prober, Filter::Drop);
+        }
+        world.run_to(ticket.opens.plus_ms(world.timing().window_ms()));
+        for &prober in &probers {
+            world.network.lock().remove_filter(cut_off, prober, Filter::Drop);
+        }
+        let rows = world.rows(ticket.epoch);
+        assert_eq!(rows[0].census.status.void.map(|void| void.cause), Some(VoidCause::Outage));
+        assert_whole(&rows, &relays);
+        let rows = world.rows(ticket.epoch.next());
+        assert_eq!(rows[0].census.status.in_force, Some(ticket.epoch.next()));
+        assert_whole(&rows, &relays);
+    });
+}
+
+#[test]
+fn a_relay_with_no_way_to_the_ledger_is_counted_by_rented_hosts_and_a_ping_sees_no_queue() {
+    simulate(|world| {
+        let relays = world.honest_relays(2);
+        let pinged = world.network.lock().address(world.machines.last().unwrap().id);
+        for index in 0..5 {
+            world.prober_with_hosts(LIAR + index);
+        }
+        let ticket = world.until_drawn();
+        world.are_relays_cut_off.store(true, Relaxed);
+        let window_ms = world.timing().window_ms();
+        let median_ping = || async move {
+            let mut times = Vec::new();
+            let ping = async {
+                loop {
+                    let began = Instant::now();
+                    TcpStream::connect(SocketAddr::new(pinged, 443), None).await.unwrap();
+                    times.push(began.elapsed());
+                }
+            };
+            timeout(Duration::from_millis(window_ms), ping).await.unwrap_err();
+            times.sort_unstable();
+            times[times.len() / 2]
+        };
+        let before = world.call(median_ping());
+        world.run_to(ticket.opens);
+        let during = world.call(median_ping());
+        assert!(during <= before + 2 * TICK, "{before:?}, and then {during:?}");
+        let rows = world.rows(ticket.epoch);
+        assert_eq!(rows[0].census.status.in_force, Some(ticket.epoch));
+        assert_whole(&rows, &relays);
+    });
+}
+
+/// Asserts that these relays are scored, and dealt by their whole scores.
+#[track_caller]
+fn assert_whole(rows: &[Measurement], relays: &[RelayId]) {
+    for relay in relays {
+        let row = rows.iter().find(|row| row.relay == *relay).unwrap();
+        println!("scored {:?}, and showed {:?}", row.capacity_bps, row.census.figure_bps);
+        assert!(row.capacity_bps.is_some() && row.dealt_bps() == row.capacity_bps, "{row:?}");
+    }
+}
+
+/// The sum of a rate over these relays, in links.
+fn links(rows: &[Measurement], relays: &[RelayId], rate: fn(&Measurement) -> Option<Rate>) -> f64 {
+    let sum: Rate = rows.iter().filter(|row| relays.contains(&row.relay)).filter_map(rate).sum();
+    println!("together {sum}");
+    sum.0 as f64 / 1e6 / LINK_MBPS
+}
+
+fn key(id: u8) -> SecretKey {
+    SecretKey::from_seed([id; 32])
+}
+
+fn simulate(test: fn(&mut World)) {
+    let run = move || {
+        let folder = tempfile::tempdir().unwrap();
+        let seed = std::env::var("TOLLGATE_SEED").map_or(0, |seed| seed.parse().unwrap());
+        libc_overrides::take_over(seed);
+        test(&mut World::new(folder, seed));
+    };
+    std::thread::Builder::new().stack_size(16 << 20).spawn(run).unwrap().join().unwrap();
+}
+
+const TICK: Duration = Duration::from_millis(2);
+
+struct World {
+    machines: Vec<Machine>,
+    network: SharedNetwork,
+    chain: Arc<Chain>,
+    are_relays_cut_off: Arc<AtomicBool>,
+    folder: TempDir,
+}
+
+/// A way to the ledger from one address.
+struct Way {
+    chain: Arc<Chain>,
+    from: IpAddr,
+    is_cut: Arc<AtomicBool>,
+}
+
+#[async_trait]
+impl Route for Way {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, rpc::RpcError> {
+        sleep(Duration::from_millis(20)).await;
+        if self.is_cut.load(Relaxed) {
+            return Err(rpc::RpcError::Unreachable);
+        }
+        Ok(rpc::encode(&self.chain.reply(rpc::decode_request(&request).unwrap(), self.from).await)
+            .into())
+    }
+}
+
+impl World {
+    fn new(folder: TempDir, seed: u64) -> Self {
+        let funds = |id| Allocation { account: key(id).id(), amount: Amount(1 << 40) };
+        let authority =
+            Authority::new(Params::for_epoch_ms(EPOCH_MS), (0..120).map(funds).collect());
+        let chain = Chain::new(authority, Pace::Batched);
+        let network = Arc::new(Mutex::new(net::Network::new(seed)));
+        let mut world = Self {
+            machines: Vec::new(),
+            network,
+            chain: chain.clone(),
+            are_relays_cut_off: Arc::default(),
+            folder,
+        };
+        world.machine(100.0).0.start(async move { chain.run().await });
+        world.machine(20.0);
+        world
+    }
+
+    /// Adds a machine 10 to 50 ms from the core, which loses 1 packet in 400 each way.
+    fn machine(&mut self, mbps: f64) -> (&mut Machine, IpAddr) {
+        let shape = Shape { mbps, queue: Duration::from_millis(100), loss: 0.0025 };
+        let number = self.machines.len() as u64;
+        let delay = Duration::from_millis(10 + number % 5 * 10);
+        let access = Access { up: shape, down: shape, delay, caps_backoff: true };
+        let machine = Machine::new(&self.network, access, number);
+        let address = self.network.lock().address(machine.id);
+        self.machines.push(machine);
+        (self.machines.last_mut().unwrap(), address)
+    }
+
+    fn honest_relays(&mut self, count: u8) -> Vec<RelayId> {
+        (10..10 + count).flat_map(|id| self.link(&[id], &RelayHooks::default())).collect()
+    }
+
+    /// Starts these relays on one link, each in an IP prefix of its own.
+    fn link(&mut self, ids: &[u8], hooks: &RelayHooks) -> Vec<RelayId> {
+        let machine = self.machine(LINK_MBPS).0.id;
+        let mut parts = Vec::new();
+        for (prefix, &id) in (0..).zip(ids) {
+            let from = self.network.lock().add_address(machine, prefix << 8);
+            let config = tollgate_relay::Config {
+                data: self.folder.path().join(id.to_string()),
+                listen: SocketAddr::new(from, 443 + prefix as u16),
+                public_address: Some(format!("{from}:{}", 443 + prefix)),
+                map_port: false,
+                claim_mbps: LINK_MBPS,
+                ..Default::default()
+            };
+            let way =
+                Way { chain: self.chain.clone(), from, is_cut: self.are_relays_cut_off.clone() };
+            parts.push((
+                config,
+                key(id),
+                self.chain.uplink_over(vec![Arc::new(way)]),
+                hooks.clone(),
+            ));
+        }
+        self.machines.last_mut().unwrap().start(async move {
+            let mut relays = Vec::new();
+            for (config, key, uplink, hooks) in parts {
+                relays.push(tollgate_relay::start_with(config, key, uplink, hooks).unwrap());
+                // Their first pulls would otherwise meet.
+                sleep(Duration::from_millis(EPOCH_MS)).await;
+            }
+            pending().await
+        });
+        ids.iter().map(|&id| key(id).id()).collect()
+    }
+
+    fn probers(&mut self, indices: std::ops::Range<u8>, mbps: f64) -> Vec<MachineId> {
+        indices.map(|index| self.prober(LIAR + index, mbps, Hooks::default())).collect()
+    }
+
+    fn prober(&mut self, id: u8, link_mbps: f64, hooks: Hooks) -> MachineId {
+        let measurer = MeasurerConfig { link_mbps, ..MeasurerConfig::default() };
+        self.start_prober(id, link_mbps, Config { measurer, ..Config::default() }, hooks)
+    }
+
+    /// Starts a prober that only directs two other machines.
+    fn prober_with_hosts(&mut self, id: u8) {
+        let mut hosts = Vec::new();
+        for link_mbps in [10.0, 12.0] {
+            let rules = self.chain.network().clone();
+            let (machine, address) = self.machine(link_mbps);
+            let listen = SocketAddr::new(address, 443);
+            let Config { network, key: file, .. } = Config::default();
+            let MeasurerConfig { sources, origins, files, .. } = MeasurerConfig::default();
+            let config = HostConfig { network, key: file, listen, sources, origins, files };
+            machine.start(async move {
+                let _host = Host::start(&config, &host_key(&key(id)), rules).unwrap();
+                pending().await
+            });
+            hosts.push(RemoteMeasurer { address: listen, link_mbps });
+        }
+        self.start_prober(id, 10.0, Config { hosts, ..Config::default() }, Hooks::default());
+    }
+
+    fn start_prober(&mut self, id: u8, mbps: f64, config: Config, hooks: Hooks) -> MachineId {
+        let data = self.folder.path().join(id.to_string());
+        let uplink = self.chain.uplink();
+        let (machine, address) = self.machine(mbps);
+        let config = Config { data, listen: Some(SocketAddr::new(address, 443)), ..config };
+        machine.start(async move {
+            let _prober = tollgate_prober::start(&config, key(id), uplink, hooks).unwrap();
+            pending().await
+        });
+        machine.id
+    }
+
+    fn run_until<T>(&mut self, mut find: impl FnMut(&Chain) -> Option<T>) -> T {
+        const QUIET_TICK: Duration = Duration::from_millis(20);
+        loop {
+            if let Some(found) = find(&self.chain) {
+                return found;
+            }
+            let time = now() + TICK;
+            assert!(time < Duration::from_secs(900), "it never happened");
+            libc_overrides::set_now(time);
+            self.network.lock().advance_to(time);
+            let runs_everyone = time.as_millis().is_multiple_of(QUIET_TICK.as_millis());
+            for machine in &mut self.machines {
+                if runs_everyone
+                    || self.network.lock().last_woken(machine.id) + 10 * QUIET_TICK > time
+                {
+                    machine.step();
+                }
+            }
+        }
+    }
+
+    /// Runs until the ledger's clock says this.
+    fn run_to(&mut self, time: Timestamp) {
+        let height = self.chain.ledger(|ledger| ledger.checkpoint()).unwrap().height;
+        let fresh = self.run_until(|chain| {
+            chain.ledger(|ledger| ledger.checkpoint()).filter(|tip| tip.height > height)
+        });
+        let end = now() + Duration::from_millis(time.ms_since(fresh.time));
+        self.run_until(|_| (now() >= end).then_some(()));
+    }
+
+    /// Runs a task on the machine that is kept for that.
+    fn call<T: Send + 'static>(&mut self, task: impl Future<Output = T> + Send + 'static) -> T {
+        let (answer, answered) = std::sync::mpsc::channel();
+        self.machines[1].start(async move { answer.send(tokio::spawn(task).await).unwrap() });
+        self.run_until(|_| answered.try_recv().ok()).unwrap()
+    }
+
+    fn timing(&self) -> Timing {
+        Timing::of(self.chain.network().params()).unwrap()
+    }
+
+    fn until_drawn(&mut self) -> SinkTicket {
+        let prober = key(LIAR + 1).id();
+        self.run_until(|chain| {
+            chain.ledger(|ledger| ledger.census()?.ticket(ledger.checkpoint()?.epoch, prober))
+        })
+    }
+
+    /// An epoch's measurements, once it has settled. Its payout rows must agree with them.
+    fn rows(&mut self, epoch: Epoch) -> Vec<Measurement> {
+        self.run_until(|chain| {
+            chain.ledger(|ledger| ledger.checkpoint()).filter(|tip| tip.settled >= Some(epoch))
+        });
+        let uplink = self.chain.uplink();
+        let ((rows, _), (payouts, _)) = self.call(async move {
+            tokio::try_join!(uplink.measurements(epoch), uplink.payouts(epoch)).unwrap()
+        });
+        let dealt = payouts.iter().filter_map(|payout| payout.dealt_bps);
+        assert!(dealt.eq(rows.iter().filter_map(Measurement::dealt_bps)));
+        rows
+    }
+
+    fn census(&mut self) -> Vec<Measurement> {
+        let epoch = self.until_drawn().epoch;
+        self.rows(epoch)
+    }
+
+    fn valid_census(&mut self) -> Vec<Measurement> {
+        std::iter::repeat_with(|| self.census())
+            .find(|rows| rows[0].census.status.void.is_none())
+            .unwrap()
+    }
+}

@@ -1,0 +1,62 @@
+# The census
+
+## The problem
+
+Probes measure one IP prefix at a time. In the ledger's tests three identities on one link of 100 Mbps scored 300, and in a model ten scored 8.95 times their link ([N43](bug-n43-inflated-scores.md)).
+The directory dealt by those scores, so income followed addresses. In the market's model, a ring with a tenth of the capacity, in 70 prefixes a link, took 55% of all bytes.
+No rule on those reports can help, since separate links give the same ones. Only loading all identities at one moment tells.
+
+## The first design
+
+A flow-level model of 40,000 relays, which is not in this repository, settled the outline. Its ring has a tenth of the stake, and each link in 10 prefixes. A perfect reading is 0.955.
+
+| Design | Ring's figure over its links | Honest 5th percentile | |
+| --- | ---: | ---: | --- |
+| Relays are the sinks | Holds all sinks after 8 to 12 censuses | 0 | Each gain buys more sinks |
+| Probers, in 2 waves; in 16, which their present links allow | 2.8; 8.0 | | Identities take turns |
+| Probers at once; plain sum | 9.5 | 0.92 | One friend signs for anything |
+| The sum less its top third | 1.32 | 0.75 | |
+| No place over 1/34; no tallies | 1.44 | 0.78 | Liars take bytes and deny them |
+| **No place over 1/34; tallies** | **1.44** (1.58 in 70 prefixes, 1.67 in 300) | **0.915** | |
+
+## Attacks on it, before it was built
+
+Each row changed the design. They were found by reasoning, and most are now tests in `ledger/src/census/tests.rs` or `prober/tests/census.rs`.
+
+| Attack on the first design | What was built |
+| --- | --- |
+| It was void if relays with half of the old weight were absent. But before the first census the ring has 55% of the weight, so it could stay away and void every one. | With no figures, only one census in a row can be void for an outage, and the next is held at once |
+| Comparing probers' links with the sum of scores fails the same way, since the ring inflates that sum | Each prober says whether its link was full, by the bytes that really came, and stake decides |
+| Places were drawn independently, so luck grew with the number of identities | Systematic sampling on one shuffled circle. With 400 equal probers there are about 8 disjoint sets of sinks. |
+| `max(F(34), 3/4 F(25))` fell by a quarter when the 15th place failed | The best of `F(n) × n/34`. It gains a ring nothing more until that holds 15 places. |
+| A relay asked the ledger who its sinks were. That is 200,000 reads in 30 s, and a flood on the validators, or a relay's own partition, made it absent. | The sink brings a certified ticket |
+| A relay with a wrong clock missed the window, and one that trusted any sink could be started early | It starts when over 1/3 of its places have |
+| In a void census nothing is reported, so every relay would appeal against every sink: 19 million signatures | The ledger shows no rates until 3/4 of the stake has reported. A relay that has shown its link anyway does not appeal. |
+| When five times as many relays join in a blackout, they all share the newcomers' weight for hours | A second census in the block, once 1/4 are waiting |
+| A ring feeds its luckiest identity, and the other nine get newcomers' weight | An absent relay is dealt by 0, and only one that could not have been counted by `null` |
+| Paying probers for it rewards making totals up, and such a prober is a friend to every ring | No pay. The price is that nothing but the network's good makes a prober rent the rate. |
+| 22 s in 12 epochs is 1.6 link-seconds an epoch, on top of about 5, and the budget is 6 | 16 s in 16 epochs. The warm-up went, since only honest relays would spend it. A bucket of 10 s gains 1.63 in place of 1.5. |
+| A key stream from the nonce proves no more than the nonce repeated, since either can be made wherever TLS ends | The nonce, repeated. Checking every byte is then one comparison. |
+| A period and a window in the genesis could not be added to an old one | Both follow from `epoch_ms` |
+| Pacing at 7/8 left a margin of 2% for round trips and liars | Up to 15/16 while users leave room, with the sum held to the link |
+
+Considered and not built:
+
+- **Dealing newcomers by their scores, out of a budget** of 1/8 of all figures. No honest newcomer would wait. But a ring with spare prefixes takes the whole budget, which about doubles what it is dealt by.
+- **Forgiving one absence, or a median of three.** Identities that take turns gain 2 and 1.5.
+- **A margin of 8/7.** The ring loses 2%, and so does every busy relay.
+
+## What the built rule gives
+
+`cargo test --release -p tollgate-ledger census::model -- --nocapture` runs the real draw and estimator with 400 probers, 4 links and 200 censuses.
+
+| Ring's stake | Prefixes | Mean | 95th percentile | Worst | Honest 1st and 5th percentiles, over the score |
+| ---: | ---: | ---: | ---: | ---: | --- |
+| 0 | 10 | 1.114 | 1.114 | 1.114 | 0.975, 0.990 |
+| 5% | 10 | 1.281 | 1.337 | 1.395 | |
+| 10% | 10 | 1.434 | 1.528 | 1.674 | 0.967, 0.983 |
+| 10% | 70 | 1.503 | 1.633 | 1.803 | |
+| 15% | 10 | 1.600 | 1.736 | 1.900 | |
+| 20% | 10 | 1.814 | 2.095 | 2.324 | 0.883, 0.954 |
+
+Systematic sampling has a price. All of a ring's links are lucky together, so single censuses vary however large the ring is. In 10 prefixes, over 1 in 20 passes 1.5.
