@@ -209,8 +209,16 @@ impl Client {
         let is_optimistic = config.optimistic;
         let udp_flows = Arc::new(Semaphore::new(proxy::udp::MAX_FLOWS));
         let dialled = AtomicU64::new(0);
-        let dialer =
-            Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic, udp_flows, dialled });
+        let dialer = Arc::new(Dialer {
+            paths,
+            directory,
+            wallet,
+            tasks,
+            is_optimistic,
+            udp_flows,
+            dialled,
+            on_connected: hooks.connected,
+        });
         if let Some(listener) = socks {
             dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::socks::serve));
         }

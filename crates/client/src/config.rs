@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_session::paths::Hops;
-use tollgate_transport::ReceiptObserver;
+use tollgate_transport::{ReceiptObserver, Target};
 use tollgate_uplink::Route;
 use tollgate_wallet::{ChannelSize, Invitation};
 
@@ -88,10 +88,14 @@ pub struct Hooks {
     pub signed: Option<ReceiptObserver>,
     /// Told when a relay fails or is left, and why.
     pub left: Option<FailureHook>,
+    /// Told of each connection that reaches its destination, with its relays.
+    pub connected: Option<ConnectionHook>,
     /// Wraps each way to the ledger.
     pub route: Option<RouteHook>,
 }
 
+/// See [`Hooks::connected`].
+pub type ConnectionHook = Arc<dyn Fn(&Target, &[RelayId]) + Send + Sync>;
 /// See [`Hooks::left`].
 pub type FailureHook = Arc<dyn Fn(RelayId, &FailureReason) + Send + Sync>;
 /// See [`Hooks::route`].

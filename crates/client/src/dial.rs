@@ -83,6 +83,7 @@ pub(crate) struct Dialer {
     pub udp_flows: Arc<Semaphore>,
     /// Counts connections, which gives each a number in the log.
     pub dialled: AtomicU64,
+    pub on_connected: Option<crate::ConnectionHook>,
 }
 
 /// An attempt that went wrong. It counts against its path if another then reaches the destination.
@@ -134,6 +135,9 @@ impl Dialer {
                 Ok(connection) => {
                     debug!(took = ?began.elapsed(), "connected");
                     self.record_success(&connection, began, failures);
+                    if let Some(hook) = &self.on_connected {
+                        hook(target, &connection.relays());
+                    }
                     return Ok(connection);
                 }
                 Err(ConnectError::Relay(error)) => error,

@@ -36,7 +36,7 @@ mod timers;
 mod treasury;
 
 pub use client::{Addresses, Client};
-pub use config::{Config, FailureHook, Hooks, RouteHook};
+pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use error::{ConnectError, StartError};
 pub use path::Route;

@@ -14,6 +14,7 @@ use tollgate_client::Client;
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Amount, ByteCount, ChannelTerms, Endpoint, Receipt, SecretKey};
 use tollgate_relay::{ExitConfig, Internet, RelayHooks};
+use tollgate_testkit::loopback::ANY_PORT;
 use tollgate_transport::ReceiptObserver;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Gift, Introduction, Invitation};
@@ -22,7 +23,7 @@ use crate::bugs::Bug;
 use crate::check::SharedRecord;
 use crate::plan::{RelayPlan, UserPlan};
 use crate::tampering::{Tampering, Throttle};
-use crate::traffic::Applications;
+use crate::traffic::{self, Applications};
 use crate::validators::Validators;
 
 pub const GIFT: Amount = Amount(10 << 30);
@@ -37,6 +38,7 @@ pub struct Launch {
     pub endpoints: Vec<Endpoint>,
     pub record: SharedRecord,
     pub bug: Option<Bug>,
+    pub uses_proxies: bool,
     /// Asks it to stop cleanly.
     pub stop: CancellationToken,
 }
@@ -113,6 +115,8 @@ impl Launch {
                 let config = tollgate_client::Config {
                     data: self.data.clone(),
                     invite: Some(Invitation { network, relays, gift: Some(gift) }),
+                    socks: self.uses_proxies.then_some(ANY_PORT),
+                    http: self.uses_proxies.then_some(ANY_PORT),
                     hops: plan.hops,
                     first_channel_bytes: ByteCount(plan.first_channel_mib << 20),
                     ..Default::default()
@@ -139,6 +143,12 @@ impl Launch {
         hooks.left = Some(Arc::new(move |relay, why| {
             left.lock().insert(relay);
             record.lock().handle_session_failure(relay, why);
+        }));
+        let record = self.record.clone();
+        hooks.connected = Some(Arc::new(move |target, relays| {
+            if let Some(id) = traffic::transfer_to(target) {
+                record.lock().handle_connected(id, relays);
+            }
         }));
         hooks.signed = Some(self.observer(Some(user)));
         hooks

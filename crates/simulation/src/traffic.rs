@@ -15,10 +15,12 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::Client;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_testkit::libc_overrides::now;
+use tollgate_transport::{Target, Transport};
 
 use crate::bugs::Bug;
 use crate::check::{Property, SharedRecord};
 use crate::plan::Habit;
+use crate::proxies;
 
 pub const PORT: u16 = 443;
 const SITES: u32 = 6;
@@ -144,10 +146,23 @@ impl Applications {
         })
     }
 
+    async fn connect(&self, id: usize, site: &str) -> io::Result<Box<dyn Transport>> {
+        let addresses = self.client.addresses();
+        let Some((socks, http)) = addresses.socks.zip(addresses.http) else {
+            let connection = self.client.connect(site, PORT).await.map_err(io::Error::other)?;
+            self.record.lock().handle_connected(id, &connection.relays());
+            return Ok(Box::new(connection));
+        };
+        let host = format!("{id}.{site}");
+        Ok(Box::new(match id % 2 {
+            0 => proxies::socks(socks, &host, PORT).await?,
+            _ => proxies::http(http, &host, PORT).await?,
+        }))
+    }
+
     /// It has no timeout of its own: ending a dead connection is the client's job.
     async fn transfer(&self, id: usize, site: &str, (up, down): (usize, usize)) -> io::Result<()> {
-        let mut connection = self.client.connect(site, PORT).await.map_err(io::Error::other)?;
-        self.record.lock().handle_connected(id, &connection.relays());
+        let mut connection = self.connect(id, site).await?;
         let request = [id, up, down].map(|number| (number as u32).to_be_bytes());
         connection.write_all(request.as_flattened()).await?;
         let count = |bytes| self.record.lock().handle_written(id, bytes, 0);
@@ -163,6 +178,12 @@ impl Applications {
         expect_end(&mut connection, id, &self.record).await.ok();
         Ok(())
     }
+}
+
+/// A proxy does not tell an application its relays, so there the host's name begins with the transfer's number.
+pub fn transfer_to(target: &Target) -> Option<usize> {
+    let Target::Host { host, .. } = target else { return None };
+    host.split('.').next()?.parse().ok()
 }
 
 /// A transfer that is about to begin.

@@ -35,6 +35,7 @@ pub struct World {
     seed: u64,
     plan: Arc<Plan>,
     bug: Option<Bug>,
+    uses_proxies: bool,
     folder: PathBuf,
     network: SharedNetwork,
     validators: Arc<Validators>,
@@ -63,7 +64,14 @@ enum Step {
 
 impl World {
     /// The thread's clock and entropy must have been [taken over](libc_overrides::take_over).
-    pub fn new(seed: u64, plan: Plan, bug: Option<Bug>, folder: &Path, is_tracing: bool) -> Self {
+    pub fn new(
+        seed: u64,
+        plan: Plan,
+        bug: Option<Bug>,
+        uses_proxies: bool,
+        folder: &Path,
+        is_tracing: bool,
+    ) -> Self {
         let network = Arc::new(Mutex::new(Network::new(seed)));
         let mut members = BTreeMap::new();
         let mut accounts = Vec::new();
@@ -91,6 +99,7 @@ impl World {
             seed,
             plan: Arc::new(plan),
             bug,
+            uses_proxies,
             folder,
             network,
             validators,
@@ -317,6 +326,7 @@ impl World {
             endpoints: vec![self.validators.endpoint(address_of(Node::Validators))],
             record: self.record.clone(),
             bug: self.bug,
+            uses_proxies: self.uses_proxies,
             stop: CancellationToken::new(),
         };
         let plan = self.plan.clone();

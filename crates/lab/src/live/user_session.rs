@@ -234,6 +234,7 @@ impl<'a> UserSession<'a> {
         };
         let testbed = self.testbed.clone();
         Hooks {
+            connected: None,
             weight: Some(Arc::new(pull)),
             signed: Some(Arc::new(signed)),
             left: Some(Arc::new(left)),

@@ -259,6 +259,9 @@ impl Record {
         let transfers = || self.transfers.iter().filter(|transfer| transfer.user == place);
         let moved = |transfer: &Transfer| transfer.written.0 + transfer.read();
         let hops = if self.users[place].hops == Hops::One { 1 } else { 2 };
+        // A proxy sends an application's first bytes before any exit has answered, and none may.
+        let unanswered = transfers().filter(|transfer| transfer.exit().is_none());
+        let early: u64 = unanswered.map(|transfer| transfer.written.0.min(32 << 10)).sum();
         let mut signed_in_all = 0;
         for relay in 0..self.relays.len() {
             // An exit is paid for what applications moved, and for a part of what they hung up on.
@@ -268,7 +271,7 @@ impl Record {
             let as_exit = exited().map(moved).sum::<u64>()
                 + unread.min(dropped().count() as u64 * PAID_OF_A_CANCELLED);
             let as_first_hop = (hops - 1) * exchanged(relay);
-            let most = as_exit + as_first_hop;
+            let most = as_exit + early + as_first_hop;
             let signed = self
                 .sum_at(relay, |channel| channel.signed * u64::from(channel.user == Some(place)));
             if signed > most {

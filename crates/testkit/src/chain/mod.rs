@@ -6,6 +6,7 @@
 
 mod answers;
 mod routes;
+mod server;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

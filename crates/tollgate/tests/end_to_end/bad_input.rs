@@ -85,7 +85,7 @@ fn garbage_and_a_port_in_use_are_refused_and_users_carry_on() {
 
 #[test]
 fn a_relay_whose_stake_is_taken_back_says_that_it_has_left() {
-    let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let net = Devnet::without_validators(1);
     let relay = net.all("relay").remove(0);
     let key = relay.data.with_file_name("relay.key");
     let network = net.path("network.toml");

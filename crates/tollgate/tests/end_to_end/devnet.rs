@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
 /// Short, to keep the tests short, and still room for nine probers' probes.
 pub const EPOCH_S: u64 = 15;
@@ -40,6 +41,11 @@ impl Node {
         wait(&format!("{path} of {}", self.name), || self.get(path))
     }
 
+    pub fn is_healthy(&self) -> bool {
+        let response = fetch(self.api.strip_prefix("http://").unwrap(), "/health");
+        response.is_some_and(|response| response.get(9..12) == Some("200"))
+    }
+
     pub fn settled(&self) -> Option<u64> {
         self.get("/v1/status")?["settled_epoch"].as_u64()
     }
@@ -50,6 +56,8 @@ pub struct Devnet {
     nodes: Vec<Node>,
     /// The devnet itself, then each node that was started again.
     children: Vec<Child>,
+    /// Runs the ledger, if no validators do.
+    _stand_in: Option<Runtime>,
 }
 
 impl Devnet {
@@ -61,7 +69,8 @@ impl Devnet {
             .args(flags)
             .stdout(Stdio::null())
             .spawn();
-        let mut net = Self { folder, nodes: Vec::new(), children: vec![devnet.unwrap()] };
+        let mut net =
+            Self { folder, nodes: Vec::new(), children: vec![devnet.unwrap()], _stand_in: None };
         let path = net.path("devnet.json");
         let listing = wait("devnet.json", || {
             assert_eq!(net.children[0].try_wait().unwrap(), None, "the devnet stopped");
@@ -78,7 +87,12 @@ impl Devnet {
         for node in &mut nodes {
             node.command[0] = env!("CARGO_BIN_EXE_tollgate").into();
         }
-        Self { folder, nodes, children: Vec::new() }
+        Self { folder, nodes, children: Vec::new(), _stand_in: None }
+    }
+
+    /// One with no nodes yet, whose ledger runs on this runtime.
+    pub fn around(folder: TempDir, stand_in: Runtime) -> Self {
+        Self { folder, nodes: Vec::new(), children: Vec::new(), _stand_in: Some(stand_in) }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -196,15 +210,20 @@ pub fn total<'a>(rows: impl IntoIterator<Item = &'a Value>, field: &str) -> u64 
 
 /// The JSON at `host:port`, or `None` if it is down, catching up, or has no such thing yet.
 pub fn get(host: &str, path: &str) -> Option<Value> {
-    let mut stream = TcpStream::connect(host).ok()?;
-    stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-    write!(stream, "GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").ok()?;
-    let mut response = String::new();
-    stream.read_to_string(&mut response).ok()?;
+    let response = fetch(host, path)?;
     let (head, body) = response.split_once("\r\n\r\n")?;
     match &head[9..12] {
         "200" => Some(serde_json::from_str(body).unwrap()),
         "404" | "503" => None,
         other => panic!("{host} answered {other} to {path}"),
     }
+}
+
+fn fetch(host: &str, path: &str) -> Option<String> {
+    let mut stream = TcpStream::connect(host).ok()?;
+    stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).ok()?;
+    Some(response)
 }

@@ -6,6 +6,7 @@ mod browser;
 mod devnet;
 mod origin;
 mod promises;
+mod stand_in;
 
 mod bad_input;
 mod behind_nat;
