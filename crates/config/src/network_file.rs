@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{FileError, Problem};
-use tollgate_protocol::{Digest, Endpoint, Epoch, Genesis, Network};
+use tollgate_protocol::{Digest, Endpoint, Epoch, Genesis, Network, Witnesses};
 
 /// What a network file holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Contents {
     /// validator does. Like Bitcoin's DNS seeds, they are asked only when no known validator has news.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seeds: Vec<String>,
+    /// The witnesses that the founders chose. Only validators read this, and only until the first appointment.
+    #[serde(default, skip_serializing_if = "Witnesses::is_empty")]
+    pub witnesses: Witnesses,
     /// What is trusted.
     pub genesis: Genesis,
     /// Whom to ask.
@@ -43,6 +46,8 @@ pub struct LocalNetwork {
     pub overruled: Vec<Endpoint>,
     /// As in [`Contents`].
     pub seeds: Vec<String>,
+    /// Likewise.
+    pub witnesses: Witnesses,
     /// The saved lists that were ignored because they cannot be read.
     pub unreadable: Vec<PathBuf>,
     update_path: PathBuf,
@@ -68,7 +73,7 @@ impl LocalNetwork {
     ///
     /// `fallback` is a file of the node's own, for when it may not write beside the network file.
     pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
-        let Contents { seeds, genesis, endpoints } = crate::load(path)?;
+        let Contents { seeds, witnesses, genesis, endpoints } = crate::load(path)?;
         let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
         let network = Network::new(genesis)
             .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
@@ -103,6 +108,7 @@ impl LocalNetwork {
             original,
             overruled,
             seeds,
+            witnesses,
             unreadable,
             update_path,
             fallback_path,
@@ -149,7 +155,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("network.toml");
         let genesis = Authority::default().network().genesis().clone();
-        let mut contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
+        let mut contents = Contents {
+            seeds: Vec::new(),
+            witnesses: Witnesses::default(),
+            genesis,
+            endpoints: validator("old:1"),
+        };
         crate::save(&path, &contents).unwrap();
         LocalNetwork::load(&path, None)
             .unwrap()
@@ -173,7 +184,12 @@ mod tests {
         let path = folder.path().join("network.toml");
         let load = || LocalNetwork::load(&path, None).unwrap();
         let genesis = Authority::default().network().genesis().clone();
-        let contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
+        let contents = Contents {
+            seeds: Vec::new(),
+            witnesses: Witnesses::default(),
+            genesis,
+            endpoints: validator("old:1"),
+        };
         crate::save(&path, &contents).unwrap();
         assert!(load().unreadable.is_empty());
 
@@ -188,7 +204,12 @@ mod tests {
         let path = folder.path().join("network.toml");
         let load = || LocalNetwork::load(&path, None).unwrap();
         let genesis = Authority::default().network().genesis().clone();
-        let mut contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
+        let mut contents = Contents {
+            seeds: Vec::new(),
+            witnesses: Witnesses::default(),
+            genesis,
+            endpoints: validator("old:1"),
+        };
         crate::save(&path, &contents).unwrap();
         let later = validator("later:1");
         let members = [contents.endpoints.clone(), later.clone()].concat();

@@ -103,8 +103,6 @@ async fn main() -> anyhow::Result<()> {
             identity,
             endpoints: endpoints.clone(),
             resume: None,
-            reached: 0,
-            awaits_everyone: false,
             timing: Default::default(),
             host: TokioHost::current(),
             interceptor: (round_trip_ms > 0).then(|| Arc::new(Delay(round_trip_ms / 2)) as _),

@@ -31,6 +31,12 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
+    /// Whether this validator may take part in making blocks now. After a start the engine asks before it ends a
+    /// [`Standstill`](crate::Standstill), since old copies of a quorum's disks look sound to it. It must not block.
+    fn may_vote(&self) -> bool {
+        true
+    }
+
     /// Whether to vote for a block. Every final block passed this on more than a third of the
     /// validators, so waiting here until the data that it names is durable keeps that data alive.
     /// `false` must mean that no honest validator would ever accept it. To abstain, keep waiting.

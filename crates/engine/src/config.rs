@@ -22,11 +22,6 @@ pub struct Config {
     pub endpoints: Vec<Endpoint>,
     /// The engine state in the application's snapshot, or `None` to deliver from the first block.
     pub resume: Option<EngineState>,
-    /// A height that the log may have reached before. The engine casts no vote until it has that block.
-    pub reached: u64,
-    /// Whether the record of that height is damaged. On a still log, the engine then votes only once every member
-    /// has answered.
-    pub awaits_everyone: bool,
     /// Its pace.
     pub timing: Timing,
     /// Its clock and threads.

@@ -1,10 +1,11 @@
 //! The application's three ends of a running engine.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    BlindSignature, Certified, Endpoint, NoteRequest, Statement, Timestamp, ValidatorId,
+    BlindSignature, Certified, Digest, Endpoint, NoteRequest, Statement, Timestamp, ValidatorId,
     ValidatorList,
 };
 
@@ -15,7 +16,7 @@ use crate::{Block, EngineState, PeerMessage, Stop, Subject};
 
 /// Signs, sends and reports. Clones are cheap.
 #[derive(Clone)]
-pub struct Engine(Arc<Shared>);
+pub struct Engine(pub(crate) Arc<Shared>);
 
 /// The final blocks, in order. Each is durable here before it is handed over.
 pub struct Log {
@@ -33,6 +34,11 @@ pub struct Status {
     /// The application has acknowledged a block that was proposed after this engine started, and
     /// so every block that was final before; and it is not far behind now.
     pub caught_up: bool,
+    /// Such a block is final, though the application may not have it yet.
+    pub has_rejoined: bool,
+    /// Set while no such block is coming, and kept as it was once this validator may vote.
+    #[serde(skip)]
+    pub standstill: Option<Standstill>,
     /// This validator is in the committee, and sure that it will not contradict itself.
     pub voting: bool,
     /// The next block is said to be gone. Look for a certified snapshot, and [`Log::jump`] to it.
@@ -47,6 +53,17 @@ pub struct Status {
     pub leader: Option<ValidatorId>,
     /// The validators and candidates heard from in the last two seconds.
     pub reachable: Vec<ValidatorId>,
+}
+
+/// A validator that has just started is at the end of a log that stands still, as far as a quorum knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standstill {
+    /// For how long that quorum has been answering.
+    pub lasted: Duration,
+    /// Too few members have been running all along to be sure that one of them was in every quorum.
+    pub is_cold: bool,
+    /// Every member is answering.
+    pub has_everyone: bool,
 }
 
 pub(crate) fn ends(shared: &Arc<Shared>) -> (Engine, Log, Inbox) {
@@ -115,29 +132,23 @@ impl Engine {
         self.0.mux.locate(endpoints);
     }
 
-    /// Takes a certified list of validators. If that is from further on in the log, its members may connect,
-    /// and this validator does not begin to vote until it has got there. Returns whether the list was news.
+    /// Takes a certified list of validators. If that is from further on in the log, its members may connect.
+    /// Returns whether the list was news.
     pub fn catch_up_with(&self, list: &ValidatorList) -> bool {
-        let Shared { position, reached, mux, .. } = &*self.0;
+        let Shared { position, listed, mux, .. } = &*self.0;
         let is_ahead = list.height > position.read(EngineState::height);
         is_ahead
-            && reached.update(|reached| {
-                let is_newest = list.height >= *reached;
-                *reached = list.height.max(*reached);
+            && listed.update(|listed| {
+                let is_newest = list.height >= *listed;
+                *listed = list.height.max(*listed);
                 is_newest && mux.expect(list.members.clone(), list.endpoints.clone())
             })
     }
 
-    /// Says that the damaged record of how far the log has come is mended, and has this height.
-    pub fn recall_height(&self, height: u64) {
-        self.0.reached.update(|reached| *reached = height.max(*reached));
-        self.0.awaits_everyone.set(false);
-    }
-
-    /// Says that a quorum has certified a snapshot at this height. However long that takes to fetch, this
-    /// validator does not begin to vote until it has got there.
-    pub fn see_snapshot(&self, height: u64) {
-        self.0.snapshot_seen.update(|seen| *seen = height.max(*seen));
+    /// Says that peers have forked from this log. Their votes in later terms are then not shown to them, so that
+    /// they can take up this log once their disks have been emptied.
+    pub fn see_fork(&self) {
+        self.0.forked_after.set(Some(self.0.position.read(EngineState::term)));
     }
 
     /// Says that the application's own time has reached this, as in a log before this one. Blocks then go on
@@ -178,6 +189,14 @@ impl Log {
         };
         self.taken = Some(after);
         Ok(block)
+    }
+
+    /// The digest of the block from [`Self::next`], which covers its parent's.
+    ///
+    /// # Panics
+    /// If no block was taken.
+    pub fn digest(&self) -> Digest {
+        Digest(self.taken.as_ref().expect("a block is taken").digest().0)
     }
 
     /// Says that the block from [`Self::next`] has been executed, and who should be validating

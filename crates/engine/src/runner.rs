@@ -82,6 +82,7 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
         let outcome = scrub(shared, folder, oldest).and_then(|()| {
             let outcome = catch_unwind(AssertUnwindSafe(|| run(shared, listen, log.clone())));
             shared.mux.attach(None);
+            shared.marshal.set(None);
             shared.progress.set(Progress::default());
             outcome.unwrap_or_else(|panic| Err(diagnose(shared, folder, oldest, &*panic)))
         });

@@ -9,10 +9,12 @@ use tokio::sync::Notify;
 use tollgate_protocol::{Network, SecretKey, Timestamp, ValidatorId};
 
 use crate::clock::{Clock, Refusals};
+use crate::consensus::Marshal;
 use crate::net::Mux;
 use crate::signing::Signer;
 use crate::{
-    Application, Block, Config, EngineState, Host, StartError, Status, Stop, Timing, Watch,
+    Application, Block, Config, EngineState, Host, Standstill, StartError, Status, Stop, Timing,
+    Watch,
 };
 
 /// With more final blocks than this still to execute, a validator is catching up.
@@ -29,12 +31,11 @@ pub(crate) struct Shared {
     pub signer: Arc<Signer>,
     /// After the last block that the application acknowledged. Everything else follows it.
     pub position: Watch<EngineState>,
-    /// As in [`Config`]. A newer list of validators raises it.
-    pub reached: Watch<u64>,
-    /// As in [`Config`], until that record is mended.
-    pub awaits_everyone: Watch<bool>,
-    /// The height of the newest certified snapshot that a peer has offered.
-    pub snapshot_seen: Watch<u64>,
+    /// The height of the newest list of validators whose members were let in ahead of the log.
+    pub listed: Watch<u64>,
+    /// The term after which peers' votes were cast on a fork, if they were.
+    pub forked_after: Watch<Option<u64>>,
+    pub marshal: Watch<Option<Marshal>>,
     /// The next block for the application, and the position after it.
     pub offer: Watch<Option<(Block, EngineState)>>,
     pub progress: Watch<Progress>,
@@ -61,6 +62,7 @@ pub(crate) struct Progress {
     pub heard: u64,
     /// The first block seen with this run's recovery nonce in it.
     pub recovered: Option<u64>,
+    pub standstill: Option<Standstill>,
     pub voting: bool,
     /// The furthest term and view that this validator has been in.
     pub round: (u64, u64),
@@ -90,9 +92,9 @@ impl Shared {
             identity,
             network,
             timing,
-            reached: Watch::new(config.reached),
-            awaits_everyone: Watch::new(config.awaits_everyone),
-            snapshot_seen: Watch::default(),
+            listed: Watch::default(),
+            forked_after: Watch::default(),
+            marshal: Watch::default(),
             host,
             application,
             mux,
@@ -120,7 +122,7 @@ impl Shared {
 
     pub fn move_to(&self, position: EngineState) {
         self.mux.follow(position.term(), position.involved());
-        if position.height() >= self.reached.get() {
+        if position.height() >= self.listed.get() {
             self.mux.expect(Vec::new(), Vec::new());
         }
         self.position.set(position);
@@ -136,6 +138,8 @@ impl Shared {
             caught_up: progress.recovered.is_some_and(|height| height <= at.height())
                 && finalized - at.height() <= CAUGHT_UP_WITHIN
                 && !stranded,
+            has_rejoined: progress.recovered.is_some(),
+            standstill: progress.standstill,
             voting: progress.voting,
             needs_snapshot: progress.needs_snapshot,
             acknowledged: at.height(),

@@ -21,9 +21,13 @@ pub fn message(bytes: &[u8]) {
 pub fn messages() -> Vec<Vec<u8>> {
     let transactions: Vec<_> = ledger::sample().sent.iter().step_by(5).map(codec::encode).collect();
     let batch = Batch::new(ValidatorId([1; 32]), 7, &transactions);
-    let payload =
-        Payload { drained: Some(Epoch(1)), signal: Some(Version(2)), batches: vec![batch.entry()] }
-            .encode();
+    let payload = Payload {
+        drained: Some(Epoch(1)),
+        signal: Some(Version(2)),
+        witnesses: Some(Default::default()),
+        batches: vec![batch.entry()],
+    }
+    .encode();
     let messages = [
         PeerMessage::Batch { eager: true, bytes: batch.bytes.into() },
         PeerMessage::Held(vec![Digest::ZERO]),

@@ -205,6 +205,11 @@ impl Ledger {
         self.state.stakes.active(role, key.into())
     }
 
+    /// Every key for which [`Self::stake`] gives something, with that stake.
+    pub fn bonded(&self, role: Role) -> impl Iterator<Item = (PublicKey, Amount)> {
+        self.state.stakes.all_active(role).map(|(id, stake)| (id.key(), stake))
+    }
+
     /// Whether the transaction with this digest is an account transaction that ran, and has not expired.
     pub fn has_executed(&self, tx: Digest) -> bool {
         self.state.accounts.has_executed(tx)

@@ -59,6 +59,14 @@ impl Stakes {
         self.bond(role, id).filter(|bond| bond.returns.is_none()).map(|bond| bond.stake)
     }
 
+    /// Everyone who has a role and is not leaving it, with the stake.
+    pub fn all_active(&self, role: Role) -> impl Iterator<Item = (AccountId, Amount)> {
+        let members = self.members.iter();
+        let active =
+            members.filter(move |((of, _), member)| *of == role && member.returns.is_none());
+        active.map(|((_, id), member)| (*id, member.stake))
+    }
+
     /// What an account must add for its bond to be at least `stake`.
     pub fn shortfall(
         &self,

@@ -8,6 +8,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tollgate_protocol::census::SinkState;
 use tollgate_protocol::{Amount, Bond, Epoch, ProbeStatus, Role, Urgency};
+use tollgate_uplink::WentBack;
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
 
@@ -20,6 +21,7 @@ pub fn routes(prober: Arc<ProberState>) -> Router {
         View { upgrade: Some(notice), .. } if notice.urgency == Urgency::Overdue => {
             Err(notice.to_string())
         }
+        View { went_back: Some(loss), .. } => Err(loss.to_string()),
         view => view.problem.map_or(Ok(()), Err),
     };
     let common = tollgate_web::common_routes(prober.status.metrics(), health);
@@ -52,7 +54,12 @@ async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
 }
 
 fn view(prober: &ProberState) -> View {
-    View { id: Some(prober.id), upgrade: prober.uplink.upgrade_notice(), ..prober.status.view() }
+    View {
+        id: Some(prober.id),
+        upgrade: prober.uplink.upgrade_notice(),
+        went_back: prober.uplink.went_back(),
+        ..prober.status.view()
+    }
 }
 
 fn bond(view: &View) -> Option<Bond> {
@@ -63,6 +70,7 @@ fn notices(prober: &ProberState, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     html! {
         @if let Some(notice) = view.upgrade { (page::upgrade_notice(notice)) }
+        @if let Some(loss) = view.went_back { (page::notice(Tone::Bad, loss, WentBack::ADVICE)) }
         @if let Some(problem) = &view.problem {
             (page::notice(Tone::Bad, problem, format_args!("This prober's account is {}.", prober.id.account().to_bech32m())))
         }

@@ -40,6 +40,8 @@ pub struct View {
     pub problem: Option<String>,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
+    /// What the ledger has lost, if the prober has lately seen it go back.
+    pub went_back: Option<tollgate_uplink::WentBack>,
     /// As of the last read that the ledger answered.
     pub account: Option<AccountState>,
     /// Oldest first.

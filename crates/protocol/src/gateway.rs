@@ -157,6 +157,7 @@ fn may_be_forwarded(request: &Request) -> bool {
                 | Request::Measurement(..)
                 | Request::Discover(_)
                 | Request::Inquire(_)
+                | Request::Head(_)
         ),
     }
 }

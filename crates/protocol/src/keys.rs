@@ -62,6 +62,8 @@ identities! {
     ProberId,
     /// Orders and executes the log.
     ValidatorId,
+    /// Cosigns the head of the log.
+    WitnessId,
     /// A channel's one-time key. Being the name too, it lets a receipt be checked with no state.
     ChannelId
 }

@@ -9,10 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
-    Discover, DrawProof, Endpoint, Epoch, EpochSummary, FindRendezvous, GatewayKey, Generation,
-    Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement, NetworkFile, Payout, Proof,
-    ProofOfWork, Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed, Sighting, Signed, Timestamp,
-    Transaction, ValidatorList,
+    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, Extension, FindRendezvous,
+    GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement,
+    NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed,
+    Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -77,6 +77,10 @@ message! {
         Inquire(Box<Inquiry>),
         /// Which settled epochs this validator can show.
         Holdings,
+        /// The newest head, for a node that remembers this one.
+        Head(Option<Box<Certified<Head>>>),
+        /// Says how far the log has come. A witness's request then waits for a newer head.
+        Testify(Box<Signed<Testimony>>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -105,6 +109,14 @@ message! {
         Shown,
         Attested(Box<Attested>),
         Holdings(Holdings),
+        /// With the proof, if the node's own head is not on this log.
+        Head(Box<Certified<Head>>, Option<Box<Certified<Disowned>>>),
+        /// Answers `Head` and `Testify`: the validator wants a testimony with this nonce.
+        Nonce(u128),
+        /// Answers a witness.
+        Extension(Box<Extension>),
+        /// Likewise: the validator's log ends before the witness's head. It may want copies, from this height on.
+        Behind(Option<u64>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.

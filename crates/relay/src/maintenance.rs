@@ -114,6 +114,7 @@ pub(crate) async fn persist(
                 checkpoint: uplink.latest(),
                 channels: sessions.stored(),
                 accounts: earnings.accounts.lock().clone(),
+                acknowledged: std::mem::take(&mut earnings.acknowledged.lock()),
             });
             (has_news || archive.is_some())
                 .then(|| (sessions.claims.unsaved().copied().collect(), archive))

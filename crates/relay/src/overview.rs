@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role, UpgradeNotice, Urgency};
-use tollgate_uplink::Uplink;
+use tollgate_uplink::{Uplink, WentBack};
 
 use crate::carry::{Admission, Pipes};
 use crate::maintenance::Traffic;
@@ -34,6 +34,8 @@ pub struct Overview {
     pub notices: Vec<Notice>,
     /// Whether this program is out of date. The notices say so too.
     pub upgrade: Option<UpgradeNotice>,
+    /// What the ledger has lost, if the relay has lately seen it go back.
+    pub went_back: Option<WentBack>,
     /// The speed that it registers.
     pub claim_bps: Rate,
     /// The speed that it holds itself to.
@@ -108,6 +110,7 @@ impl Overview {
             exit: relay.is_exit,
             notices: Vec::new(),
             upgrade: relay.uplink.upgrade_notice(),
+            went_back: relay.uplink.went_back(),
             claim_bps: *relay.claim.borrow(),
             limit_bps: relay.scheduler.limit(),
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
@@ -123,6 +126,9 @@ impl Overview {
         };
         if let Some(notice) = overview.upgrade {
             overview.add_notice(notice.urgency == Urgency::Overdue, notice.what(), notice.advice());
+        }
+        if let Some(loss) = overview.went_back {
+            overview.add_notice(true, loss, WentBack::ADVICE);
         }
         if status.has_heard_ledger && !status.is_ledger_reachable {
             let advice = "Users are still served, and their receipts are kept until it is back.";

@@ -28,6 +28,7 @@ use crate::reachability::{CheckLimit, Host, last_prefix};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
+use crate::settle::claimed::Claimed;
 use crate::settle::claims::{Books, Claimer};
 use crate::settle::payouts::Payouts;
 use crate::settle::store::Store;
@@ -75,10 +76,13 @@ pub enum StartError {
 pub fn start(config: Config) -> Result<Relay, StartError> {
     let uplink = Uplink::following(&config.network, config.source, &config.data)?;
     let key = files::read_key(&config.key)?;
-    start_with(config, key, uplink, RelayHooks::default())
+    let head = config.data.join("head");
+    let relay = start_with(config, key.clone(), uplink.clone(), RelayHooks::default())?;
+    relay.tasks.spawn(uplink.remember(&head, Some(key)));
+    Ok(relay)
 }
 
-/// Like [`start`], but reads neither the key file nor the network file.
+/// Like [`start`], but reads neither the key file nor the network file, and keeps no head of the log.
 pub fn start_with(
     config: Config,
     key: SecretKey,
@@ -93,7 +97,9 @@ pub fn start_with(
     let address =
         listener.local_addr().map_err(|error| ListenError::Other(config.listen, error))?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
-    let (store, unsaved, archive) = Store::open(&config.data, (uplink.network().id(), key.id()))?;
+    let claimed = Claimed::new(&config.data, uplink.network().params());
+    let (store, unsaved, archive) =
+        Store::open(&config.data, (uplink.network().id(), key.id()), claimed.clone())?;
     if let Some(checkpoint) = archive.checkpoint {
         uplink.observe(checkpoint);
     }
@@ -140,6 +146,7 @@ pub fn start_with(
         is_claim_lowered: config.claim_within_quota(params) < config.claim(),
         on_paid: hooks.on_paid,
     };
+    tasks.spawn(claimed.claim_after_losses(key.clone(), uplink.clone()));
     let host = Host {
         config: config.clone(),
         key,
@@ -195,6 +202,7 @@ pub fn start_with(
         drain: Duration::from_secs(config.drain_seconds),
         disk,
         disk_done,
+        tasks: tasks.clone(),
         _alive: tasks.killed.clone().drop_guard(),
     })
 }
@@ -210,6 +218,7 @@ pub struct Relay {
     drain: Duration,
     disk: JoinHandle<Option<Result<(), FileError>>>,
     disk_done: CancellationToken,
+    tasks: Tasks,
     _alive: DropGuard,
 }
 

@@ -18,6 +18,7 @@ use anyhow::{Context, bail, ensure};
 use tollgate_app::output::{Output, spinner};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::process;
+use tollgate_protocol::Witnesses;
 use tollgate_uplink::Uplink;
 
 use self::layout::Layout;
@@ -37,6 +38,9 @@ pub struct Arguments {
     /// How many validators. It takes four to survive the loss of one.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
     validators: u16,
+    /// How many witnesses. It takes four to survive the loss of one, and there may be none.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(..=Witnesses::MAX as i64))]
+    witnesses: u16,
     /// How many relays.
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     relays: u16,
@@ -78,7 +82,8 @@ async fn operate(
     let layout = Layout::write(arguments, folder, ports)?;
     layout.found().await?;
     // Each stage needs the one before. Starting all at once would work, through noisy retries.
-    for stage in layout.nodes.chunk_by(|a, b| a.role == b.role) {
+    // Validators and witnesses need each other.
+    for stage in layout.nodes.chunk_by(|a, b| a.role == b.role || b.role == "witness") {
         progress.set_message(format!("starting {}s", stage[0].role));
         for node in stage {
             processes.start(node.clone())?;
@@ -147,7 +152,8 @@ fn welcome(arguments: &Arguments, nodes: &[Node], sample: &str) -> String {
     let Arguments { dir, epoch, .. } = arguments;
     let mut lines = vec![format!("Tollgate is running, with its files in {}:", dir.display())];
     for role in nodes.chunk_by(|a, b| a.role == b.role) {
-        let roles = format!("{}{}", role[0].role, if role.len() == 1 { "" } else { "s" });
+        let plural = if role[0].role.ends_with('s') { "es" } else { "s" };
+        let roles = format!("{}{}", role[0].role, if role.len() == 1 { "" } else { plural });
         lines.push(format!("{:4} {roles:11} {}", role.len(), role[0].api));
     }
     if let Some(socks) = nodes.iter().find_map(|node| node.socks) {

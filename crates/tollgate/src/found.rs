@@ -15,6 +15,7 @@ use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Predecessor, ValidatorId,
+    Witnesses,
 };
 use tollgate_validator::{Handover, InitialState};
 
@@ -59,6 +60,7 @@ A plan:
     { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
     …
   ]
+  witnesses = ["91c4…", …]   # from `tollgate witness init`: 4 or 7 of them
   accounts = [{ account = "tollgate1ns0…", amount = "1PB" }]
 
 To restart a network that has lost its quorum, in place of epoch_ms and accounts:
@@ -74,6 +76,9 @@ pub struct Plan {
     /// Any of [`Params`]' fields. The rest are as usual for its `epoch_ms`.
     pub params: Option<toml::Table>,
     pub founders: Vec<Endpoint>,
+    /// Who cosigns the log, until the validators appoint others.
+    #[serde(default)]
+    pub witnesses: Witnesses,
     #[serde(default)]
     pub accounts: Vec<Allocation>,
     /// Where nodes look when every validator that they know has left.
@@ -119,8 +124,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     }
     files::create_folder(&out)?;
 
-    let ceremony =
-        Ceremony::new(identity, &draft.validators, Digest::of("tollgate/plan/1", &draft))?;
+    if plan.witnesses.is_empty() {
+        tracing::warn!(
+            "the plan names no witnesses, so only relays and probers guard against restored disks"
+        );
+    }
+    let label = Digest::of("tollgate/plan/2", &(&draft, &plan.witnesses));
+    let ceremony = Ceremony::new(identity, &draft.validators, label)?;
     let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
     let scratch = tempfile::tempdir_in(&out)?;
     let mut reported = Vec::new();
@@ -151,7 +161,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     files::write_public(&founding_file, &founding.to_bytes())?;
     tollgate_config::save_public(
         &network_file,
-        &Contents { seeds: plan.seeds, genesis, endpoints: plan.founders },
+        &Contents {
+            seeds: plan.seeds,
+            witnesses: plan.witnesses,
+            genesis,
+            endpoints: plan.founders,
+        },
     )?;
     let text = format!(
         "Founded network {network}.\nGive {} to every node, and {} to every validator.",

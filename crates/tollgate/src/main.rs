@@ -12,6 +12,7 @@ mod upgrade;
 #[cfg(feature = "validator")]
 mod validator;
 mod verify;
+mod witness;
 
 use std::process::ExitCode;
 
@@ -56,6 +57,7 @@ enum Command {
     Prober(prober::Arguments),
     #[cfg(feature = "validator")]
     Validator(validator::Arguments),
+    Witness(witness::Arguments),
     #[cfg(feature = "validator")]
     Found(found::Arguments),
     Verify(verify::Arguments),
@@ -86,6 +88,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments, output)),
         #[cfg(feature = "validator")]
         Command::Found(arguments) => found::run(arguments, output),
+        Command::Witness(arguments) => runtime()?.block_on(witness::run(arguments, output)),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         #[cfg(feature = "validator")]
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),

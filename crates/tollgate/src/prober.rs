@@ -75,7 +75,9 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let uplink = Uplink::following(&config.network, config.source, &config.data)?;
             let key = files::read_key(&config.key)?;
             let stop = process::stop_signal()?;
+            let remember = uplink.remember(&config.data.join("head"), Some(key.clone()));
             let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
+            tokio::spawn(remember);
             let page = prober.api().map(|api| format!("http://{api}/"));
             tracing::info!(prober = %prober.id(), page, "the prober is running");
             let wallet = prober.wallet().clone();

@@ -10,8 +10,9 @@ use serde_json::Value;
 use tollgate_app::output::Output;
 use tollgate_app::status::{self, Arguments};
 use tollgate_protocol::{
-    AccountId, AccountState, Epoch, Role, UpgradeNotice, ValidatorId, Version,
+    AccountId, AccountState, Epoch, Role, UpgradeNotice, ValidatorId, Version, WitnessId,
 };
+use tollgate_uplink::WentBack;
 
 use crate::relay::report;
 
@@ -26,9 +27,10 @@ struct ProberStatus {
 #[derive(Deserialize)]
 struct ValidatorStatus {
     id: ValidatorId,
-    caught_up: bool,
-    stalled: bool,
-    voting: bool,
+    standing: String,
+    problem: Option<String>,
+    cosigned_height: u64,
+    witnesses: Vec<Cosigner>,
     height: u64,
     epoch: Epoch,
     committee: Vec<ValidatorId>,
@@ -38,6 +40,23 @@ struct ValidatorStatus {
     upgrade_at: Option<Epoch>,
 }
 
+#[derive(Deserialize)]
+struct Cosigner {
+    height: u64,
+}
+
+/// What is shown of a witness's.
+#[derive(Deserialize)]
+struct WitnessStatus {
+    id: WitnessId,
+    problem: Option<String>,
+    height: Option<u64>,
+    validators: usize,
+}
+
+/// More than are on their way to a witness and back at once.
+const LAG_BLOCKS: u64 = 8;
+
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let is_here = |file: &str| !arguments.names_client() && Path::new(file).exists();
     if is_here("relay.toml") {
@@ -46,6 +65,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         show("prober", describe_prober, output).await
     } else if is_here("validator.toml") {
         show("validator", describe_validator, output).await
+    } else if is_here("witness.toml") {
+        show("witness", describe_witness, output).await
     } else {
         status::of_client(arguments, output).await
     }
@@ -72,6 +93,9 @@ async fn show<Status: for<'de> Deserialize<'de>>(
     if let Ok(notice) = UpgradeNotice::deserialize(&value["upgrade"]) {
         write!(text, "\n\n{notice}")?;
     }
+    if let Ok(loss) = WentBack::deserialize(&value["went_back"]) {
+        write!(text, "\n\n{loss} {}", WentBack::ADVICE)?;
+    }
     output.show(&value, text)
 }
 
@@ -89,13 +113,26 @@ fn describe_prober(ProberStatus { problem, account }: ProberStatus) -> String {
     }
 }
 
+fn describe_witness(WitnessStatus { id, problem, height, validators }: WitnessStatus) -> String {
+    format!(
+        "witness     {id}\nstate       {}\nhead        block {}\nvalidators  {validators} in touch",
+        problem.as_deref().unwrap_or("cosigning"),
+        height.unwrap_or_default(),
+    )
+}
+
 fn describe_validator(status: ValidatorStatus) -> String {
     let ValidatorStatus { id, height, epoch, version, known_version, .. } = status;
-    let state = match status {
-        ValidatorStatus { caught_up: false, .. } => "catching up",
-        ValidatorStatus { stalled: true, .. } => "no block has come lately: is there a quorum?",
-        ValidatorStatus { voting: false, .. } => "following",
-        _ => "voting",
+    let state = status.problem.as_ref().unwrap_or(&status.standing);
+    let is_current =
+        |witness: &&Cosigner| witness.height > 0 && witness.height + LAG_BLOCKS >= height;
+    let witnesses = match status.witnesses.len() {
+        0 => "none is appointed".into(),
+        all => format!(
+            "{} of {all} keep up, and a quorum has cosigned block {}",
+            status.witnesses.iter().filter(is_current).count(),
+            status.cosigned_height
+        ),
     };
     let is_in_touch = |member: &&ValidatorId| **member == id || status.reachable.contains(member);
     let announced = status.upgrade_at.map(|epoch| format!("; the next is due in epoch {epoch}"));
@@ -104,6 +141,7 @@ fn describe_validator(status: ValidatorStatus) -> String {
          state      {state}\n\
          ledger     block {height}, in epoch {epoch}\n\
          committee  {} of {} in touch\n\
+         witnesses  {witnesses}\n\
          protocol   version {version}, and it knows up to {known_version}{}",
         status.committee.iter().filter(is_in_touch).count(),
         status.committee.len(),

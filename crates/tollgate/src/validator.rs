@@ -50,6 +50,11 @@ enum Command {
         /// The file to write.
         #[arg(long, default_value = "handover.bin", value_name = "FILE")]
         out: PathBuf,
+        /// Export although the log is known to have gone further than this disk. What came after is lost.
+        // Off by default, since a later disk may still be found. Give it only once every one is known to be
+        // gone. It has no gain to measure. See journal/cosigned-heads.md.
+        #[arg(long)]
+        declare_loss: bool,
     },
     Upgrade(crate::upgrade::Arguments),
 }
@@ -66,12 +71,19 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             };
             serve(config).await
         }
-        Command::Export { config, out } => export(Config::load(&config)?, out, output).await,
+        Command::Export { config, out, declare_loss } => {
+            export(Config::load(&config)?, out, declare_loss, output).await
+        }
         Command::Upgrade(arguments) => crate::upgrade::run(&arguments, output),
     }
 }
 
-async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<()> {
+async fn export(
+    config: Config,
+    out: PathBuf,
+    declares_loss: bool,
+    output: Output,
+) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
     let key = config.key.clone();
     let data = config.data.clone();
@@ -79,6 +91,7 @@ async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<
     if crate::found::last_export(&key)?.is_none() {
         crate::found::note_survivor(&key)?;
     }
+    let remembered = tollgate_validator::remembered_height(&config)?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
@@ -87,11 +100,18 @@ async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<
     let (sender, exported) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
     let handover = exported.await??;
+    let Checkpoint { height, settled, .. } = handover.checkpoint();
+    if height < remembered && !declares_loss {
+        fs::remove_file(&draft).ok();
+        anyhow::bail!(
+            "this disk ends at block {height}, and the network has certified block {remembered}; find a later disk, \
+             or, if every one is lost, export again with --declare-loss"
+        );
+    }
     // A start that has the folder by now may have looked for the note already.
     let _folder = FolderLock::take(&data)?;
     crate::found::note_export(&key, handover.digest())?;
     fs::rename(&draft, &out).map_err(FileError::at(&out))?;
-    let Checkpoint { height, settled, .. } = handover.checkpoint();
     let digest = handover.digest();
     let text = format!(
         "Wrote the state after block {height} to {}.\nIts digest is {digest}.\n\
@@ -242,7 +262,8 @@ mod tests {
         fs::create_dir(config.key.with_added_extension("exported.draft")).unwrap();
         let _running = FolderLock::take(&config.data).unwrap();
         let out = folder.path().join("handover.bin");
-        let refusal = export(config, out, Output { json: true }).await.unwrap_err().to_string();
+        let refusal =
+            export(config, out, false, Output { json: true }).await.unwrap_err().to_string();
         assert!(!refusal.contains("exported"), "{refusal}");
     }
 

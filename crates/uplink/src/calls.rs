@@ -62,7 +62,9 @@ impl Uplink {
         let newest = self.latest().map(|checkpoint| checkpoint.height);
         let tip = self.ask(&Request::Tip, |response| {
             let Response::Tip(tip) = response else { return None };
-            Some(*tip.verify(self.network()).ok()?)
+            let checkpoint = *tip.verify(self.network()).ok()?;
+            self.memorise(|memory| memory.see_checkpoint(&tip));
+            Some(checkpoint)
         });
         self.observe(tip.await?);
         if self.latest().map(|checkpoint| checkpoint.height) == newest {
@@ -98,6 +100,7 @@ impl Uplink {
             Some(Answer { result, checkpoint, proof })
         };
         let answer = self.ask(&request, proven).await?;
+        self.memorise(|memory| memory.see_checkpoint(answer.proof.checkpoint()));
         self.observe(answer.checkpoint);
         if let Some(asked) = read_at {
             self.with_ledger_clock(|clock| clock.handle_read(asked, answer.checkpoint.time));

@@ -30,7 +30,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Challenge, Endpoint, NetworkId};
+use tollgate_protocol::{Challenge, Endpoint, NetworkId, ValidatorId};
 use tollgate_runtime::net::{self, TcpStream};
 use tower_service::Service;
 
@@ -39,6 +39,7 @@ use crate::{Backoff, Route, tls, work};
 /// One HTTP/2 connection to a validator, opened when needed.
 #[derive(Debug)]
 pub struct Direct {
+    validator: ValidatorId,
     url: String,
     client: Client<Connector, Full<Bytes>>,
     claims_client: Client<Connector, Full<Bytes>>,
@@ -90,6 +91,7 @@ impl Direct {
                 .build(connector.clone())
         };
         Self {
+            validator: validator.id,
             url: format!("https://{}{}", validator.api, rpc::PATH),
             client: client(),
             claims_client: client(),
@@ -109,6 +111,10 @@ impl Direct {
 
 #[async_trait]
 impl Route for Direct {
+    fn validator(&self) -> Option<ValidatorId> {
+        Some(self.validator)
+    }
+
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let began = Instant::now();
         let mut reply = self.post(request.clone()).await;

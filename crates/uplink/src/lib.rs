@@ -15,8 +15,10 @@ mod clock;
 mod direct;
 mod epochs;
 mod follow;
+mod memory;
 mod oblivious;
 mod pacing;
+mod remember;
 mod seeds;
 pub mod tls;
 mod uplink;
@@ -27,8 +29,9 @@ pub use calls::{Announced, Answer, CallError};
 pub use direct::Direct;
 pub use epochs::Followed;
 pub use follow::{find_validators, sitting_validators};
+pub use memory::WentBack;
 pub use oblivious::{GatewayKeys, Oblivious};
-pub use uplink::{Route, Uplink};
+pub use uplink::{Route, Uplink, exchange};
 
 #[cfg(test)]
 mod tests;

@@ -22,6 +22,7 @@ use tollgate_protocol::{
 
 use crate::clock::LedgerClock;
 use crate::pacing::Pacing;
+use crate::remember::Keeper;
 use crate::{Answer, Backoff, CallError, Direct, work};
 
 /// A way to get a request to some validator.
@@ -33,6 +34,11 @@ pub trait Route: Send + Sync + 'static {
     /// The same, to another validator than [`Self::exchange`] would reach: the one `skip` places on.
     /// It is `None` from a route that leads to only one.
     async fn exchange_after(&self, _skip: u8, _request: Bytes) -> Option<Result<Bytes, RpcError>> {
+        None
+    }
+
+    /// The validator at its other end, if only that one can answer.
+    fn validator(&self) -> Option<ValidatorId> {
         None
     }
 }
@@ -52,6 +58,7 @@ struct Inner {
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
     clock: Arc<Mutex<Option<LedgerClock>>>,
+    keeper: Arc<Keeper>,
 }
 
 impl Uplink {
@@ -65,12 +72,17 @@ impl Uplink {
 
     /// An uplink over these routes.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
-        Self::with_clock(network, routes, Arc::default())
+        Self::with_clock(network, routes, Arc::default(), Arc::default())
     }
 
     /// An uplink with other routes, which shares this one's newest checkpoint.
     pub fn sibling(&self, routes: Vec<Arc<dyn Route>>) -> Self {
-        Self::with_clock(self.network().clone(), routes, self.inner.clock.clone())
+        Self::with_clock(
+            self.network().clone(),
+            routes,
+            self.inner.clock.clone(),
+            self.inner.keeper.clone(),
+        )
     }
 
     /// An uplink straight to these validators, from `source` if this machine has several addresses.
@@ -252,6 +264,10 @@ impl Uplink {
             if reply.as_ref().is_err_and(is_transient) {
                 unready.push(index);
             }
+            if let Err(CallError::Unanswered(RpcError::CatchingUp | RpcError::Unreachable)) = reply
+            {
+                self.keeper().trouble.notify_one();
+            }
             if reply.as_ref().is_err_and(is_denial) {
                 denials += 1;
                 // When nearly all say no, a route that keeps silent is not worth its full time.
@@ -393,6 +409,15 @@ impl Uplink {
         self.inner.clock.lock().as_mut().map(act)
     }
 
+    /// The ledger has gone back, so its newest checkpoint may be below those that were seen.
+    pub(crate) fn forget_clock(&self) {
+        *self.inner.clock.lock() = None;
+    }
+
+    pub(crate) fn keeper(&self) -> &Keeper {
+        &self.inner.keeper
+    }
+
     /// Whether every other clone is gone.
     pub(crate) fn is_last(&self) -> bool {
         Arc::strong_count(&self.inner) == 1
@@ -406,11 +431,12 @@ impl Uplink {
         network: Network,
         routes: Vec<Arc<dyn Route>>,
         clock: Arc<Mutex<Option<LedgerClock>>>,
+        keeper: Arc<Keeper>,
     ) -> Self {
         let preferred = AtomicUsize::new(0);
         let routes = Mutex::new(shuffled(routes));
         let validators = Mutex::new(network.genesis().validators.clone());
-        let inner = Inner { network, routes, validators, preferred, clock };
+        let inner = Inner { network, routes, validators, preferred, clock, keeper };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }
     }
 
@@ -418,7 +444,8 @@ impl Uplink {
         UpgradeNotice::for_node(Version::NEWEST, tip, self.network().params())
     }
 
-    fn routes(&self) -> Arc<[Arc<dyn Route>]> {
+    /// Its routes just now.
+    pub fn routes(&self) -> Arc<[Arc<dyn Route>]> {
         self.inner.routes.lock().clone()
     }
 }
@@ -457,7 +484,8 @@ pub(crate) fn is_denial(error: &CallError) -> bool {
     matches!(error, CallError::Unanswered(NotFound | Forbidden | NotAdmitted(_)))
 }
 
-pub(crate) async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
+/// Sends an encoded request by one route, with any proof of work that it takes. The response is not checked.
+pub async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
     let send = |request| async {
         let reply = tokio::time::timeout(Uplink::TIMEOUT, route.exchange(request)).await;
         reply.unwrap_or(Err(RpcError::Unreachable))

@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
-use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, RoutedPrefix, Statement, ValidatorList};
+use tollgate_protocol::{
+    Beacon, Checkpoint, Disowned, EpochSummary, Head, RoutedPrefix, Statement, ValidatorList,
+};
 
 use crate::storage::snapshot::SnapshotDigest;
 use crate::validator::Validator;
@@ -37,7 +39,9 @@ impl Application for EngineAdapter {
         let Validator { context, mempool, admission, .. } = &*validator;
         let max_liars = context.committee().max_faults();
         let drained = admission.backlog(|backlog| backlog.drained(max_liars, context.now()));
-        Payload { drained, signal: context.signal(), batches: mempool.select(ancestors) }.encode()
+        let witnesses = context.chain.read(|chain| chain.to_name(context.me));
+        Payload { drained, signal: context.signal(), witnesses, batches: mempool.select(ancestors) }
+            .encode()
     }
 
     /// Only the end of an epoch, and its grace, wait for empty blocks.
@@ -45,6 +49,10 @@ impl Application for EngineAdapter {
         let Some(validator) = self.0.read(Weak::upgrade) else { return false };
         let tip = validator.context.tip();
         tip.closing().is_none() && tip.epoch_ends.ms_since(tip.time) > WAKE_BEFORE_EPOCH_END_MS
+    }
+
+    fn may_vote(&self) -> bool {
+        self.0.read(Weak::upgrade).is_some_and(|validator| validator.standing().may_vote())
     }
 
     async fn verify(&self, block: &Block) -> bool {
@@ -55,19 +63,29 @@ impl Application for EngineAdapter {
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {
         let validator = self.0.find(Weak::upgrade).await;
         let network = validator.context.network.id();
+        let once_cosigned = async |agrees: bool| {
+            if agrees {
+                validator.context.tip_cosigned().await;
+            }
+            agrees
+        };
         let endorses = async {
             if let Subject::Notes(notes) = subject {
                 validator.mint.endorses(notes, evidence).await
             } else if let Some(checkpoint) = subject.statement(network) {
                 validator.certifier.endorses(checkpoint).await
+            } else if let Some(head) = subject.statement(network) {
+                validator.heads.endorses(&head).await
+            } else if let Some(Disowned(head)) = subject.statement(network) {
+                once_cosigned(validator.heads.disowns(&head).await).await
             } else if let Some(summary) = subject.statement(network) {
-                validator.archive.endorses(&summary).await
+                once_cosigned(validator.archive.endorses(&summary).await).await
             } else if let Some(beacon) = subject.statement(network) {
-                validator.draws.endorses(beacon).await
+                once_cosigned(validator.draws.endorses(beacon).await).await
             } else if let Some(seal) = subject.statement(network) {
                 validator.snapshots.endorses(seal)
             } else if let Some(list) = subject.statement(network) {
-                validator.list_signer.endorses(&list)
+                once_cosigned(validator.list_signer.endorses(&list)).await
             } else if let Some(secret) = subject.statement(network) {
                 validator.gateway.endorses_secret(secret)
             } else if let Some(key) = subject.statement(network) {
@@ -87,6 +105,7 @@ impl Application for EngineAdapter {
         let Subject::Statement { domain, .. } = subject else { return false };
         ![
             Checkpoint::DOMAIN,
+            Head::DOMAIN,
             EpochSummary::DOMAIN,
             Beacon::DOMAIN,
             SnapshotDigest::DOMAIN,
@@ -96,7 +115,7 @@ impl Application for EngineAdapter {
     }
 
     fn is_on_request(&self, subject: &Subject) -> bool {
-        matches!(subject, Subject::Statement { domain, .. } if domain == RoutedPrefix::DOMAIN)
+        matches!(subject, Subject::Statement { domain, .. } if [RoutedPrefix::DOMAIN, Disowned::DOMAIN].contains(&domain.as_str()))
     }
 
     fn is_ready_to_join(&self) -> bool {

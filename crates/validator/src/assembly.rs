@@ -17,6 +17,10 @@ use crate::context::{Context, Progress, Versions};
 use crate::execution::beacon::Draws;
 use crate::execution::executor::{self, Executor};
 use crate::execution::restart::{Carried, InitialState};
+use crate::head::appointment::WitnessChoice;
+use crate::head::chain::Chain;
+use crate::head::hearing::{Hearing, Prior};
+use crate::head::service::Heads;
 use crate::inbox;
 use crate::mempool::dissemination::Mempool;
 use crate::metrics::Metrics;
@@ -54,6 +58,10 @@ pub struct Setup {
     pub history: History,
     /// The protocol versions that it has, and wants.
     pub versions: Versions,
+    /// The witnesses that its files name.
+    pub witnesses: WitnessChoice,
+    /// What it knows of the log from outside its disk.
+    pub prior: Prior,
 }
 
 impl Validator {
@@ -67,10 +75,22 @@ impl Validator {
             Option<EngineState>,
         ) -> Result<(Engine, Log, Inbox), E>,
     ) -> Result<Arc<Self>, E> {
-        let Setup { network, key, endpoints, host, disk, workers, rate_limits, history, versions } =
-            setup;
+        let Setup {
+            network,
+            key,
+            endpoints,
+            host,
+            disk,
+            workers,
+            rate_limits,
+            history,
+            versions,
+            witnesses,
+            prior,
+        } = setup;
         let id = key.id();
         let (kept, loaded) = newest_sound(&network, &*disk, versions.known)?;
+        let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let (resume, InitialState { ledger, carried, is_placeholder }) =
             resume_from(loaded, genesis)?;
         let Carried { draw, catalogue, uncertified } = carried;
@@ -88,7 +108,11 @@ impl Validator {
         let progress =
             Progress { tip, committee, admitted, list, signal, executed_at: host.uptime() };
         let charges = Charges::new(rate_limits, network.params(), host.random());
+        let head_state = head_state.unwrap_or_default();
+        let chain = Chain::new(witnesses, head_state, executor::head_of(&ledger), host.uptime());
         let context = Arc::new(Context {
+            chain: Watch::new(chain),
+            hearing: Watch::new(Hearing::open(prior, &network, &*disk)),
             progress: Watch::new(progress),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),
@@ -120,6 +144,7 @@ impl Validator {
             kept,
         );
         let validator = Arc::new(Self {
+            heads: Heads::start(context.clone(), peers.clone(), mempool.clone()),
             draws: Draws::start(&context, admission.clone()),
             directory: DirectoryService::start(context.clone(), archive.clone(), workers),
             gateway: GatewayKeys::start(context.clone()),
@@ -150,6 +175,8 @@ impl Validator {
             nullifiers: validator.nullifiers.clone(),
             snapshots: validator.snapshots.clone(),
             draws: validator.draws.clone(),
+            heads: validator.heads.clone(),
+            mint: validator.mint.clone(),
             awaits_snapshot: is_placeholder,
         };
         let stop = context.stop.clone();
@@ -166,7 +193,7 @@ pub(crate) fn resume_from<O: Into<InitialState>, E>(
     loaded: Option<Loaded>,
     genesis: impl FnOnce() -> Result<O, E>,
 ) -> Result<(Option<EngineState>, InitialState), E> {
-    let Some((Position { engine_state, draw, ledger }, catalogue)) = loaded else {
+    let Some((Position { engine_state, draw, ledger, .. }, catalogue)) = loaded else {
         return Ok((None, genesis()?.into()));
     };
     let carried = Carried { draw, catalogue, uncertified: Vec::new() };

@@ -15,7 +15,7 @@ use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::{Network, UnknownVersion, Version};
+use tollgate_protocol::{Network, UnknownVersion, Version, Witnesses};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
@@ -24,6 +24,8 @@ use crate::api::server;
 use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
+use crate::head::appointment::WitnessChoice;
+use crate::head::hearing::{Hearing, Prior};
 use crate::signing::validator_list;
 use crate::storage::disk::{Disk, Folder};
 use crate::storage::snapshot::OtherRelease;
@@ -66,6 +68,8 @@ pub struct Config {
     // the way back to the old release open, and has no gain to measure. Set it while trying a new
     // release. See journal/upgrades.md.
     pub signal_at_most: Option<Version>,
+    /// The witnesses to appoint, once a quorum names the same. Unset, it keeps those that are appointed.
+    pub witnesses: Option<Witnesses>,
     /// The pace of the log.
     #[serde(default)]
     pub timing: Timing,
@@ -148,6 +152,7 @@ impl Config {
             rate_limits: RateLimits::default(),
             history: History::default(),
             signal_at_most: None,
+            witnesses: None,
             timing: Timing::default(),
             awaits_log: false,
         }
@@ -224,11 +229,19 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     Ok(handover)
 }
 
+/// The height that witnesses and bonded nodes have shown a stopped validator, if it has not run since. An export
+/// that ends before it loses what was certified.
+pub fn remembered_height(config: &Config) -> Result<u64, StartError> {
+    let (network, _) = tollgate_config::load_network(&config.network)?;
+    let disk = Folder::of(&network, &config.data);
+    Ok(Hearing::open(Prior::default(), &network, &disk).remembered.height())
+}
+
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let file = config.local_network()?;
-    let awaits_everyone = has_lost_height(&file);
-    let LocalNetwork { network, endpoints, height, unreadable, .. } = file;
+    let is_list_damaged = has_lost_height(&file);
+    let LocalNetwork { network, endpoints, height, unreadable, witnesses, .. } = file;
     for path in unreadable {
         tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
     }
@@ -260,6 +273,12 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             wanted: config.signal_at_most.unwrap_or(Version::NEWEST),
             ..Versions::default()
         },
+        witnesses: WitnessChoice { founding: witnesses, configured: config.witnesses.clone() },
+        prior: Prior {
+            awaits_bonded: config.awaits_log || founding.base().is_some(),
+            listed: height.max(config.awaits_log.into()),
+            is_list_damaged,
+        },
     };
     let launch = |application, resume| {
         let network = network.clone();
@@ -271,8 +290,6 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             identity,
             endpoints,
             resume,
-            reached: height.max(config.awaits_log.into()),
-            awaits_everyone,
             timing,
             host: host.clone(),
             interceptor,
@@ -306,7 +323,10 @@ async fn await_mended_list(config: Config, validator: Weak<Validator>) {
             && !has_lost_height(&file)
             && let Some(validator) = validator.upgrade()
         {
-            return validator.engine().recall_height(file.height);
+            return validator.context.hearing.update(|hearing| {
+                hearing.see_height(file.height);
+                hearing.is_list_damaged = false;
+            });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }

@@ -8,11 +8,14 @@ use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{
-    Checkpoint, Network, SecretKey, UnknownVersion, UpgradeNotice, ValidatorId, ValidatorList,
-    Version,
+    Certified, Checkpoint, Network, SecretKey, Statement, UnknownVersion, UpgradeNotice,
+    ValidatorId, ValidatorList, Version,
 };
 
+use crate::head::chain::Chain;
+use crate::head::hearing::Hearing;
 use crate::metrics::Metrics;
+use crate::standing::{Facts, Standing};
 use crate::storage::disk::Disk;
 use crate::wire::message::PeerMessage;
 
@@ -29,6 +32,9 @@ pub struct Context {
     /// Only the executor writes. Readers wait as tasks, so a long block stalls no thread.
     pub ledger: Arc<RwLock<Ledger>>,
     pub progress: Watch<Progress>,
+    /// It is a moment ahead of `progress`.
+    pub chain: Watch<Chain>,
+    pub hearing: Watch<Hearing>,
     /// A permit for each thread that may check signatures.
     pub workers: Semaphore,
     pub metrics: Metrics,
@@ -91,6 +97,54 @@ impl Context {
             self.stop.cancel();
             std::future::pending().await
         }
+    }
+
+    /// Where it stands, given whether the epochs that it would have to show are on its disk.
+    pub fn standing(&self, has_recent_epochs: bool) -> Standing {
+        Standing::of(&self.facts(has_recent_epochs))
+    }
+
+    pub fn facts(&self, has_recent_epochs: bool) -> Facts {
+        let engine = self.engine.status();
+        let now = self.now();
+        let executed_at = self.progress.read(|progress| progress.executed_at);
+        let is_admitted = self.is_admitted(self.me);
+        let gather = |chain: &Chain, hearing: &Hearing| Facts {
+            height: engine.acknowledged,
+            finalized: engine.finalized,
+            since_last_block: now.saturating_sub(executed_at),
+            has_rejoined: engine.has_rejoined,
+            is_caught_up: engine.caught_up,
+            has_recent_epochs,
+            is_admitted,
+            is_voting: engine.voting,
+            standstill: engine.standstill,
+            listed: hearing.listed,
+            is_list_damaged: hearing.is_list_damaged,
+            remembered: hearing.remembered.height(),
+            lacks_witnesses: hearing.lacks_quorum_of(chain.wanted()),
+            lacks_bonded: hearing.lacks_bonded,
+            unwitnessed_for: chain.unwitnessed_for(now),
+            wants_other_witnesses: *chain.wanted() != chain.tip().witnesses,
+            is_contradicted: chain.is_contradicted(),
+        };
+        self.hearing.read(|hearing| self.chain.read(|chain| gather(chain, hearing)))
+    }
+
+    /// Waits until a quorum of witnesses has cosigned this log up to a height.
+    pub async fn cosigned(&self, height: u64) {
+        self.chain.until(|chain| chain.cosigned() >= height).await;
+    }
+
+    /// The same, up to the last block that has been executed by now.
+    pub async fn tip_cosigned(&self) {
+        self.cosigned(self.chain.read(|chain| chain.tip().height())).await;
+    }
+
+    /// Has the committee certify something that follows from the blocks executed so far.
+    pub async fn sign<T: Statement>(&self, statement: T) -> Certified<T> {
+        self.tip_cosigned().await;
+        self.engine.sign(statement).await
     }
 
     /// What to signal in a block. An idle block has no payload, so nothing is said twice.

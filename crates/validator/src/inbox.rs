@@ -10,8 +10,10 @@ use tollgate_limit::rate::Limit;
 use tollgate_protocol::{ValidatorId, codec};
 
 use crate::context::Context;
+use crate::head::chain::Chain;
+use crate::standing::Standing;
 use crate::sync::batches::ANSWER_BYTES;
-use crate::validator::Validator;
+use crate::validator::{Status, Validator};
 use crate::wire::message::{CHUNK_BYTES, Fetch, PeerMessage};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -116,8 +118,17 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
 
 pub async fn tick(validator: Arc<Validator>) {
     let Validator { context, mempool, admission, snapshots, .. } = &*validator;
+    let mut logged = Standing::CatchingUp;
     loop {
         context.host.sleep(TICK).await;
+        let standing = validator.standing();
+        if std::mem::replace(&mut logged, standing) != standing
+            && !standing.may_vote()
+            && standing != Standing::CatchingUp
+        {
+            let Status { height, known_height, .. } = validator.status();
+            tracing::error!(height, known_height, "not voting: {standing}");
+        }
         mempool.offer();
         snapshots.tell_need();
         admission.unpark();
@@ -131,6 +142,9 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
     match want {
         Fetch::Batches(digests) => validator.mempool.serve(digests, CHUNK_BYTES / 8).await,
         Fetch::Backlog(digest) => validator.mempool.serve(vec![digest], ANSWER_BYTES).await,
+        Fetch::Cosignatures => {
+            Some(codec::encode(&validator.context.chain.read(Chain::cosignatures)))
+        }
         Fetch::Manifest => validator.snapshots.serve_manifest(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

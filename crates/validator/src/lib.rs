@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `api` | The public port: nodes' RPC, the JSON API and the explorer |
 //! | `execution` | Runs final blocks through the ledger |
+//! | `head` | Has the end of the log cosigned, and hears from those who remember it |
 //! | `admission` | Charges for a transaction, queues it fairly, verifies it and batches it |
 //! | `mempool` | Disseminates batches, Narwhal-style, so that consensus orders only digests |
 //! | `signing` | Threshold signatures: checkpoints, notes, the directory |
@@ -28,10 +29,12 @@ mod assembly;
 mod config;
 mod context;
 mod execution;
+mod head;
 mod inbox;
 mod mempool;
 mod metrics;
 mod signing;
+mod standing;
 mod storage;
 mod sync;
 mod upgrade;
@@ -40,12 +43,17 @@ pub mod wire;
 
 pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
-pub use config::{Config, Handle, Hooks, StartError, Stopped, Wrapper, export, start};
+pub use config::{
+    Config, Handle, Hooks, StartError, Stopped, Wrapper, export, remembered_height, start,
+};
 pub use context::Versions;
 pub use execution::restart::{ExportError, Handover, InitialState};
+pub use head::appointment::WitnessChoice;
+pub use head::hearing::Prior;
+pub use standing::Standing;
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
 pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
 pub use upgrade::{Past, Upgrade, UpgradeError};
-pub use validator::{Status, Validator};
+pub use validator::{Status, Validator, WitnessStatus};

@@ -1,32 +1,31 @@
 //! A running validator's parts, and its status.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::Serialize;
 use tollgate_engine::Engine;
 use tollgate_protocol::{
-    Endpoint, Epoch, Timestamp, UnknownVersion, UpgradeNotice, ValidatorId, Version,
+    Endpoint, Epoch, Timestamp, UnknownVersion, UpgradeNotice, ValidatorId, Version, WitnessId,
 };
 
 use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
-use crate::context::{Context, Progress};
+use crate::context::Context;
 use crate::execution::beacon::Draws;
+use crate::head::chain::Chain;
+use crate::head::service::Heads;
 use crate::mempool::dissemination::Mempool;
 use crate::signing::checkpoints::Certifier;
 use crate::signing::directory::DirectoryService;
 use crate::signing::gateway::GatewayKeys;
 use crate::signing::mint::Mint;
 use crate::signing::validator_list::ListSigner;
+use crate::standing::Standing;
 use crate::sync::epochs::Archive;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::sync::snapshots::Snapshots;
-
-/// With no block for this long, there is no quorum, or this validator is cut off from it.
-const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// A running validator, without its sockets. [`start`](crate::start) adds those.
 pub struct Validator {
@@ -39,6 +38,7 @@ pub struct Validator {
     pub(crate) archive: Arc<Archive>,
     pub(crate) nullifiers: Arc<NullifierStore>,
     pub(crate) snapshots: Arc<Snapshots>,
+    pub(crate) heads: Arc<Heads>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
     pub(crate) gateway: Arc<GatewayKeys>,
@@ -53,6 +53,10 @@ pub struct Validator {
 pub struct Status {
     /// Who it is.
     pub id: ValidatorId,
+    /// Where it stands.
+    pub standing: Standing,
+    /// What that means, unless all is well.
+    pub problem: Option<String>,
     /// It has everything that was final when it started, and is not far behind now.
     pub caught_up: bool,
     /// It still lacks old epochs or old nullifiers, so its disk cannot stand in for another's yet.
@@ -65,7 +69,13 @@ pub struct Status {
     pub epoch_ends_ms: Timestamp,
     /// The last block executed.
     pub height: u64,
-    /// That block's time.
+    /// The highest block that it knows the log to have reached.
+    pub known_height: u64,
+    /// The last block that a quorum of the witnesses has cosigned. With none appointed, it is `height`.
+    pub cosigned_height: u64,
+    /// Who is appointed.
+    pub witnesses: Vec<WitnessStatus>,
+    /// The last block's time.
     pub time_ms: Timestamp,
     /// No block has come for a while.
     pub stalled: bool,
@@ -87,21 +97,46 @@ pub struct Status {
     pub upgrade: Option<UpgradeNotice>,
 }
 
+/// One witness, as a validator sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct WitnessStatus {
+    /// Who it is.
+    pub id: WitnessId,
+    /// The last block that it has cosigned since this validator started, or zero.
+    pub height: u64,
+}
+
 impl Validator {
+    /// Where it stands now.
+    pub fn standing(&self) -> Standing {
+        self.context.standing(self.archive.has_recent())
+    }
+
     /// How it is doing now.
     pub fn status(&self) -> Status {
         let engine = self.context.engine.status();
-        let Progress { tip, executed_at, .. } = self.context.progress.get();
+        let tip = self.context.tip();
+        let facts = self.context.facts(self.archive.has_recent());
+        let standing = Standing::of(&facts);
+        let witnesses = |chain: &Chain| {
+            let appointed = chain.tip().witnesses.iter();
+            appointed.map(|id| WitnessStatus { id, height: chain.height_of(id) }).collect()
+        };
         Status {
             id: self.context.me,
-            caught_up: engine.caught_up && self.archive.has_recent(),
+            standing,
+            problem: standing.problem(),
+            caught_up: standing.is_caught_up(),
+            known_height: facts.finalized.max(facts.listed).max(facts.remembered),
+            cosigned_height: self.context.chain.read(Chain::cosigned).min(tip.height),
+            witnesses: self.context.chain.read(witnesses),
             backfilling: !self.is_whole(),
             settled_epoch: self.archive.newest(),
             epoch: tip.epoch,
             epoch_ends_ms: tip.epoch_ends,
             height: tip.height,
             time_ms: tip.time,
-            stalled: self.context.now() > executed_at + STALLED_AFTER,
+            stalled: facts.is_stalled(),
             voting: engine.voting,
             leader: engine.leader,
             committee: engine.committee,
@@ -116,13 +151,6 @@ impl Validator {
     /// Why it has stopped, if that was for a protocol version that it does not know.
     pub fn outdated(&self) -> Option<UnknownVersion> {
         self.context.outdated.get()
-    }
-
-    /// Whether it has executed every block that it knows of, and no more are coming.
-    pub(crate) fn is_halted(&self) -> bool {
-        let engine = self.context.engine.status();
-        let executed_at = self.context.progress.read(|progress| progress.executed_at);
-        engine.finalized == engine.acknowledged && self.context.now() > executed_at + STALLED_AFTER
     }
 
     /// Whether all of the network's history is on its disk.

@@ -57,7 +57,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let parent = ancestry.next().await?;
         let Block { height: parent_height, time: parent_time, .. } = parent.inner().block;
         // Passing at once costs the others less than waiting for us to catch up.
-        shared.host.within(shared.timing.idle_block, self.backlog_cleared()).await?;
+        shared.host.within(shared.timing.idle_block, self.until_fit()).await?;
 
         let mut ancestors = vec![parent.inner().block.clone()];
         while ancestors.last()?.height > shared.position.read(|at| at.height() + 1) {
@@ -107,16 +107,19 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         {
             shared.host.sleep(Duration::from_millis(early_ms.min(TOLERANCE_MS))).await;
         }
-        self.backlog_cleared().await;
+        self.until_fit().await;
         shared.application.verify(block).await
     }
 }
 
 impl Builder {
-    async fn backlog_cleared(&self) {
+    async fn until_fit(&self) {
         let shared = &self.run.shared;
         let finalized = shared.progress.read(|progress| progress.finalized);
         shared.position.until(|at| at.height() + MAX_BACKLOG >= finalized).await;
+        while !shared.application.may_vote() {
+            shared.host.sleep(shared.timing.idle_block / 2).await;
+        }
     }
 
     async fn await_work(&self, ancestors: &[Block], parent_time: Timestamp) -> Bytes {

@@ -9,24 +9,21 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_consensus::Epochable;
 use commonware_consensus::types::Height;
-use commonware_cryptography::Digestible;
-use commonware_cryptography::certificate::Provider;
-use commonware_parallel::Sequential;
 use commonware_utils::vec::NonEmptyVec;
 use tollgate_protocol::{ValidatorId, codec};
 
 use super::archive::Committees;
 use super::limits::LastVotes;
 use super::vote_cache::KEPT_VOTES;
-use super::{Finalization, Marshal, Run};
+use super::{Marshal, Run, Vote};
+use crate::EngineState;
 use crate::block::{Framed, RecoveryNonce};
 use crate::net::Topic;
 use crate::net::whereabouts::Whereabouts;
 use crate::shared::Progress;
-use crate::{EngineState, MAX_VALIDATORS};
 
 const MAX_REPORT_BYTES: usize = 2 * KEPT_VOTES * Topic::Votes.max_bytes();
 const TICK: Duration = Duration::from_millis(250);
@@ -177,7 +174,7 @@ fn report(
         let theirs = reports.iter().find(|(from, _)| *from == peer);
         let echo = theirs.map(|(_, theirs)| match theirs.recovered {
             true => (theirs.nonce, Vec::new()),
-            false => (theirs.nonce, mux.vote_cache.lock().votes_of(peer)),
+            false => (theirs.nonce, last_votes_of(run, peer)),
         });
         let report = PeerStatus {
             finalized: progress.finalized,
@@ -191,6 +188,18 @@ fn report(
         };
         send(run, peer, &Gossip::PeerStatus(report));
     }
+}
+
+fn last_votes_of(run: &Run, peer: ValidatorId) -> Vec<Vec<u8>> {
+    let shared = &run.shared;
+    let mut votes = shared.mux.vote_cache.lock().votes_of(peer);
+    let term = shared.position.read(EngineState::term);
+    if shared.forked_after.get() == Some(term) {
+        votes.retain(|vote| {
+            Vote::decode(Copying(vote)).is_ok_and(|vote| vote.epoch().get() <= term)
+        });
+    }
+    votes
 }
 
 /// Asks for the highest finalization that could be checked here. The marshal fills in the rest.
@@ -272,14 +281,10 @@ fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8
     let position = shared.position.read(EngineState::height);
     let progress = shared.progress.get();
     lacks_floor(run).then_some(())?;
-    let finalization = Finalization::decode_cfg(finalization, &MAX_VALIDATORS).ok()?;
     let framed = Framed::decode(block).ok()?;
     let height = framed.block.height;
-    let committee = Committees(shared.clone()).scoped(finalization.epoch())?;
-    let sound = (progress.stored.max(progress.oldest) + 1..=position + 1).contains(&height)
-        && finalization.proposal.payload == framed.digest()
-        && finalization.verify(&mut rand::rng(), &committee, &Sequential);
-    sound.then(|| {
+    (progress.stored.max(progress.oldest) + 1..=position + 1).contains(&height).then_some(())?;
+    Committees(shared.clone()).check(finalization, &framed).map(|finalization| {
         marshal.set_floor(finalization);
         shared.progress.update(|progress| progress.oldest = height);
     })

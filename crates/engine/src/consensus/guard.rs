@@ -14,11 +14,9 @@
 //!    But if the log stays still although *every* member answers, its vote is needed after all.
 //!    It then goes on from the peers' copies, and signs nothing against them.
 //!
-//! Old disks all agree with each other, and their committee may be a small part of the sitting one. So a validator
-//! does not vote below a height that the log is known to have reached: that of the newest certified list of
-//! validators or snapshot that it has been shown, or else 1, except at a founder's first start. A peer that only
-//! says that it is further on may be lying, so it gets a limited time in which to prove that. If the saved list
-//! is damaged, a quorum's word is not enough, and every member must answer.
+//! Old disks all agree with each other, so the last two also need the application's [consent](crate::Application::may_vote),
+//! which rests on what others than validators remember. A peer that only says that it is further on may be lying,
+//! so it gets a limited time in which to prove that.
 //!
 //! In the last two, a lost vote may have reached only validators who are away. The disk then looks
 //! exactly like a good one, so the validator votes within [`VotingLimits`].
@@ -39,7 +37,7 @@ use super::limits::VotingLimits;
 use super::memory::{Memory, Past};
 use super::{Run, Runtime, Scheme, Vote};
 use crate::failure::Failure;
-use crate::{Committee, EngineState};
+use crate::{Committee, EngineState, Standstill};
 
 /// Long enough for the others to get past a dead leader, for every live peer to reconnect, and for a later
 /// committee to show its list.
@@ -87,19 +85,23 @@ pub(super) async fn clear<E: Runtime>(
         }
         let voted = forgotten.iter().map(Roundable::round).chain([past.settled]);
         let last_term = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
-        // It is cleared after the height is known, so it is read before that height is.
-        let awaits_everyone = shared.awaits_everyone.get();
-        if at.committee().contains(shared.me)
-            && let Some(lasted) = still.lasted(run, &at, last_term, answers.len())
+        let everyone = answers.len() + 1 == at.committee().members().len();
+        let running = answers.iter().filter(|answer| answer.recovered).count();
+        let is_cold = running <= at.committee().max_faults();
+        let lasted = still.lasted(run, &at, last_term, answers.len());
+        let standstill =
+            lasted.map(|lasted| Standstill { lasted, is_cold, has_everyone: everyone });
+        shared.progress.update(|progress| progress.standstill = standstill);
+        if let Some(lasted) = lasted
+            && at.committee().contains(shared.me)
+            && shared.application.may_vote()
         {
-            let everyone = answers.len() + 1 == at.committee().members().len();
             let needed =
                 answers.iter().filter(|answer| answer.voting).count() < at.committee().quorum();
             // Members who have all just started may all be old copies.
             let is_current = at.height() == 0 || answers.iter().any(|answer| answer.recovered);
             let confirmed = Some(shared.host.uptime());
             if forgotten.is_empty()
-                && (everyone || !awaits_everyone)
                 && ((everyone && needed && is_current) || lasted >= CONFIRM_AFTER)
             {
                 tracing::info!(
@@ -156,8 +158,7 @@ impl Stall {
     ) -> Option<Duration> {
         let progress = run.shared.progress.get();
         let now = run.shared.host.uptime();
-        let certified = run.shared.reached.get().max(run.shared.snapshot_seen.get());
-        let reached = certified.max(progress.finalized).max(progress.heard);
+        let reached = progress.finalized.max(progress.heard);
         let behind = at.height() < reached || at.term() < last_term;
         let heard = !behind && answers + 1 >= at.committee().quorum();
         if at.height() != self.height {

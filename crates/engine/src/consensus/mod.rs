@@ -5,12 +5,14 @@
 //!
 //! - [`archive`] opens the marshal, and hands its blocks to the application;
 //! - [`builder`] makes and judges blocks;
+//! - [`copies`] lends final blocks to the application, and takes them back;
 //! - [`gossip`] learns how far the peers are, and fetches what is missing;
 //! - [`guard`] decides when a validator that has just started may vote, and [`limits`] for what;
 //! - [`voter`] then runs one simplex for each term, whose votes leave through the [`outbox`].
 
 mod archive;
 mod builder;
+mod copies;
 mod gossip;
 mod guard;
 mod limits;
@@ -37,6 +39,7 @@ use commonware_utils::NZUsize;
 use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
+pub use self::copies::BlockCopy;
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 use self::limits::PeerVotes;
@@ -52,7 +55,7 @@ use crate::failure::Failure;
 use crate::shared::Shared;
 
 type Finalization = types::Finalization<Scheme, Digest>;
-type Marshal = marshal::core::Mailbox<Scheme, Standard<Framed>>;
+pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<Framed>>;
 
 /// Begins the name of every storage partition, and so versions them all. Raise it too when an application's
 /// rules change with no new protocol version, since an old log must not be replayed by them.
@@ -92,6 +95,7 @@ pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure 
         Ok(opened) => opened,
         Err(failure) => return failure,
     };
+    run.shared.marshal.set(Some(marshal.clone()));
     let vote = voter::vote(context.child("voter"), &run, &marshal, (&memory, past));
     tokio::select! {
         biased;

@@ -127,7 +127,10 @@ impl Machine {
         if let Some(life) = self.0.life.lock().take() {
             life.root.abort();
             life.host.halt();
-            life.engine.inspect(|engine| engine.mux.attach(None));
+            if let Some(engine) = life.engine {
+                engine.mux.attach(None);
+                engine.marshal.set(None);
+            }
         }
         let mut disk = self.0.disk.lock();
         *disk = disk.with(image);

@@ -72,8 +72,6 @@ impl Harness {
                 identity: identity.clone(),
                 endpoints: endpoints.clone(),
                 resume: resume.as_ref().map(|snapshot| snapshot.engine_state.clone()),
-                reached: 0,
-                awaits_everyone: false,
                 timing: Default::default(),
                 host: boot.host.clone(),
                 interceptor: interceptor.clone(),

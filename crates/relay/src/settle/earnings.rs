@@ -1,10 +1,11 @@
 //! A relay's [`Accounts`], as its tasks share them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tollgate_protocol::ByteCount;
+use tollgate_protocol::{ByteCount, Epoch, Receipt};
 use tollgate_uplink::Uplink;
 
 use super::{Accounts, EpochRecord};
@@ -15,6 +16,8 @@ pub(crate) struct Earnings {
     pub carried: Arc<AtomicU64>,
     /// Likewise what was sent besides, which counts only against the quota.
     pub overhead: Arc<AtomicU64>,
+    /// Receipts that the ledger has saved, by epoch, until they are on disk.
+    pub acknowledged: Mutex<BTreeMap<Epoch, Vec<Receipt>>>,
     is_archive_due: AtomicBool,
     uplink: Uplink,
 }
@@ -25,6 +28,7 @@ impl Earnings {
             accounts: Mutex::new(accounts),
             carried: Arc::default(),
             overhead: Arc::default(),
+            acknowledged: Mutex::default(),
             is_archive_due: false.into(),
             uplink,
         }

@@ -1,6 +1,7 @@
 //! From receipts to money: keeping receipts, claiming, and checking the pay.
 
 mod accounts;
+pub(crate) mod claimed;
 pub(crate) mod claims;
 mod clock;
 mod earnings;

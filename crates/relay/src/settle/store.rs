@@ -1,4 +1,4 @@
-//! A relay's data folder: three files, each replaced whole.
+//! A relay's data folder: three files, each replaced whole, and the [`Claimed`] receipts.
 //!
 //! `receipts` is the only one that holds money. It has just the unacknowledged receipts, so it is
 //! small enough to write every second. `channels` and `accounts` are written when receipts have been
@@ -9,14 +9,16 @@
 //! the relay carries on: `channels` has older copies of the receipts, clients resend their newest, and
 //! the ledger has the rest. A file of another network or relay is refused, and left as it is.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::{ByteCount, Checkpoint, NetworkId, Receipt, RelayId};
+use tollgate_protocol::{ByteCount, Checkpoint, Epoch, NetworkId, Receipt, RelayId};
 use tollgate_session::relay::StoredChannel;
 
+use super::claimed::Claimed;
 use super::format1::OldAccounts;
 use super::{Accounts, Unsaved};
 
@@ -35,6 +37,8 @@ pub(crate) struct Archive {
     pub checkpoint: Option<Checkpoint>,
     pub channels: Vec<StoredChannel>,
     pub accounts: Accounts,
+    /// The receipts that were acknowledged since the last write. They are not read back.
+    pub acknowledged: BTreeMap<Epoch, Vec<Receipt>>,
 }
 
 impl Archive {
@@ -57,19 +61,24 @@ impl Archive {
 pub(crate) struct Store {
     folder: PathBuf,
     owner: Owner,
+    claimed: Claimed,
     /// Of the last write.
     serial: u64,
     _lock: Arc<FolderLock>,
 }
 
 impl Store {
-    pub fn open(folder: &Path, owner: Owner) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
+    pub fn open(
+        folder: &Path,
+        owner: Owner,
+        claimed: Claimed,
+    ) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
         let lock = FolderLock::take(folder)?.into();
-        let mut store = Self { folder: folder.to_owned(), owner, serial: 0, _lock: lock };
+        let mut store = Self { folder: folder.to_owned(), owner, claimed, serial: 0, _lock: lock };
         let (checkpoint, channels, copy): (_, _, Receipts) =
             store.load("channels")?.unwrap_or_default();
         let accounts = store.load_accounts()?.unwrap_or_default();
-        let archive = Archive { checkpoint, channels, accounts };
+        let archive = Archive { checkpoint, channels, accounts, ..Archive::default() };
         let (serial, unsaved) = match store.load::<Receipts>("receipts")? {
             Some(receipts) if receipts.0 >= copy.0 => receipts,
             Some(_) => copy,
@@ -90,7 +99,8 @@ impl Store {
         let write = move || {
             let path = |name| store.folder.join(name);
             let owner = store.owner;
-            if let Some(Archive { checkpoint, channels, accounts }) = archive {
+            if let Some(Archive { checkpoint, channels, accounts, acknowledged }) = archive {
+                store.claimed.add(&acknowledged)?;
                 files::save(&path("channels"), FORMAT, &(owner, checkpoint, channels, &receipts))?;
                 files::save(&path("accounts"), ACCOUNTS_FORMAT, &(owner, accounts))?;
             }

@@ -240,7 +240,29 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::ShowValidators(validator_list(examples)),
         Request::Inquire(Box::new(Inquiry { nonce: 15, pass: None })),
         Request::Holdings,
+        Request::Head(Some(head(examples).into())),
+        Request::Testify(examples.sign(&examples.relay, testimony(examples)).into()),
     ]
+}
+
+fn head(examples: &Examples) -> Certified<Head> {
+    examples.authority.certify(Head {
+        ancestry: Ancestry::ORIGIN.after(Digest([16; 32])),
+        time: Timestamp(14),
+        settled: Some((EPOCH, examples.summary().unverified().root())),
+        witnesses: vec![examples.relay.id()].try_into().unwrap(),
+    })
+}
+
+fn testimony(examples: &Examples) -> Testimony {
+    let head = head(examples);
+    Testimony {
+        to: examples.endpoint().id,
+        nonce: 15,
+        cosignature: Some(examples.sign(&examples.relay, head.unverified().ancestry)),
+        remembered: Remembered { head: Some(head), checkpoint: None },
+        copies: vec![vec![17; 4]],
+    }
 }
 
 fn validator_list(examples: &Examples) -> Certified<ValidatorList> {
@@ -289,6 +311,19 @@ fn responses(examples: &Examples) -> Vec<Response> {
             summaries: [0, 2, 3].map(Epoch).into_iter().collect(),
             rows: [Epoch(3)].into_iter().collect(),
         }),
+        Response::Head(
+            head(examples).into(),
+            Some(authority.certify(Disowned(head(examples).unverified().clone())).into()),
+        ),
+        Response::Nonce(15),
+        Response::Extension(Box::new(Extension {
+            head: head(examples),
+            from: Ancestry::ORIGIN,
+            blocks: vec![Digest([16; 32])],
+            cosignatures: Vec::from_iter(testimony(examples).cosignature),
+            copies: vec![(1, vec![17; 4])],
+        })),
+        Response::Behind(Some(1)),
     ]
 }
 

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tokio::process::Command;
 use tollgate_platform::files;
 use tollgate_prober::MeasurerConfig;
-use tollgate_protocol::{Allocation, Amount, Endpoint, Params, SecretKey};
+use tollgate_protocol::{Allocation, Amount, Endpoint, Params, SecretKey, WitnessId};
 use tollgate_relay::ExitConfig;
 
 use super::Arguments;
@@ -47,6 +47,7 @@ impl Layout {
                 epoch_ms: Some(epoch_ms),
                 params: None,
                 founders: Vec::new(),
+                witnesses: Default::default(),
                 accounts: Vec::new(),
                 seeds: Vec::new(),
                 restart_from: None,
@@ -55,6 +56,8 @@ impl Layout {
         for _ in 0..wanted.validators {
             layout.validator(ports)?;
         }
+        let witnesses = (0..wanted.witnesses).map(|_| layout.witness(ports));
+        layout.plan.witnesses = witnesses.collect::<Result<Vec<_>, _>>()?.try_into()?;
         for _ in 0..wanted.relays {
             layout.relay(wanted, &params, ports)?;
         }
@@ -71,7 +74,7 @@ impl Layout {
     /// Whether a file or folder of this name is one that a devnet makes.
     pub fn writes(name: &str) -> bool {
         let role = name.split_once('-').filter(|(_, number)| number.parse::<u16>().is_ok());
-        matches!(role, Some(("validator" | "relay" | "prober" | "client", _)))
+        matches!(role, Some(("validator" | "witness" | "relay" | "prober" | "client", _)))
             || matches!(name, "plan.toml" | "network.toml" | "devnet.json")
     }
 
@@ -107,6 +110,16 @@ impl Layout {
         let api = config.api.to_string();
         self.plan.founders.push(Endpoint { id, peers, api });
         Ok(())
+    }
+
+    fn witness(&mut self, ports: &mut Ports) -> anyhow::Result<WitnessId> {
+        let api = ports.next()?;
+        let config = tollgate_witness::Config {
+            network: NETWORK_FILE.into(),
+            api: Some(api),
+            ..Default::default()
+        };
+        Ok(self.add("witness", &config, &config.key, api, Amount::ZERO)?.id.into())
     }
 
     fn relay(

@@ -70,7 +70,8 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     }
 
     // The relay is left knowing only the validator that is about to go.
-    let mut file: tollgate_protocol::NetworkFile = tollgate_config::load(network.as_ref()).unwrap();
+    let mut file: tollgate_config::network_file::Contents =
+        tollgate_config::load(network.as_ref()).unwrap();
     file.endpoints.truncate(1);
     tollgate_config::save(&net.path("stale.toml"), &file).unwrap();
     let settings = fs::read_to_string(&relay.command[4]).unwrap();

@@ -125,6 +125,9 @@ fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
             "found --key validator.key --plan ../plan.toml --listen {peers} --wait 2m"
         ));
     }
+    for (number, id) in (1..).zip(["91c4…", "2e7b…", "b058…", "6fa3…"]) {
+        plan = plan.replace(id, &reader.run(&format!("w{number}"), "witness init"));
+    }
     reader.paste("plan.toml", &plan);
     assert!(reader.refusal("v1", "found --key typo.key --plan ../plan.toml").contains("--key"));
     assert!(!reader.path("v1/typo.key").exists());
@@ -140,6 +143,10 @@ fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
     fs::copy(reader.path("v1/network.toml"), reader.path("network.toml")).unwrap();
     for founder in founders {
         reader.start(founder, "validator run");
+    }
+    for witness in ["w1", "w2", "w3", "w4"] {
+        fs::copy(reader.path("network.toml"), reader.path(witness).join("network.toml")).unwrap();
+        reader.start(witness, &format!("witness run --api {}", address()));
     }
     let is_up = |api: &String| get(api, "/v1/supply").is_some();
     reader.until("the validators", || apis.iter().all(is_up));

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tollgate_protocol::NetworkFile;
+use tollgate_config::network_file::Contents;
 use tollgate_validator::Config;
 
 use crate::devnet::{Devnet, tollgate, wait};
@@ -47,7 +47,7 @@ fn verify_checks_the_summaries_of_pruned_epochs_and_the_rest_in_full() {
 fn verify_checks_pruned_epochs_with_a_file_in_which_one_address_is_still_right() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     prune(&mut net);
-    let mut file: NetworkFile = tollgate_config::load(&net.path("network.toml")).unwrap();
+    let mut file: Contents = tollgate_config::load(&net.path("network.toml")).unwrap();
     file.endpoints[1..].iter_mut().for_each(|moved| moved.api = "127.0.0.1:1".into());
     let older = net.path("older.toml");
     tollgate_config::save(&older, &file).unwrap();

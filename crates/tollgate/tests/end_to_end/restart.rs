@@ -182,6 +182,66 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
 }
 
 #[test]
+fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_nodes_report_it() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "1", "--witnesses", "0"]);
+    let origin = Origin::start();
+    let validators = net.all("validator");
+    origin.download(&net.client(), Proxy::Socks, 100_000);
+    let saved_at_backup = all_saved(&net, &validators[0]);
+    let backup = net.path("backup");
+    net.signal(&validators[0], Signal::STOP);
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    copy(&validators[0].data, &backup);
+    net.signal(&validators[0], Signal::CONT);
+    origin.download(&net.client(), Proxy::Socks, 200_000);
+    let mut saved = all_saved(&net, &validators[0]);
+    saved.retain(|channel, _| saved_at_backup.contains_key(channel));
+    assert_ne!(saved, saved_at_backup);
+    net.settle(3);
+
+    // The user is gone, so she cannot send her receipt again.
+    net.stop(&net.client(), Signal::KILL);
+    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    for validator in &validators {
+        fs::remove_dir_all(&validator.data).unwrap();
+        fs::remove_file(file(validator, "network.validators.toml")).unwrap();
+    }
+    copy(&backup, &validators[0].data);
+    validators.iter().for_each(|validator| net.restart(validator));
+    wait("the old disk to be found out", || {
+        (validators[0].read("/v1/status")["standing"] == "rolled_back").then_some(())
+    });
+    wait("a note of that", || {
+        validators[0].data.join("committee/remembered").exists().then_some(())
+    });
+    validators.iter().for_each(|validator| net.stop(validator, Signal::TERM));
+    let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(&validators[0], name));
+    let export = ["validator", "export", "--config", &settings, "--out", &out, "--declare-loss"];
+    let refusal = String::from_utf8(tollgate(&export[..6]).stderr).unwrap();
+    assert!(refusal.contains("--declare-loss"), "{refusal}");
+    succeed(&export);
+
+    refound(&validators, &out);
+    validators.iter().for_each(|validator| net.restart(validator));
+    fs::copy(file(&validators[0], "restart/network.toml"), net.path("network.toml")).unwrap();
+    for node in [net.all("relay"), net.all("prober")].concat() {
+        net.stop(&node, Signal::KILL);
+        net.restart(&node);
+        wait("an alarm", || node.read("/v1/status")["went_back"]["height"].as_u64());
+        assert!(fs::read_to_string(&node.log).unwrap().contains("The ledger has gone back"));
+    }
+    for (channel, &bytes) in &saved {
+        let is_saved = || total([&validators[1].read(channel)], "saved_bytes") == bytes;
+        wait("the receipt to be claimed again", || is_saved().then_some(()));
+    }
+    net.restart(&net.client());
+    wait("a download", || origin.try_download(&net.client(), Proxy::Socks, 5_000_000).ok());
+    all_saved(&net, &validators[1]);
+}
+
+#[test]
 fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_blocks() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     let validators = net.all("validator");

@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_ledger::Candidate;
+use tollgate_ledger::{Candidate, Ledger};
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout, RelayId};
 
@@ -69,8 +69,7 @@ async fn epoch(api: State<ApiState>, Path(epoch): Path<Epoch>) -> Result<Json<Va
 }
 
 async fn channel(api: State<ApiState>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
-    api.validator.freshen().await?;
-    let channel = api.validator.context.ledger.read().await.channel(id);
+    let channel = api.validator.read_ledger(|ledger| ledger.channel(id)).await?;
     let channel = channel.ok_or(RpcError::NotFound)?;
     Ok(Json(json!({
         "relay": channel.terms.relay,
@@ -82,20 +81,16 @@ async fn channel(api: State<ApiState>, Path(id): Path<ChannelId>) -> Result<Json
 }
 
 async fn relay(api: State<ApiState>, Path(id): Path<RelayId>) -> Result<Json<Value>, Failure> {
-    api.validator.freshen().await?;
-    Ok(Json(json!(api.validator.context.ledger.read().await.relay(id))))
+    Ok(Json(api.validator.read_ledger(|ledger| json!(ledger.relay(id))).await?))
 }
 
 async fn supply(api: State<ApiState>) -> Result<Json<Value>, Failure> {
-    api.validator.freshen().await?;
-    let ledger = api.validator.context.ledger.read().await;
-    Ok(Json(json!({ "issued": ledger.issued(), "where": ledger.supply() })))
+    let supply = |ledger: &Ledger| json!({ "issued": ledger.issued(), "where": ledger.supply() });
+    Ok(Json(api.validator.read_ledger(supply).await?))
 }
 
 async fn validators(api: State<ApiState>) -> Result<Json<Value>, Failure> {
-    api.validator.freshen().await?;
-    let ledger = api.validator.context.ledger.read().await;
-    let row = |Candidate { id, stake, membership, votes, .. }| {
+    let row = |ledger: &Ledger, Candidate { id, stake, membership, votes, .. }| {
         json!({
             "id": id,
             "stake": stake,
@@ -104,7 +99,9 @@ async fn validators(api: State<ApiState>) -> Result<Json<Value>, Failure> {
             "signal": ledger.signal_of(id),
         })
     };
-    Ok(Json(ledger.validators().into_iter().map(row).collect()))
+    let rows =
+        |ledger: &Ledger| ledger.validators().into_iter().map(|each| row(ledger, each)).collect();
+    Ok(Json(api.validator.read_ledger(rows).await?))
 }
 
 async fn table<R: Listed>(

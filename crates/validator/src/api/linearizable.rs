@@ -2,13 +2,16 @@
 //!
 //! What can change, and any claim that something does not exist, is read behind the
 //! [barrier](crate::admission::read_barrier). So an answer is never older than the question, and a validator that
-//! cannot reach a quorum gives none.
+//! cannot reach a quorum gives none. Nor does it show what witnesses have not cosigned.
 
 use std::time::Duration;
 
+use tollgate_ledger::Ledger;
 use tollgate_protocol::Epoch;
 use tollgate_protocol::rpc::RpcError;
 
+use crate::execution::executor::tip_of;
+use crate::standing::Service;
 use crate::validator::Validator;
 
 /// Several blocks across the widest network, and less than a script's usual timeout.
@@ -19,8 +22,7 @@ const MAX_WAITS: usize = 4;
 impl Validator {
     /// Waits until the ledger here has all that was saved anywhere before now.
     pub async fn freshen(&self) -> Result<(), RpcError> {
-        let status = self.status();
-        if !status.caught_up || status.stalled {
+        if !self.standing().serves(Service::Reads) {
             return Err(RpcError::CatchingUp);
         }
         let passage = self.barrier.join();
@@ -35,6 +37,20 @@ impl Validator {
         Err(RpcError::CatchingUp)
     }
 
+    /// Reads the ledger as of some moment during this call, and returns once that state is cosigned.
+    pub(crate) async fn read_ledger<T>(
+        &self,
+        read: impl FnOnce(&Ledger) -> T,
+    ) -> Result<T, RpcError> {
+        self.freshen().await?;
+        let ledger = self.context.ledger.read().await;
+        let height = tip_of(&ledger).height;
+        let value = read(&ledger);
+        drop(ledger);
+        let cosigned = self.context.host.within(TIMEOUT, self.context.cosigned(height)).await;
+        cosigned.map(|()| value).ok_or(RpcError::CatchingUp)
+    }
+
     /// Reads something of an epoch, unless that is surely not settled yet.
     pub(crate) async fn if_settled<T>(
         &self,
@@ -42,13 +58,9 @@ impl Validator {
         read: impl Future<Output = Result<T, RpcError>>,
     ) -> Result<T, RpcError> {
         let status = self.status();
-        if !status.caught_up || status.settled_epoch < Some(epoch) {
-            self.freshen().await?;
-            if self.context.ledger.read().await.checkpoint().and_then(|tip| tip.settled)
-                < Some(epoch)
-            {
-                return Err(RpcError::NotFound);
-            }
+        let is_known = status.caught_up && status.settled_epoch >= Some(epoch);
+        if !is_known && self.read_ledger(|ledger| tip_of(ledger).settled).await? < Some(epoch) {
+            return Err(RpcError::NotFound);
         }
         self.context.host.within(TIMEOUT, read).await.unwrap_or(Err(RpcError::CatchingUp))
     }

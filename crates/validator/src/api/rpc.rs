@@ -11,6 +11,7 @@ use tollgate_protocol::{
 };
 
 use crate::admission::charges::{Category, Requester};
+use crate::standing::Service;
 use crate::storage::epoch::{Listed, Settled};
 use crate::validator::Validator;
 
@@ -21,30 +22,24 @@ impl Validator {
     }
 
     /// The same, for a request that may have come with a proof of work.
-    pub(crate) async fn answer_from(&self, request: Request, from: Requester) -> Reply {
+    pub(crate) fn answer_from(
+        &self,
+        request: Request,
+        from: Requester,
+    ) -> impl Future<Output = Reply> {
+        // Not within the future, which would then hold the request twice.
+        let can_serve =
+            self.standing().serves(service(&request)) && !self.context.stop.is_cancelled();
+        self.answer_if(can_serve, request, from)
+    }
+
+    async fn answer_if(&self, can_serve: bool, request: Request, from: Requester) -> Reply {
         let context = &self.context;
         let limit = Duration::from_millis(rpc::WAIT_MS);
-        // A validator that restarts in a halt cannot catch up until that ends. Meanwhile it serves the directory,
-        // which is not on the log, so that a relay that moves can be found.
-        let is_fit = match request {
-            _ if context.engine.status().caught_up => true,
-            Request::Sighting(_) => true,
-            Request::Announce(_)
-            | Request::Discover(_)
-            | Request::FindRendezvous(_)
-            | Request::GatewayKey
-            | Request::Inquire(_)
-            | Request::Locate(_)
-            | Request::Sealed(_) => self.is_halted(),
-            _ => false,
-        };
-        let can_serve = is_fit && context.is_admitted(context.me) && !context.stop.is_cancelled();
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
-            _ if !can_serve && !matches!(request, Request::Network | Request::Validators) => {
-                Some(Err(RpcError::CatchingUp))
-            }
+            _ if !can_serve => Some(Err(RpcError::CatchingUp)),
             Request::Sealed(sealed) => {
                 context.host.within(limit, Box::pin(self.open(sealed, from))).await
             }
@@ -58,7 +53,7 @@ impl Validator {
     /// Whether a relay is bonded. A ledger that may be old cannot say that it is not.
     async fn check_bond(&self, relay: RelayId) -> Result<bool, RpcError> {
         let is_bonded = self.directory.is_bonded(relay).await;
-        let is_sure = is_bonded || self.context.engine.status().caught_up;
+        let is_sure = is_bonded || self.standing().serves(Service::Ledger);
         is_sure.then_some(is_bonded).ok_or(RpcError::CatchingUp)
     }
 
@@ -80,8 +75,7 @@ impl Validator {
     async fn open(&self, sealed: Sealed, from: Requester) -> Reply {
         let gateway = self.gateway.get(self.near(sealed.key)?).await?;
         let dispatch = async |request, proof| {
-            let is_for_directory = matches!(request, Request::Discover(_) | Request::Inquire(_));
-            if !is_for_directory && !self.context.engine.status().caught_up {
+            if !self.standing().serves(service(&request)) {
                 return Err(RpcError::CatchingUp);
             }
             self.dispatch(request, Requester { proof, ..from }).await
@@ -100,6 +94,8 @@ impl Validator {
                 Box::new(Box::pin(self.list_signer.newest()).await),
                 self.endpoints(),
             ),
+            Request::Head(own) => Box::pin(self.heads.show(own.as_deref())).await?,
+            Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Submit(sent) => Response::Proof(self.admission.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
@@ -171,7 +167,7 @@ impl Validator {
             Request::Locate(request) => {
                 self.charge_lookup(from)?;
                 if request.unverified().relays != [request.signer()] {
-                    if !self.context.engine.status().caught_up {
+                    if !self.standing().serves(Service::Ledger) {
                         return Err(RpcError::CatchingUp);
                     }
                     self.draws.get(self.near(request.unverified().epoch)?).await;
@@ -248,6 +244,24 @@ impl Validator {
     /// Requests wait only for what could happen while they do.
     fn near(&self, epoch: Epoch) -> Result<Epoch, RpcError> {
         (epoch <= self.context.tip().epoch.next()).then_some(epoch).ok_or(RpcError::NotYet)
+    }
+}
+
+/// What a validator must be serving to take a request.
+fn service(request: &Request) -> Service {
+    match request {
+        Request::Network | Request::Validators | Request::Head(_) | Request::Testify(_) => {
+            Service::Recovery
+        }
+        Request::Sighting(_) => Service::Sightings,
+        Request::Announce(_)
+        | Request::Discover(_)
+        | Request::FindRendezvous(_)
+        | Request::GatewayKey
+        | Request::Inquire(_)
+        | Request::Locate(_)
+        | Request::Sealed(_) => Service::Directory,
+        _ => Service::Ledger,
     }
 }
 

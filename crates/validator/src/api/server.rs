@@ -165,12 +165,7 @@ pub async fn serve(
 pub fn routes(validator: &Arc<Validator>) -> Router {
     let watched = validator.clone();
     let health = move || match watched.status() {
-        status if !status.caught_up => Err("catching up".to_owned()),
-        // A founder can still follow the log, but its peers take no read from it.
-        status if !watched.context.is_admitted(status.id) => {
-            Err("no longer a validator: it has left, or was evicted".to_owned())
-        }
-        status if status.stalled => Err("no block has come lately: is there a quorum?".to_owned()),
+        Status { problem: Some(problem), .. } => Err(problem),
         // It is still well, but this is what its operator's alarm watches.
         Status { upgrade: Some(notice), .. } => Err(notice.to_string()),
         _ => Ok(()),

@@ -67,7 +67,7 @@ impl Draws {
                 while !context.engine.status().caught_up {
                     context.host.sleep(RETRY / 5).await;
                 }
-                let certified = context.engine.sign(beacon).await;
+                let certified = context.sign(beacon).await;
                 while admission.submit_own(Transaction::Beacon(certified.clone())).await.is_err() {
                     context.host.sleep(RETRY).await;
                 }

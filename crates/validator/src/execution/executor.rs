@@ -19,8 +19,11 @@ use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
 use crate::execution::uncertified::Uncertified;
+use crate::head::chain::LedgerTip;
+use crate::head::service::Heads;
 use crate::mempool::dissemination::{Mempool, Transactions};
 use crate::signing::checkpoints::Certifier;
+use crate::signing::mint::Mint;
 use crate::storage::snapshot::{Loaded, Manifest, Position};
 use crate::sync::epochs::Archive;
 use crate::sync::nullifiers::NullifierStore;
@@ -45,6 +48,8 @@ pub struct Executor {
     pub nullifiers: Arc<NullifierStore>,
     pub snapshots: Arc<Snapshots>,
     pub draws: Arc<Draws>,
+    pub heads: Arc<Heads>,
+    pub mint: Arc<Mint>,
     /// Whether the ledger is a placeholder, which the log does not follow.
     pub awaits_snapshot: bool,
 }
@@ -69,6 +74,12 @@ pub fn tip_of(ledger: &Ledger) -> Checkpoint {
         version: ledger.version(),
         upgrade_at: None,
     })
+}
+
+/// What a head says of a ledger.
+pub fn head_of(ledger: &Ledger) -> LedgerTip {
+    let tip = tip_of(ledger);
+    (tip.time, tip.settled.zip(ledger.roots().last().copied()))
 }
 
 /// Relays announce their addresses to whoever is listed, so nominees are not.
@@ -217,6 +228,7 @@ impl Cursor<'_> {
         let network = context.network.clone();
         let charges = admission.charges.clone();
         context.metrics.count_receipts(batches.iter().flat_map(|batch| batch.iter()));
+        self.executor.mint.expect(height, batches.iter().flat_map(|batch| batch.iter()));
         let execute = move || {
             let transactions: Vec<_> =
                 batches.iter().flat_map(|batch| batch.iter()).cloned().collect();
@@ -230,6 +242,7 @@ impl Cursor<'_> {
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
+        self.extend_chain(proposer, &payload, &ledger);
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
         admission.refund(digests.clone().zip(paid));
         let replies = admission.claim(digests);
@@ -249,11 +262,27 @@ impl Cursor<'_> {
             self.unsaved_bytes = 0;
             let engine_state = self.log.engine_state();
             let draw = self.executor.draws.current();
+            let head_state = context.chain.read(|chain| chain.state().clone());
             snapshots.take(
-                Position { engine_state, draw, ledger: ledger.snapshot() },
+                Position { engine_state, head_state, draw, ledger: ledger.snapshot() },
                 checkpoint.settled,
             );
         }
+    }
+
+    /// This comes before all else that follows from a block, which must wait for the block's cosignatures.
+    fn extend_chain(&self, proposer: ValidatorId, payload: &Payload, ledger: &Ledger) {
+        let Executor { context, heads, .. } = self.executor;
+        let digest = self.log.digest();
+        let (before, mut state) =
+            context.chain.read(|chain| (chain.tip().clone(), chain.state().clone()));
+        let named = payload.witnesses.clone().map(|named| (proposer, named));
+        state.advance(digest, named, self.log.engine_state().committee());
+        if let Some(appointed) = state.appointed.as_ref().filter(|new| **new != before.witnesses) {
+            tracing::info!(count = appointed.iter().len(), "witnesses are appointed");
+        }
+        context.chain.update(|chain| chain.push(digest, state, head_of(ledger), context.now()));
+        heads.executed(&before, payload);
     }
 
     fn act_on(&self, event: Event, ledger: &Ledger, took: Duration) {
@@ -274,9 +303,10 @@ impl Cursor<'_> {
 
     async fn jump(&mut self, manifest: Manifest, (position, catalogue): Loaded) {
         let Executor { context, mempool, admission, snapshots, draws, .. } = self.executor;
-        let Position { engine_state, draw, ledger } = position;
+        let Position { engine_state, head_state, draw, ledger } = position;
         tracing::info!(height = engine_state.height(), "going on from a peer's snapshot");
         snapshots.adopt(manifest, catalogue).await;
+        context.chain.update(|chain| chain.jump(head_state, head_of(&ledger), context.now()));
         draws.set(draw, ledger.awaited_beacon());
         *context.ledger.write().await = ledger;
         assert!(

@@ -417,7 +417,12 @@ impl Mempool {
         self.store.get(digest).is_some_and(|stored| stored.executed)
     }
 
-    async fn read(&self, digest: Digest, limit: usize) -> Vec<Batch> {
+    /// Writes batches that final blocks name.
+    pub fn keep(&self, batches: Vec<Batch>) {
+        self.unwritten.update(|unwritten| unwritten.extend(batches));
+    }
+
+    pub async fn read(&self, digest: Digest, limit: usize) -> Vec<Batch> {
         let store = self.store.clone();
         self.context.host.compute(move || store.read(digest, limit)).await
     }

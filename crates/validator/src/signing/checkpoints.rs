@@ -103,8 +103,11 @@ impl Certifier {
         self.context.spawn(async move {
             let context = &this.context;
             let limit = Duration::from_millis(rpc::WAIT_MS);
-            let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
-            else {
+            let sign = async {
+                context.cosigned(checkpoint.height).await;
+                context.engine.sign(checkpoint).await
+            };
+            let Some(certified) = context.host.within(limit, sign).await else {
                 return;
             };
             this.newest.update(|newest| {
@@ -141,6 +144,7 @@ impl Certifier {
     /// Whether this validator came to the same checkpoint.
     pub async fn endorses(&self, checkpoint: Checkpoint) -> bool {
         self.context.reach(checkpoint.height).await;
+        self.context.cosigned(checkpoint.height).await;
         let recent = self.recent.lock();
         let place = recent.binary_search_by_key(&checkpoint.height, |known| known.height);
         place.is_ok_and(|place| recent[place] == checkpoint)

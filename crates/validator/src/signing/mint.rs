@@ -7,7 +7,7 @@
 //! a pairing for each size of note, which costs as much as five notes. When the mint is behind, small
 //! requests [go first](super::mint_queue).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +18,12 @@ use tollgate_engine::{BadNotes, Watch};
 use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
-    BlindSignature, BlindedMessage, Generation, NoteRequest, Transaction, codec,
+    Action, BlindSignature, BlindedMessage, Body, Checked, Generation, NoteRequest, Transaction,
+    Verified, codec,
 };
 
 use crate::context::Context;
+use crate::head::chain::Chain;
 use crate::signing::mint_queue::MintQueue;
 use crate::sync::nullifiers::NullifierStore;
 
@@ -35,6 +37,8 @@ const CONCURRENT_ROUNDS: RangeInclusive<usize> = 2..=8;
 const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MAX_ITEMS;
 
 pub struct Mint {
+    /// The notes that each block has asked for, by height, while it may not be cosigned.
+    ordered: Mutex<VecDeque<(u64, BTreeSet<BlindedMessage>)>>,
     context: Arc<Context>,
     nullifiers: Arc<NullifierStore>,
     queue: Watch<MintQueue<Waiter>>,
@@ -55,12 +59,47 @@ impl Mint {
             nullifiers,
             queue: Watch::default(),
             signed: Mutex::default(),
+            ordered: Mutex::default(),
         });
         let (fewest, most) = CONCURRENT_ROUNDS.into_inner();
         for _ in 0..mint.context.host.cores().clamp(fewest, most) {
             mint.context.spawn(mint.clone().run_rounds());
         }
         mint
+    }
+
+    /// Takes note of the withdrawals in a block that is about to be executed.
+    pub fn expect<'a>(
+        &self,
+        height: u64,
+        transactions: impl Iterator<Item = &'a Verified<Checked>>,
+    ) {
+        let cosigned = self.context.chain.read(Chain::cosigned);
+        let mut ordered = self.ordered.lock();
+        while ordered.front().is_some_and(|(height, _)| *height <= cosigned) {
+            ordered.pop_front();
+        }
+        let mut asked = BTreeSet::new();
+        for checked in transactions {
+            if let Ok(Body::Account { tx, .. }) = &checked.body
+                && let Action::Withdraw(notes) = &tx.action
+            {
+                asked.extend(notes.iter().map(|note| note.blinded));
+            }
+        }
+        if !asked.is_empty() {
+            ordered.push_back((height, asked));
+        }
+    }
+
+    /// Waits until the payments for these notes are cosigned. They usually are, by the time that a wallet asks.
+    async fn cosigned(&self, notes: &[(Generation, BlindedMessage)]) {
+        let height = {
+            let ordered = self.ordered.lock();
+            let has_any = |asked: &BTreeSet<_>| notes.iter().any(|(_, note)| asked.contains(note));
+            ordered.iter().rfind(|(_, asked)| has_any(asked)).map(|(height, _)| *height)
+        };
+        self.context.cosigned(height.unwrap_or_default()).await;
     }
 
     /// What was paid for each of these notes, as far as the ledger here knows.
@@ -71,6 +110,7 @@ impl Mint {
             .map(|(generation, blinded)| ledger.issued_note(*generation, blinded))
             .collect();
         drop(ledger);
+        self.cosigned(notes).await;
         // In this order, a nullifier that is being flushed is in one place or the other.
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
         let lookups: Vec<_> =

@@ -38,7 +38,7 @@ impl ListSigner {
         let bytes = context.disk.read(LIST_FILE, 0, usize::MAX).unwrap_or_default();
         let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
         let saved = Watch::new(saved.filter(|list| list.verify(&context.network).is_ok()));
-        saved.get().inspect(|list| _ = context.engine.catch_up_with(list.unverified()));
+        saved.get().inspect(|list| _ = catch_up_with(&context, list.unverified()));
         let this =
             Arc::new(Self { context, newest: Watch::default(), saved, behind: Mutex::default() });
         this.context.spawn(this.clone().certify());
@@ -59,7 +59,7 @@ impl ListSigner {
         let context = &self.context;
         if list.unverified().height > context.tip().height {
             let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
-            if context.engine.catch_up_with(list) {
+            if catch_up_with(context, list) {
                 tracing::info!(height = list.height, "catching up with a newer list of validators");
             }
         }
@@ -99,13 +99,19 @@ impl ListSigner {
             let certified = tokio::select! {
                 biased;
                 () = replaced() => continue,
-                certified = engine.sign(ValidatorList::clone(&list)) => certified,
+                certified = self.context.sign(ValidatorList::clone(&list)) => certified,
             };
             self.newest.set(Some(certified.clone()));
             self.save(certified).await;
             replaced().await;
         }
     }
+}
+
+/// Returns whether the list was news.
+fn catch_up_with(context: &Context, list: &ValidatorList) -> bool {
+    context.hearing.update(|hearing| hearing.see_height(list.height));
+    context.engine.catch_up_with(list)
 }
 
 /// Shows the list to each member that is silent or behind. It dials, so only a real machine runs it.

@@ -17,22 +17,28 @@ const NONCE_BYTES: usize = 12;
 
 /// It blocks.
 pub fn load<T: BorshDeserialize>(context: &Context, file: &str) -> Option<T> {
-    let bytes = context.disk.read(file, 0, usize::MAX)?;
-    let (nonce, sealed) = bytes.split_first_chunk::<NONCE_BYTES>()?;
-    let opened = cipher(context, file).decrypt(&Nonce::from(*nonce), sealed).ok()?;
-    codec::decode(&opened, opened.len()).ok()
+    open(key(context, file), &context.disk.read(file, 0, usize::MAX)?)
 }
 
 pub async fn save(context: &Context, file: &'static str, secret: &impl BorshSerialize) {
-    let random = context.host.random();
-    let nonce: [u8; NONCE_BYTES] = std::array::from_fn(|place| random[place]);
-    let sealed = cipher(context, file).encrypt(&Nonce::from(nonce), &codec::encode(secret)[..]);
-    let bytes = [&nonce[..], &sealed.expect("it is far below the cipher's limit")].concat();
+    let bytes = seal(key(context, file), context.host.random(), secret);
     let disk = context.disk.clone();
     context.host.compute(move || disk.write(file, &bytes)).await;
 }
 
-fn cipher(context: &Context, file: &str) -> ChaCha20Poly1305 {
-    let path = (context.network.genesis_hash(), file);
-    ChaCha20Poly1305::new(&context.key.derive("tollgate/saved-secret/1", &path).into())
+pub fn seal(key: [u8; 32], random: [u8; 32], secret: &impl BorshSerialize) -> Vec<u8> {
+    let nonce: [u8; NONCE_BYTES] = std::array::from_fn(|place| random[place]);
+    let cipher = ChaCha20Poly1305::new(&key.into());
+    let sealed = cipher.encrypt(&Nonce::from(nonce), &codec::encode(secret)[..]);
+    [&nonce[..], &sealed.expect("it is far below the cipher's limit")].concat()
+}
+
+pub fn open<T: BorshDeserialize>(key: [u8; 32], bytes: &[u8]) -> Option<T> {
+    let (nonce, sealed) = bytes.split_first_chunk::<NONCE_BYTES>()?;
+    let opened = ChaCha20Poly1305::new(&key.into()).decrypt(&Nonce::from(*nonce), sealed).ok()?;
+    codec::decode(&opened, opened.len()).ok()
+}
+
+fn key(context: &Context, file: &str) -> [u8; 32] {
+    context.key.derive("tollgate/saved-secret/1", &(context.network.genesis_hash(), file))
 }

@@ -16,6 +16,7 @@ use tollgate_protocol::{
     Certified, Digest, DrawProof, Network, Statement, UnknownVersion, Version, codec,
 };
 
+use crate::head::appointment::HeadState;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR as DIR, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
@@ -25,6 +26,7 @@ const VERSION: u8 = 8;
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {
     pub engine_state: EngineState,
+    pub head_state: HeadState,
     pub draw: Option<Arc<DrawProof>>,
     pub ledger: L,
 }
@@ -110,10 +112,10 @@ impl Manifest {
 }
 
 fn decode(network: &Network, mut from: impl Read) -> Option<Loaded> {
-    let (engine_state, draw, catalogue) =
-        <(_, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
+    let (engine_state, head_state, draw, catalogue) =
+        <(_, _, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
     let (ledger, _) = Ledger::restore(network, from).ok()?;
-    Some((Position { engine_state, draw: draw.map(Arc::new), ledger }, catalogue))
+    Some((Position { engine_state, head_state, draw: draw.map(Arc::new), ledger }, catalogue))
 }
 
 /// The finished snapshots on a disk, oldest first. Unfinished ones are deleted. One that fails its check
@@ -153,7 +155,8 @@ pub fn write(
 ) -> Vec<Digest> {
     let name = state_name(position.engine_state.height());
     let mut to = Chunker { disk, name, unsynced: Vec::new(), chunks: Vec::new() };
-    let head = (&position.engine_state, position.draw.as_deref(), catalogue).serialize(&mut to);
+    let head = (&position.engine_state, &position.head_state, position.draw.as_deref(), catalogue)
+        .serialize(&mut to);
     head.and_then(|()| position.ledger.write(&mut to)).expect("a failed write stops the process");
     to.sync();
     to.chunks

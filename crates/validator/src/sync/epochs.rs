@@ -134,7 +134,7 @@ impl Archive {
                 Some(stored) => stored,
                 None => tokio::select! {
                     biased;
-                    signed = context.engine.sign(summary.clone()) => signed,
+                    signed = context.sign(summary.clone()) => signed,
                     fetched = this.fetch_certificate(&summary) => fetched,
                 },
             };
@@ -223,6 +223,7 @@ impl Archive {
             let is_same = Some(theirs.unverified().root()) == root;
             if !is_same {
                 tracing::error!(%epoch, "the log has forked: peers have settled this epoch differently, so keep this data folder");
+                self.context.engine.see_fork();
                 self.context.host.sleep(FORK_RETRY).await;
             }
             return is_same;

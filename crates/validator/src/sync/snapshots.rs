@@ -174,7 +174,7 @@ impl Snapshots {
         let ask = async |peer| {
             let offer = self.peers.ask(peer, Fetch::Manifest).await?;
             let manifest = Manifest::check(&context.network, &offer)?;
-            context.engine.see_snapshot(manifest.height());
+            context.hearing.update(|hearing| hearing.see_height(manifest.height()));
             (manifest.height() > above).then_some((peer, manifest))
         };
         let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
@@ -260,6 +260,7 @@ impl Snapshots {
             let certify = async {
                 // The blocks that settled them are about to be pruned.
                 self.archive.durable_through(settled).await;
+                context.cosigned(height).await;
                 context.engine.sign(SnapshotDigest::new(height, version, &chunks)).await
             };
             let seal = tokio::select! {

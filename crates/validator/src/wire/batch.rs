@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
 use tollgate_engine::MAX_PAYLOAD_BYTES;
-use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, Version, codec};
+use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, Version, Witnesses, codec};
 
 const VERSION: u8 = 2;
 
@@ -42,6 +42,8 @@ pub struct Payload {
     pub drained: Option<Epoch>,
     /// The newest protocol version that the leader is ready for, unless the ledger has that already.
     pub signal: Option<Version>,
+    /// The witnesses that the leader's operator wants, unless the log has that already.
+    pub witnesses: Option<Witnesses>,
     /// Executed in this order.
     pub batches: Vec<Entry>,
 }
@@ -143,6 +145,7 @@ impl Payload {
         let mut named = BTreeSet::new();
         (version == VERSION
             && fits
+            && payload.witnesses.as_ref().is_none_or(|named| named.iter().len() <= Witnesses::MAX)
             && payload.batches.iter().all(|entry| named.insert(entry.digest)))
         .then_some(payload)
     }

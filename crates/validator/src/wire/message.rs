@@ -57,6 +57,8 @@ pub enum Fetch {
     Nullifiers { span: Span, offset: u64 },
     /// One page of that file, with the checksums that prove it.
     NullifierPage { span: Span, page: u64 },
+    /// Each witness's newest cosignature.
+    Cosignatures,
 }
 
 /// The epochs from `start` until just before `end`, all of one generation.

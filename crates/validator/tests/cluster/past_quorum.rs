@@ -14,7 +14,7 @@ use tollgate_config::network_file::LocalNetwork;
 use tollgate_protocol::rpc::{self, Reply, Response};
 use tollgate_protocol::{Action, Epoch, Role, SecretKey, ValidatorList};
 use tollgate_uplink::Uplink;
-use tollgate_validator::{Config, Hooks, StartError};
+use tollgate_validator::{Config, Hooks, Standing, StartError};
 
 use crate::rig::{Rig, eventually};
 
@@ -23,7 +23,10 @@ const NEWCOMER: usize = 4;
 /// A stopped network, in which a newcomer has replaced founder 3, and a channel's total has since gone from 100
 /// to 200. The other founders have the disks that they had before all that.
 async fn rolled_back(keeps_lists: bool) -> (Rig, SecretKey) {
-    let mut rig = Rig::new(2_000, 1);
+    roll_back(Rig::new(2_000, 1), keeps_lists).await
+}
+
+async fn roll_back(mut rig: Rig, keeps_lists: bool) -> (Rig, SecretKey) {
     (0..=NEWCOMER).for_each(|validator| rig.start(validator));
     rig.bond_relay().await;
     let channel = rig.open_channel().await;
@@ -196,15 +199,91 @@ async fn members_that_cannot_write_beside_their_network_file_still_wait_after_lo
     rig.finish().await;
 }
 
-/// Open: journal/bug-n81-founders-begin-a-second-log.md says why no rule tells this from a power cut.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a past quorum answered from its old state")]
 async fn a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it() {
-    let (mut rig, channel) = rolled_back(false).await;
+    let mut rig = Rig::new(2_000, 1);
+    let configs = rig.name_witnesses();
+    let start_witnesses =
+        || configs.each_ref().map(|config| tollgate_witness::start(config).unwrap());
+    let witnesses = start_witnesses();
+    let (mut rig, channel) = roll_back(rig, false).await;
+    for witness in witnesses {
+        witness.run_until(async {}).await.unwrap();
+    }
     (0..3).for_each(|founder| rig.start(founder));
     let answer = timeout(Duration::from_secs(100), rig.saved(0, &channel)).await;
-    rig.finish().await;
     assert!(answer.is_err(), "a past quorum answered from its old state: {answer:?}");
+    let _witnesses = start_witnesses();
+    rig.start(NEWCOMER);
+    assert_goes_on_from_the_last_state(rig, &channel).await;
+}
+
+/// A stopped network with no witnesses, whose every disk lacks the last receipt. The relay has the file `head`.
+async fn all_rolled_back() -> (Rig, SecretKey) {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    rig.save(&channel, 100).await;
+    for validator in 0..4 {
+        rig.stop(validator).await;
+    }
+    for validator in 0..4 {
+        let data = rig.data(validator);
+        let copy = Command::new("cp").arg("-r").arg(&data).arg(data.with_extension("old")).status();
+        assert!(copy.unwrap().success());
+        rig.start(validator);
+    }
+    rig.save(&channel, 200).await;
+    let file = rig.file("head");
+    // The first write may have only the last answer's checkpoint.
+    let has_head = async {
+        let first = eventually("a write", async || fs::read(&file).ok()).await;
+        eventually("a head", async || (fs::read(&file).ok()? != first).then_some(())).await;
+    };
+    tokio::select! {
+        () = rig.uplink.remember(&file, Some(rig.relay.clone())) => {}
+        () = has_head => {}
+    }
+    for validator in 0..4 {
+        rig.stop(validator).await;
+        fs::remove_dir_all(rig.data(validator)).unwrap();
+        fs::rename(rig.data(validator).with_extension("old"), rig.data(validator)).unwrap();
+    }
+    (rig, channel)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_no_witnesses_a_relay_that_has_restarted_too_shows_old_disks_its_head() {
+    let (rig, _) = all_rolled_back().await;
+    let relay = Uplink::direct(rig.network.clone(), &rig.endpoints, None);
+    tokio::spawn(relay.remember(&rig.file("head"), Some(rig.relay.clone())));
+    let start = |validator| {
+        let config = Config { awaits_log: true, ..rig.config(validator) };
+        tollgate_validator::start(&config, Hooks::default()).unwrap()
+    };
+    let handles = [0, 1, 2, 3].map(start);
+    let standings = || handles.each_ref().map(|handle| handle.validator().standing());
+    eventually("all to wait", async || (standings() == [Standing::RolledBack; 4]).then_some(()))
+        .await;
+    for (validator, handle) in handles.into_iter().enumerate() {
+        let status = handle.validator().status();
+        handle.stop().await;
+        let remembered = tollgate_validator::remembered_height(&rig.config(validator)).unwrap();
+        assert!(!status.voting && status.height < remembered);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_was_off_while_the_ledger_went_back_says_so() {
+    let (mut rig, channel) = all_rolled_back().await;
+    let lost = rig.uplink.latest().unwrap().height;
+    (0..4).for_each(|validator| rig.start(validator));
+    assert_eq!(rig.saved(0, &channel).await, Some(100));
+    let has_outrun = async || (rig.validator(0).status().height > lost + 40).then_some(());
+    eventually("the fork to outrun the lost log", has_outrun).await;
+    let user = Uplink::direct(rig.network.clone(), &rig.endpoints, None);
+    tokio::spawn(user.remember(&rig.file("head"), None));
+    eventually("an alarm", async || user.went_back()).await;
+    rig.finish().await;
 }
 
 fn damage_list(rig: &Rig, member: usize) {

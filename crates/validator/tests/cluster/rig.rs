@@ -7,6 +7,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_util::task::AbortOnDropHandle;
 use tollgate_engine::Founding;
 use tollgate_platform::files;
 use tollgate_platform::testing::spare_address;
@@ -30,7 +31,9 @@ pub struct Rig {
     pub relay: SecretKey,
     configs: Vec<Config>,
     running: Vec<Option<Handle>>,
-    _folder: TempDir,
+    /// The relay, as far as it tells validators that it remembers nothing.
+    forgetful_relay: Option<AbortOnDropHandle<()>>,
+    folder: TempDir,
 }
 
 /// Tries until it gives something.
@@ -94,7 +97,18 @@ impl Rig {
         let network = Network::new(genesis).unwrap();
         let uplink = Uplink::direct(network.clone(), &endpoints, None);
         let running = keys.iter().map(|_| None).collect();
-        Self { network, endpoints, keys, uplink, user, relay, configs, running, _folder: folder }
+        Self {
+            network,
+            endpoints,
+            keys,
+            uplink,
+            user,
+            relay,
+            configs,
+            running,
+            forgetful_relay: None,
+            folder,
+        }
     }
 
     /// Four running validators, with the relay bonded.
@@ -120,6 +134,29 @@ impl Rig {
     /// Says that the log has begun, likewise, as the program does after a founder's first start.
     pub fn await_log(&mut self) {
         self.configs.iter_mut().for_each(|config| config.awaits_log = true);
+        let uplink = Uplink::direct(self.network.clone(), &self.endpoints, None);
+        let remember = uplink.remember(&self.file("nowhere/head"), Some(self.relay.clone()));
+        self.forgetful_relay = Some(AbortOnDropHandle::new(tokio::spawn(remember)));
+    }
+
+    /// Names four witnesses, likewise, and returns their configurations.
+    pub fn name_witnesses(&mut self) -> [tollgate_witness::Config; 4] {
+        let configs = [0, 1, 2, 3].map(|number| tollgate_witness::Config {
+            network: self.file("network.toml"),
+            key: self.file(&format!("witness-{number}.key")),
+            data: self.file(&format!("witness-{number}")),
+            api: None,
+        });
+        std::fs::copy(&self.configs[0].network, &configs[0].network).unwrap();
+        let ids = configs.iter().map(|config| files::read_or_create_key(&config.key).unwrap().id());
+        let named = Vec::from_iter(ids).try_into().ok();
+        self.configs.iter_mut().for_each(|config| config.witnesses.clone_from(&named));
+        configs
+    }
+
+    /// A file that is no validator's.
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
     }
 
     /// Sets how many threads each checks signatures on, likewise.
@@ -139,6 +176,9 @@ impl Rig {
         let file = NetworkFile { genesis, endpoints: self.endpoints[..4].to_vec() };
         for &founder in founders {
             tollgate_config::save(&self.configs[founder].network, &file).unwrap();
+        }
+        if self.forgetful_relay.is_some() {
+            self.await_log();
         }
     }
 

@@ -83,9 +83,7 @@ fn the_one_member_with_the_real_log_keeps_it_when_a_fork_overtakes_it() {
     undo_a_fork(None);
 }
 
-/// Open: journal/bug-n148-fork-adopted.md.
 #[test]
-#[should_panic(expected = "the real log to go on")]
 fn the_real_log_goes_on_once_the_members_that_forked_are_emptied() {
     undo_a_fork(Some(10));
 }

@@ -11,7 +11,7 @@ use tollgate_web::page::{self, Markup, Tone, badge, exact, html, section, table,
 use super::{bytes, frame, money, speed};
 use crate::api::history::Totals;
 use crate::api::state::ApiState;
-use crate::validator::Status;
+use crate::validator::{Status, WitnessStatus};
 
 pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
     let validator = &api.validator;
@@ -19,30 +19,44 @@ pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
     if !status.caught_up {
         let advice = format!("It has reached block {}, and shows nothing yet.", status.height);
         let notice = page::notice(Tone::Warning, "This validator is catching up.", advice);
-        return (StatusCode::OK, frame(validator, html! { (notice) (validators(&status, None)) }));
-    }
-    let is_fresh = validator.freshen().await.is_ok();
-    let status = validator.status();
-    if !is_fresh {
-        let notice = page::notice(
-            Tone::Bad,
-            "This validator cannot reach a quorum, so it shows no figures.",
-            "Relays go on carrying traffic, and are paid for it once a quorum is back.",
+        return (
+            StatusCode::OK,
+            frame(validator, html! { (notice) (validators(&status, None)) (witnesses(&status)) }),
         );
-        let body = html! { (notice) (validators(&status, None)) };
-        return (StatusCode::SERVICE_UNAVAILABLE, frame(validator, body));
     }
-    let epochs = api.history.epochs();
-    let ledger = validator.context.ledger.read().await;
-    let body = html! {
-        @if let Some(notice) = status.upgrade { (page::upgrade_notice(notice)) }
-        (summary(&status, ledger.record_counts().channels, epochs.last()))
-        (charts(&epochs))
-        (recent(&epochs))
-        (supply(ledger.issued(), ledger.supply()))
-        (validators(&status, Some(&ledger)))
+    let figures = |ledger: &Ledger| {
+        let status = validator.status();
+        let epochs = api.history.epochs();
+        html! {
+            @if let Some(notice) = status.upgrade { (page::upgrade_notice(notice)) }
+            (summary(&status, ledger.record_counts().channels, epochs.last()))
+            (charts(&epochs))
+            (recent(&epochs))
+            (supply(ledger.issued(), ledger.supply()))
+            (validators(&status, Some(ledger)))
+            (witnesses(&status))
+        }
     };
-    (StatusCode::OK, frame(validator, body))
+    if let Ok(body) = validator.read_ledger(figures).await {
+        return (StatusCode::OK, frame(validator, body));
+    }
+    let status = validator.status();
+    let notice = page::notice(
+        Tone::Bad,
+        "This validator cannot reach a quorum, so it shows no figures.",
+        "Relays go on carrying traffic, and are paid for it once a quorum is back.",
+    );
+    let body = html! { (notice) (validators(&status, None)) (witnesses(&status)) };
+    (StatusCode::SERVICE_UNAVAILABLE, frame(validator, body))
+}
+
+fn witnesses(status: &Status) -> Markup {
+    let row = |witness: &WitnessStatus| [page::id(witness.id), text(witness.height)];
+    section(
+        "Witnesses",
+        "Nothing is certified until more than two thirds of them have cosigned its block.",
+        table(["Witness", "Last block"], status.witnesses.iter().map(row), "None is appointed."),
+    )
 }
 
 fn summary(status: &Status, channels: usize, last: Option<&(Epoch, Totals)>) -> Markup {

@@ -15,6 +15,7 @@ use tollgate_protocol::{Amount, ByteCount, Rate};
 use tollgate_web::page::{self, Markup, Tone, badge};
 
 use crate::api::state::ApiState;
+use crate::standing::Standing;
 use crate::validator::Validator;
 
 pub fn routes() -> Router<ApiState> {
@@ -25,11 +26,11 @@ pub fn routes() -> Router<ApiState> {
 }
 
 fn frame(validator: &Validator, body: Markup) -> Html<String> {
-    let status = match validator.status() {
-        status if !status.caught_up => badge(Tone::Warning, "catching up"),
-        status if status.stalled => badge(Tone::Bad, "no quorum"),
-        status if !status.voting => badge(Tone::Warning, "following"),
-        _ => badge(Tone::Good, "voting"),
+    let status = match validator.standing() {
+        Standing::Voting => badge(Tone::Good, "voting"),
+        Standing::Following => badge(Tone::Warning, "following"),
+        standing if standing.is_caught_up() => badge(Tone::Bad, "no quorum"),
+        _ => badge(Tone::Warning, "catching up"),
     };
     page::page("explorer", &validator.context.network, status, body)
 }

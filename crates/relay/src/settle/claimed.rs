@@ -1,0 +1,142 @@
+//! Receipts that the ledger has acknowledged, kept until their claim windows end in case it goes back.
+//!
+//! There is a file for each epoch, with each channel's highest receipt of that epoch.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tollgate_platform::files::{self, FileError, Problem};
+use tollgate_protocol::{Claims, Epoch, Params, Receipt, SecretKey, Signed, Transaction, TxResult};
+use tollgate_uplink::{Backoff, CallError, Uplink};
+
+use super::claims::submit_claims;
+
+const FORMAT: u32 = 1;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Claimed {
+    folder: PathBuf,
+    /// No channel takes a receipt this many epochs after it took another.
+    kept_epochs: u64,
+}
+
+impl Claimed {
+    pub fn new(data: &Path, params: &Params) -> Self {
+        Self {
+            folder: data.join("claimed"),
+            kept_epochs: params.channel_epochs + params.claim_epochs + 1,
+        }
+    }
+
+    /// Adds receipts, by the epoch in which they were saved. It blocks.
+    pub fn add(&self, acknowledged: &BTreeMap<Epoch, Vec<Receipt>>) -> Result<(), FileError> {
+        for (epoch, receipts) in acknowledged {
+            let path = self.folder.join(epoch.0.to_string());
+            if !path.exists() {
+                files::create_folder(&self.folder)?;
+                for (_, old) in self.files().filter(|(old, _)| old.plus(self.kept_epochs) < *epoch)
+                {
+                    fs::remove_file(&old).map_err(FileError::at(&old))?;
+                }
+            }
+            let kept = read(&path)?.into_iter().chain(receipts.iter().copied());
+            files::save(&path, FORMAT, &highest(kept))?;
+        }
+        Ok(())
+    }
+
+    /// Claims them all again whenever the ledger may have lost some. A receipt that it still has changes nothing.
+    pub async fn claim_after_losses(self, key: SecretKey, uplink: Uplink) {
+        let mut made_good = 0;
+        loop {
+            sleep(LOOK_EVERY).await;
+            let losses = uplink.possible_losses();
+            if losses == made_good {
+                continue;
+            }
+            let this = self.clone();
+            let Ok(Ok(receipts)) = tollgate_runtime::spawn_blocking(move || this.all()).await
+            else {
+                continue;
+            };
+            let mut refused = 0;
+            for batch in receipts.chunks(Transaction::MAX_ITEMS) {
+                refused += claim(&key, &uplink, batch).await;
+            }
+            tracing::info!(receipts = receipts.len(), refused, "old receipts were claimed again");
+            made_good = losses;
+        }
+    }
+
+    fn all(&self) -> Result<Vec<Receipt>, FileError> {
+        let files: Result<Vec<_>, _> = self.files().map(|(_, path)| read(&path)).collect();
+        Ok(highest(files?.into_iter().flatten()))
+    }
+
+    fn files(&self) -> impl Iterator<Item = (Epoch, PathBuf)> {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        entries.filter_map(|entry| {
+            Some((Epoch(entry.file_name().to_str()?.parse().ok()?), entry.path()))
+        })
+    }
+}
+
+/// Returns how many the ledger refused, because their channels are closed or were lost.
+async fn claim(key: &SecretKey, uplink: &Uplink, receipts: &[Receipt]) -> usize {
+    let claims = Claims { receipts: receipts.to_vec(), close: Vec::new() };
+    let claims = Transaction::Claims(Signed::new(uplink.network().id(), key, claims));
+    let mut backoff = Backoff::between(LOOK_EVERY, 10 * LOOK_EVERY);
+    loop {
+        match submit_claims(uplink, claims.clone()).await.map(|answer| answer.result) {
+            Ok(TxResult::Saved { refused, .. }) => return refused.len(),
+            Ok(_) | Err(CallError::Refused(_)) => return receipts.len(),
+            Err(_) => backoff.pause().await,
+        }
+    }
+}
+
+/// A damaged file counts as empty, since the ledger has what was in it.
+fn read(path: &Path) -> Result<Vec<Receipt>, FileError> {
+    match files::load(path, FORMAT) {
+        Err(FileError { problem: Problem::Damaged, .. }) => Ok(Vec::new()),
+        loaded => Ok(loaded?.unwrap_or_default()),
+    }
+}
+
+fn highest(receipts: impl Iterator<Item = Receipt>) -> Vec<Receipt> {
+    let mut by_channel = BTreeMap::new();
+    for receipt in receipts {
+        let kept = by_channel.entry(receipt.channel).or_insert(receipt);
+        if receipt.total > kept.total {
+            *kept = receipt;
+        }
+    }
+    by_channel.into_values().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{ByteCount, NetworkId};
+
+    use super::*;
+
+    #[test]
+    fn a_channels_highest_receipt_is_kept_until_its_claim_window_has_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let params = Params::for_epoch_ms(600_000);
+        let claimed = Claimed::new(folder.path(), &params);
+        let add = |epoch, channel, total| {
+            let key = SecretKey::from_seed([channel; 32]);
+            let receipt = *Receipt::sign(NetworkId([0; 32]), &key, ByteCount(total));
+            claimed.add(&[(Epoch(epoch), vec![receipt])].into()).unwrap();
+            claimed.all().unwrap().iter().map(|kept| kept.total.0).sum::<u64>()
+        };
+        assert_eq!([add(0, 1, 100), add(1, 1, 300), add(1, 1, 200)], [100, 300, 300]);
+        let window = params.channel_epochs + params.claim_epochs;
+        assert_eq!([add(2 + window, 2, 1), add(3 + window, 2, 2)], [301, 2]);
+    }
+}

@@ -1,0 +1,83 @@
+//! `tollgate witness`: remembering the head of the log.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tollgate_app::output::{Output, error_line};
+use tollgate_platform::{files, process};
+use tollgate_protocol::WitnessId;
+use tollgate_witness::Config;
+
+/// Cosign the head of the validators' log, so that restoring their disks cannot fork it.
+///
+/// Run it on a machine that is never backed up or restored together with a validator. It needs no stake
+/// and no open port.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  tollgate witness init\n  tollgate witness run --config witness.toml"
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a witness's key and configuration, and print the id by which validators appoint it.
+    Init {
+        /// The network file. Before a founding, this is where it will be put.
+        #[arg(long, default_value = "network.toml", value_name = "FILE")]
+        network: PathBuf,
+        /// The configuration to write.
+        #[arg(long, default_value = "witness.toml", value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run a witness until it is stopped.
+    Run {
+        /// Its configuration.
+        #[arg(long, default_value = "witness.toml", value_name = "FILE")]
+        config: PathBuf,
+        /// Serve the page here instead.
+        #[arg(long, value_name = "ADDRESS")]
+        api: Option<std::net::SocketAddr>,
+    },
+}
+
+pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Init { network, config: path } => {
+            ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
+            if network.exists() {
+                tollgate_config::load_network(&network)?;
+            }
+            let config = Config {
+                network: std::path::absolute(network)?,
+                api: Some(([127, 0, 0, 1], 8083).into()),
+                ..Config::default()
+            };
+            let id: WitnessId = files::read_or_create_key(&path.with_file_name(&config.key))?.id();
+            tollgate_config::save(&path, &config)?;
+            if !output.json {
+                // Standard output has the id alone, for scripts.
+                error_line(format_args!(
+                    "Give this id to the validators. With the network file at {}: tollgate witness run --config {}",
+                    config.network.display(),
+                    path.display()
+                ));
+            }
+            output.show(&json!({ "id": id }), id)
+        }
+        Command::Run { config, api } => {
+            let mut config = Config::load(&config)?;
+            config.api = api.or(config.api);
+            let stop = process::stop_signal()?;
+            let witness = tollgate_witness::start(&config)?;
+            tracing::info!(id = %witness.id(), "witness started");
+            witness
+                .run_until(stop)
+                .await
+                .context("the witness stopped because it cannot write its data")
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Keeps a node's newest head on disk, and shows it to validators that have all just started.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tollgate_platform::files;
+use tollgate_protocol::rpc::{self, Request, Response};
+use tollgate_protocol::{NetworkId, SecretKey, Signed, Testimony};
+
+use crate::memory::{Memory, WentBack};
+use crate::uplink::exchange;
+use crate::{Backoff, Route, Uplink};
+
+const FORMAT: u32 = 1;
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// A running ledger has a new head every second.
+const NEWS_WITHIN: Duration = Duration::from_secs(2);
+/// A quorum that has started afresh waits for most bonded nodes, so this is part of its recovery.
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A round then begins again, with the validators that the node knows by then.
+const ROUND: Duration = Duration::from_secs(30);
+
+/// What an uplink and its siblings share of this.
+#[derive(Default)]
+pub(crate) struct Keeper {
+    memory: Mutex<Memory>,
+    /// A validator was away, or catching up.
+    pub trouble: Notify,
+    losses: AtomicU64,
+}
+
+impl Uplink {
+    /// Reads the head that `file` has, and returns the task that keeps it current. A relay or a prober gives its
+    /// key, with which it testifies. A file that is missing or damaged only means that nothing is remembered.
+    pub fn remember(
+        &self,
+        file: &Path,
+        key: Option<SecretKey>,
+    ) -> impl Future<Output = ()> + use<> {
+        let keeper = self.keeper();
+        let mut saved = Memory::default();
+        if let Ok(Some((genesis, memory))) = files::load::<(NetworkId, Memory)>(file, FORMAT) {
+            saved = memory.clone();
+            let memory = memory.carried_over(genesis, self.network());
+            if let Some(loss) = memory.went_back {
+                tracing::error!("{loss}");
+                self.forget_clock();
+            }
+            if memory.went_back.is_some() || self.network().succeeds(genesis) {
+                keeper.losses.fetch_add(1, Relaxed);
+            }
+            *keeper.memory.lock() = memory;
+        }
+        let this = self.clone();
+        let file = file.to_owned();
+        async move {
+            futures::join!(this.follow_head(key.as_ref()), this.save_memory(file, saved));
+        }
+    }
+
+    /// What the ledger has lost, if this node has lately seen it go back.
+    pub fn went_back(&self) -> Option<WentBack> {
+        self.keeper().memory.lock().went_back
+    }
+
+    /// How often since this node's start it has learnt that the ledger may have lost something. A restart of the
+    /// network counts, since it may have been from an old disk.
+    pub fn possible_losses(&self) -> u64 {
+        self.keeper().losses.load(Relaxed)
+    }
+
+    /// Shows the memory a certificate that has been verified.
+    pub(crate) fn memorise(&self, see: impl FnOnce(&mut Memory) -> Option<WentBack>) {
+        let loss = see(&mut self.keeper().memory.lock());
+        if let Some(loss) = loss {
+            tracing::error!("{loss}");
+            self.forget_clock();
+            self.keeper().losses.fetch_add(1, Relaxed);
+        }
+    }
+
+    async fn follow_head(&self, key: Option<&SecretKey>) {
+        let epoch = Duration::from_millis(self.network().params().epoch_ms);
+        let Some(key) = key else {
+            // Users are many, and each answer that they get has a checkpoint anyway.
+            let period = 6 * epoch.max(NEWS_WITHIN);
+            loop {
+                let mut backoff = Backoff::between(NEWS_WITHIN, period);
+                while !self.ask_head().await {
+                    backoff.pause().await;
+                }
+                sleep(period.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
+            }
+        };
+        loop {
+            if timeout(NEWS_WITHIN, self.ask_head()).await != Ok(true) {
+                let routes = self.routes();
+                let mut rounds: FuturesUnordered<_> = routes
+                    .iter()
+                    .map(|route| self.testify_until_news(route.clone(), key))
+                    .collect();
+                if timeout(ROUND, rounds.next()).await.is_err() {
+                    continue;
+                }
+            }
+            sleep(NEWS_WITHIN).await;
+            let pause = epoch.mul_f32(tollgate_runtime::random_range(0.25..0.5));
+            timeout(pause, self.keeper().trouble.notified()).await.ok();
+        }
+    }
+
+    async fn ask_head(&self) -> bool {
+        self.ask(&self.head_request(), |response| self.take_head(response)).await.is_ok()
+    }
+
+    async fn testify_until_news(&self, route: Arc<dyn Route>, key: &SecretKey) {
+        let ask = |request| exchange(&*route, rpc::encode(&request).into());
+        let mut backoff = Backoff::between(LONGEST_PAUSE / 8, LONGEST_PAUSE);
+        let mut answered = None;
+        loop {
+            match (ask(self.head_request()).await, route.validator()) {
+                (Ok(Response::Nonce(nonce)), Some(to)) if answered != Some(nonce) => {
+                    let remembered = self.keeper().memory.lock().remembered.clone();
+                    let testimony =
+                        Testimony { to, nonce, remembered, cosignature: None, copies: Vec::new() };
+                    let signed = Signed::new(self.network().id(), key, testimony);
+                    answered = ask(Request::Testify(signed.into())).await.ok().map(|_| nonce);
+                }
+                (Ok(response), _) => {
+                    if self.take_head(response).is_some() {
+                        return;
+                    }
+                }
+                (Err(_), _) => {}
+            }
+            backoff.pause().await;
+        }
+    }
+
+    fn head_request(&self) -> Request {
+        Request::Head(self.keeper().memory.lock().remembered.head.clone().map(Box::new))
+    }
+
+    /// Returns `None` unless the head is genuine, and news.
+    fn take_head(&self, response: Response) -> Option<()> {
+        let Response::Head(head, disowned) = response else { return None };
+        head.verify(self.network()).ok()?;
+        if let Some(disowned) = disowned {
+            let disowned = disowned.verify(self.network()).ok()?;
+            self.memorise(|memory| memory.disown(&disowned.0));
+        }
+        let is_held = || self.keeper().memory.lock().remembered.head.as_ref() == Some(&*head);
+        let was_held = is_held();
+        self.memorise(|memory| memory.see_head(&head));
+        (is_held() && !was_held).then_some(())
+    }
+
+    /// A node's own files say when its disk is full.
+    async fn save_memory(&self, file: PathBuf, mut saved: Memory) {
+        loop {
+            sleep(SAVE_EVERY).await;
+            let memory = self.keeper().memory.lock().clone();
+            if memory != saved {
+                let content = (self.network().genesis_hash(), memory.clone());
+                let file = file.clone();
+                let save =
+                    tollgate_runtime::spawn_blocking(move || files::save(&file, FORMAT, &content));
+                if let Ok(Ok(())) = save.await {
+                    saved = memory;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! A validator's last heads, and how far a quorum of witnesses has cosigned them. It has no clock or sockets.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tollgate_protocol::{
+    Ancestry, Certified, Digest, Epoch, Extension, Head, Signed, Timestamp, ValidatorId, WitnessId,
+    Witnesses,
+};
+
+use crate::head::appointment::{HeadState, WitnessChoice};
+
+/// For each witness. A validator that lags needs the oldest of them.
+const MAX_EARLY_COSIGNATURES: usize = 64;
+
+pub struct Chain {
+    choice: WitnessChoice,
+    state: HeadState,
+    /// Consecutive, oldest first, and never empty.
+    links: VecDeque<Link>,
+    cosigners: BTreeMap<WitnessId, Cosigner>,
+    cosigned: u64,
+    appointed_at: Duration,
+}
+
+struct Link {
+    block: Digest,
+    head: Head,
+    executed_at: Duration,
+}
+
+#[derive(Default)]
+struct Cosigner {
+    /// Its highest cosignature on this chain.
+    confirmed: Option<Signed<Ancestry>>,
+    /// Those on blocks that are not executed here yet.
+    early: BTreeMap<u64, Signed<Ancestry>>,
+    /// It has cosigned another chain above `confirmed`.
+    contradicts: bool,
+}
+
+/// What a head says of the ledger: its time, and its newest epoch with the root.
+pub type LedgerTip = (Timestamp, Option<(Epoch, Digest)>);
+
+impl Chain {
+    pub fn new(choice: WitnessChoice, state: HeadState, ledger: LedgerTip, now: Duration) -> Self {
+        let mut chain = Self {
+            choice,
+            state: state.clone(),
+            links: VecDeque::new(),
+            cosigners: BTreeMap::new(),
+            cosigned: 0,
+            appointed_at: now,
+        };
+        chain.jump(state, ledger, now);
+        chain
+    }
+
+    /// Goes on from a snapshot. That is certified, and so was cosigned.
+    pub fn jump(&mut self, state: HeadState, ledger: LedgerTip, now: Duration) {
+        self.links.clear();
+        self.cosigners.clear();
+        self.cosigned = state.ancestry.height;
+        self.push(Digest::ZERO, state, ledger, now);
+    }
+
+    /// Adds a block that has been executed.
+    pub fn push(&mut self, block: Digest, state: HeadState, ledger: LedgerTip, now: Duration) {
+        let (time, settled) = ledger;
+        let witnesses = state.appointed.clone().unwrap_or_default();
+        if state.appointed != self.state.appointed {
+            self.appointed_at = now;
+            self.cosigners.retain(|witness, _| witnesses.contains(*witness));
+        }
+        let ancestry = state.ancestry;
+        self.state = state;
+        if self.links.len() == Extension::MAX_BLOCKS {
+            self.links.pop_front();
+        }
+        let head = Head { ancestry, time, settled, witnesses };
+        self.links.push_back(Link { block, head, executed_at: now });
+        for cosigner in self.cosigners.values_mut() {
+            if let Some(early) = cosigner.early.remove(&ancestry.height) {
+                cosigner.compare(early, ancestry);
+            }
+        }
+        self.tally();
+    }
+
+    /// Whether a cosignature is worth checking.
+    pub fn is_news(&self, cosignature: &Signed<Ancestry>) -> bool {
+        let height = cosignature.unverified().height;
+        let is_known = |known: &Cosigner| {
+            height <= known.height()
+                || known.early.contains_key(&height)
+                || (height > self.tip().height() && known.early.len() == MAX_EARLY_COSIGNATURES)
+        };
+        self.tip().witnesses.contains(cosignature.signer())
+            && !self.cosigners.get(&cosignature.signer()).is_some_and(is_known)
+    }
+
+    /// Takes a genuine cosignature.
+    pub fn add(&mut self, cosignature: Signed<Ancestry>) {
+        if !self.is_news(&cosignature) {
+            return;
+        }
+        let height = cosignature.unverified().height;
+        let is_early = height > self.tip().height();
+        let own = self.head(height).map(|head| head.ancestry);
+        let cosigner = self.cosigners.entry(cosignature.signer()).or_default();
+        if let Some(own) = own {
+            cosigner.compare(cosignature, own);
+            self.tally();
+        } else if is_early {
+            cosigner.early.insert(height, cosignature);
+        }
+    }
+
+    pub fn state(&self) -> &HeadState {
+        &self.state
+    }
+
+    pub fn tip(&self) -> &Head {
+        &self.links.back().expect("it is never empty").head
+    }
+
+    pub fn head(&self, height: u64) -> Option<&Head> {
+        self.link(height).map(|link| &link.head)
+    }
+
+    /// Up to here, what follows from the log may be certified and shown.
+    pub fn cosigned(&self) -> u64 {
+        self.cosigned
+    }
+
+    /// Each witness's highest cosignature on this chain, the highest first.
+    pub fn cosignatures(&self) -> Vec<Signed<Ancestry>> {
+        let confirmed = self.cosigners.values().filter_map(|cosigner| cosigner.confirmed.clone());
+        let mut confirmed = Vec::from_iter(confirmed);
+        confirmed.sort_by_key(|cosignature| std::cmp::Reverse(cosignature.unverified().height));
+        confirmed
+    }
+
+    /// How far a witness is known to have cosigned.
+    pub fn height_of(&self, witness: WitnessId) -> u64 {
+        self.cosigners.get(&witness).map_or(0, Cosigner::height)
+    }
+
+    /// The witnesses that this validator would have.
+    pub fn wanted(&self) -> &Witnesses {
+        self.state.wanted(&self.choice).unwrap_or(&self.tip().witnesses)
+    }
+
+    pub fn to_name(&self, me: ValidatorId) -> Option<Witnesses> {
+        self.state.to_name(me, &self.choice)
+    }
+
+    /// New witnesses get their full time, however long the old ones were silent.
+    pub fn unwitnessed_for(&self, now: Duration) -> Duration {
+        if self.cosigned == self.tip().height() {
+            return Duration::ZERO;
+        }
+        let oldest = self.link(self.cosigned + 1).unwrap_or(&self.links[0]);
+        now.saturating_sub(oldest.executed_at.max(self.appointed_at))
+    }
+
+    pub fn is_contradicted(&self) -> bool {
+        let against = self.cosigners.values().filter(|cosigner| cosigner.contradicts);
+        against.count() > self.tip().witnesses.max_faults()
+    }
+
+    /// The way to a head from a witness's own, or else from what a quorum has cosigned. It has no copies yet.
+    pub fn extension(&self, own: Option<Ancestry>, head: Certified<Head>) -> Extension {
+        let end = head.unverified().ancestry;
+        let leads_there = |from: &Ancestry| {
+            from.height <= end.height
+                && self.head(from.height).is_some_and(|head| head.ancestry == *from)
+        };
+        let (from, cosignatures) = match own.filter(leads_there) {
+            Some(own) => (own, Vec::new()),
+            None => {
+                let cosigned = self.head(self.cosigned).map(|head| head.ancestry);
+                (cosigned.filter(leads_there).unwrap_or(end), self.cosignatures())
+            }
+        };
+        let links = (from.height + 1..=end.height).filter_map(|height| self.link(height));
+        let blocks = links.map(|link| link.block).collect();
+        Extension { head, from, blocks, cosignatures, copies: Vec::new() }
+    }
+
+    fn link(&self, height: u64) -> Option<&Link> {
+        let place = height.checked_sub(self.links.front()?.head.height())?;
+        self.links.get(usize::try_from(place).ok()?)
+    }
+
+    fn tally(&mut self) {
+        let tip = self.tip();
+        let reached = match tip.witnesses.quorum() {
+            // The founders' witnesses are about to be appointed, and must cosign these blocks too.
+            0 if self.state.appointed.is_none() && !self.choice.founding.is_empty() => 0,
+            0 => tip.height(),
+            quorum => {
+                let cosignatures = self.cosignatures();
+                cosignatures.get(quorum - 1).map_or(0, |last| last.unverified().height)
+            }
+        };
+        self.cosigned = self.cosigned.max(reached);
+    }
+}
+
+impl Cosigner {
+    fn height(&self) -> u64 {
+        self.confirmed.as_ref().map_or(0, |confirmed| confirmed.unverified().height)
+    }
+
+    fn compare(&mut self, cosignature: Signed<Ancestry>, own: Ancestry) {
+        self.contradicts = *cosignature.unverified() != own;
+        if !self.contradicts {
+            self.confirmed = Some(cosignature);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_engine::Committee;
+    use tollgate_protocol::{NetworkId, SecretKey};
+
+    use super::*;
+
+    const LEDGER: LedgerTip = (Timestamp(0), None);
+
+    fn key(witness: u8) -> SecretKey {
+        SecretKey::from_seed([witness; 32])
+    }
+
+    fn founded() -> Chain {
+        let founding = Vec::from_iter((0..4).map(|witness| key(witness).id())).try_into().unwrap();
+        let choice = WitnessChoice { founding, configured: None };
+        Chain::new(choice, HeadState::default(), LEDGER, Duration::ZERO)
+    }
+
+    /// Executes a block of a committee of one.
+    fn execute(chain: &mut Chain, names_witnesses: bool) {
+        let leader = key(9).id();
+        let named = chain.to_name(leader).filter(|_| names_witnesses).map(|named| (leader, named));
+        let mut state = chain.state().clone();
+        state.advance(Digest::ZERO, named, &Committee::new(&[leader]).unwrap());
+        chain.push(Digest::ZERO, state, LEDGER, Duration::ZERO);
+    }
+
+    fn cosign(chain: &mut Chain, witness: u8, height: u64, block: Digest) {
+        let ancestry = (0..height).fold(Ancestry::ORIGIN, |before, _| before.after(block));
+        chain.add(Signed::new(NetworkId([0; 32]), &key(witness), ancestry));
+    }
+
+    #[test]
+    fn blocks_before_the_founders_witnesses_are_appointed_wait_for_them() {
+        let mut chain = founded();
+        execute(&mut chain, false);
+        assert_eq!(chain.cosigned(), 0);
+    }
+
+    #[test]
+    fn it_counts_appointed_witnesses_on_its_own_chain_and_keeps_early_cosignatures() {
+        let mut chain = founded();
+        execute(&mut chain, true);
+        cosign(&mut chain, 0, 1, Digest::ZERO);
+        cosign(&mut chain, 1, 1, Digest::ZERO);
+        cosign(&mut chain, 2, 1, Digest([1; 32]));
+        cosign(&mut chain, 7, 1, Digest::ZERO);
+        cosign(&mut chain, 3, 2, Digest::ZERO);
+        assert_eq!((chain.cosigned(), chain.is_contradicted()), (0, false));
+        execute(&mut chain, true);
+        assert_eq!(chain.cosigned(), 1);
+        cosign(&mut chain, 1, 2, Digest([1; 32]));
+        assert!(chain.is_contradicted());
+    }
+}

@@ -1,0 +1,7 @@
+//! The head of the log, and those who remember it outside the validators' disks. See `docs/witnesses.md`.
+
+pub mod appointment;
+pub mod chain;
+mod copies;
+pub mod hearing;
+pub mod service;

@@ -1,0 +1,315 @@
+//! Certifies heads, shows them to nodes and witnesses, and takes their testimony.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_engine::Watch;
+use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
+use tollgate_protocol::{
+    Ancestry, Certified, Disowned, Head, PublicKey, Remembered, Role, Signed, Testimony, WitnessId,
+    Witnesses, codec,
+};
+
+use crate::context::Context;
+use crate::head::chain::Chain;
+use crate::head::copies::Copies;
+use crate::head::hearing::REMEMBERED_FILE;
+use crate::mempool::dissemination::Mempool;
+use crate::standing::Service;
+use crate::sync::peers::Peers;
+use crate::wire::batch::Payload;
+use crate::wire::message::Fetch;
+
+const TICK: Duration = Duration::from_millis(250);
+/// How long a witness's request waits for a new head.
+const HOLD: Duration = Duration::from_secs(4);
+/// Peers get this long to send what a validator lacks, before witnesses are asked.
+const PEERS_FIRST: Duration = Duration::from_secs(3);
+/// A member that is away may have a final block beyond the witnesses' copies, and would then have to be emptied.
+const ABSENT_MEMBERS_FIRST: Duration = Duration::from_secs(600);
+
+pub struct Heads {
+    context: Arc<Context>,
+    copies: Arc<Copies>,
+    /// Testimony that has this was given after the start.
+    nonce: u128,
+    started: Duration,
+    offers: Watch<Offers>,
+    restoring: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Offers {
+    /// From the newest that is cosigned on.
+    certified: BTreeMap<u64, Certified<Head>>,
+    witnesses: BTreeMap<WitnessId, Offered>,
+}
+
+/// A witness has several requests waiting, so that a head need not wait for the answer to the last.
+#[derive(Default)]
+struct Offered {
+    /// What it last said that it has.
+    own: Option<Ancestry>,
+    /// The height of the last head that one of its requests was given.
+    height: u64,
+}
+
+impl Heads {
+    pub fn start(context: Arc<Context>, peers: Arc<Peers>, mempool: Arc<Mempool>) -> Arc<Self> {
+        let heads = Arc::new(Self {
+            copies: Copies::start(context.clone(), mempool),
+            nonce: context.random(),
+            started: context.now(),
+            offers: Watch::default(),
+            restoring: Default::default(),
+            context,
+        });
+        heads.context.spawn(heads.clone().hear());
+        heads.context.spawn(heads.clone().chase_cosignatures(peers));
+        heads
+    }
+
+    /// Has the head after a block certified: each one if there are witnesses, and else one a second.
+    pub fn executed(self: &Arc<Self>, before: &Head, payload: &Payload) {
+        let head = self.context.chain.read(|chain| chain.tip().clone());
+        let height = head.height();
+        let is_witnessed = !head.witnesses.is_empty();
+        if is_witnessed {
+            self.copies.add(height, payload);
+        }
+        let is_due = is_witnessed || before.time.0 / 1000 != head.time.0 / 1000;
+        if is_due && self.context.engine.status().caught_up {
+            let this = self.clone();
+            self.context.spawn(async move {
+                let limit = Duration::from_millis(rpc::WAIT_MS);
+                let certified = this.context.host.within(limit, this.certify(head));
+                futures::join!(certified, this.copies.between(height - 1, height));
+            });
+        }
+    }
+
+    /// Whether this validator came to the same head.
+    pub async fn endorses(&self, head: &Head) -> bool {
+        self.context.reach(head.height()).await;
+        self.context.chain.read(|chain| chain.head(head.height()) == Some(head))
+    }
+
+    /// Whether a head is surely not on this log. An old one is judged by its epoch's root.
+    pub async fn disowns(&self, head: &Head) -> bool {
+        let own =
+            self.context.chain.read(|chain| chain.head(head.height()).map(|own| own.ancestry));
+        if let Some(own) = own {
+            return own != head.ancestry;
+        }
+        let Some((epoch, root)) = head.settled else { return false };
+        let ledger = self.context.ledger.read().await;
+        ledger.roots().get(epoch.0 as usize).is_some_and(|own| *own != root)
+    }
+
+    /// Answers [`rpc::Request::Head`].
+    pub async fn show(&self, theirs: Option<&Certified<Head>>) -> Reply {
+        let context = &self.context;
+        if !context.engine.status().has_rejoined {
+            return Ok(Response::Nonce(self.nonce));
+        } else if !context.standing(true).serves(Service::Ledger) {
+            return Err(RpcError::CatchingUp);
+        }
+        let mut disowned = None;
+        if let Some(theirs) = theirs
+            && self.disowns(theirs.unverified()).await
+        {
+            let theirs = theirs.verify(&context.network).or(Err(RpcError::Forbidden))?;
+            context.tip_cosigned().await;
+            let signed = context.engine.sign_unless_busy(Disowned(theirs.clone())).await;
+            disowned = Some(signed.ok_or(RpcError::Busy)?.into());
+        }
+        let cosigned = context.chain.read(Chain::cosigned);
+        let newest =
+            |offers: &Offers| Some(offers.certified.range(..=cosigned).next_back()?.1.clone());
+        Ok(Response::Head(self.offers.read(newest).ok_or(RpcError::NotYet)?.into(), disowned))
+    }
+
+    /// Answers [`rpc::Request::Testify`].
+    pub async fn take_testimony(&self, signed: &Signed<Testimony>) -> Reply {
+        let context = &self.context;
+        if (signed.unverified().to, signed.unverified().nonce) != (context.me, self.nonce) {
+            return Ok(Response::Nonce(self.nonce));
+        }
+        let key: PublicKey = signed.signer();
+        let is_witness = context.chain.read(|chain| {
+            chain.wanted().contains(key.into()) || chain.tip().witnesses.contains(key.into())
+        });
+        if !is_witness {
+            let ledger = context.ledger.read().await;
+            let stake = ledger.stake(key, Role::Relay).or(ledger.stake(key, Role::Prober));
+            stake.ok_or(RpcError::Forbidden)?;
+        }
+        let testimony = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
+        if let Some(cosignature) = &testimony.cosignature {
+            self.take_cosignature(cosignature);
+        }
+        if !context.engine.status().has_rejoined {
+            self.note(key, &testimony.remembered)?;
+            if is_witness && context.tip().height < testimony.remembered.height() {
+                return Ok(Response::Behind(self.restore(&testimony.copies).await));
+            }
+        }
+        if !is_witness {
+            return Ok(Response::Shown);
+        }
+        let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
+        Ok(self.offer(key.into(), own).await)
+    }
+
+    fn note(&self, key: PublicKey, remembered: &Remembered) -> Result<(), RpcError> {
+        let Context { hearing, network, .. } = &*self.context;
+        let is_further = remembered.height() > hearing.read(|hearing| hearing.remembered.height());
+        if is_further {
+            remembered.verify(network).or(Err(RpcError::Forbidden))?;
+        }
+        hearing.update(|hearing| {
+            if is_further && remembered.height() > hearing.remembered.height() {
+                hearing.remembered = remembered.clone();
+            }
+            hearing.heard.insert(key);
+        });
+        Ok(())
+    }
+
+    /// Takes back a witness's copies, and returns the height from which it should send more.
+    async fn restore(&self, copies: &[Vec<u8>]) -> Option<u64> {
+        let context = &self.context;
+        if !copies.is_empty() {
+            let _turn = self.restoring.try_lock().ok()?;
+            let height = self.copies.restore(copies).await?;
+            tracing::warn!(height, "a witness has given back blocks that this disk had lost");
+            context.host.within(HOLD, context.reach(height)).await?;
+        }
+        let status = context.engine.status();
+        let is_here = |&member| member == context.me || status.reachable.contains(&member);
+        let has_everyone = status.committee.iter().all(is_here);
+        let wait = if has_everyone { PEERS_FIRST } else { ABSENT_MEMBERS_FIRST };
+        (context.now() >= self.started + wait).then_some(status.acknowledged + 1)
+    }
+
+    /// Waits for a head that the witness has not been given, or gives it the newest again.
+    async fn offer(&self, witness: WitnessId, own: Option<Ancestry>) -> Response {
+        let context = &self.context;
+        let is_named = |chain: &Chain, other: WitnessId| {
+            chain.wanted().contains(other) || chain.tip().witnesses.contains(other)
+        };
+        self.offers.update(|offers| {
+            offers.witnesses.retain(|other, _| context.chain.read(|chain| is_named(chain, *other)));
+            offers.witnesses.entry(witness).or_default().own = own;
+        });
+        let news = async {
+            loop {
+                self.offers.until(|offers| offers.next_for(witness, false).is_some()).await;
+                if let Some(taken) = self.offers.update(|offers| offers.take(witness, false)) {
+                    return taken;
+                }
+            }
+        };
+        let taken = context.host.within(HOLD, news).await;
+        let taken = taken.or_else(|| self.offers.update(|offers| offers.take(witness, true)));
+        let Some((own, head)) = taken else { return Response::Shown };
+        let height = head.unverified().height();
+        let mut extension = context.chain.read(|chain| chain.extension(own, head));
+        extension.copies = self.copies.between(extension.from.height, height).await;
+        Response::Extension(extension.into())
+    }
+
+    fn take_cosignature(&self, cosignature: &Signed<Ancestry>) {
+        let Context { chain, network, .. } = &*self.context;
+        if chain.read(|chain| chain.is_news(cosignature))
+            && cosignature.verify(network.id()).is_ok()
+        {
+            chain.update(|chain| chain.add(cosignature.clone()));
+        }
+    }
+
+    async fn certify(&self, head: Head) {
+        let height = head.height();
+        let certified = self.context.engine.sign(head).await;
+        let cosigned = self.context.chain.read(Chain::cosigned);
+        self.offers.update(|Offers { certified: all, .. }| {
+            all.insert(height, certified);
+            while all.range(..=cosigned).nth(1).is_some() {
+                all.pop_first();
+            }
+        });
+    }
+
+    /// When a block's cosignatures are late, asks a peer for them, since witnesses may not know this validator.
+    /// It also has the tip certified, which may be from before the start.
+    async fn chase_cosignatures(self: Arc<Self>, peers: Arc<Peers>) {
+        let Context { chain, host, .. } = &*self.context;
+        loop {
+            chain.until(|chain| chain.cosigned() < chain.tip().height()).await;
+            if host.within(TICK, self.context.tip_cosigned()).await.is_some() {
+                continue;
+            }
+            let this = self.clone();
+            let peers = peers.clone();
+            self.context.spawn(async move {
+                let fetch = async {
+                    let answer = peers.ask(*peers.shuffled().first()?, Fetch::Cosignatures).await?;
+                    let cosignatures: Vec<_> = codec::decode(&answer, answer.len()).ok()?;
+                    for cosignature in cosignatures.iter().take(Witnesses::MAX) {
+                        this.take_cosignature(cosignature);
+                    }
+                    Some(())
+                };
+                let tip = this.context.chain.read(|chain| chain.tip().clone());
+                futures::join!(fetch, this.context.host.within(HOLD / 2, this.certify(tip)));
+            });
+        }
+    }
+
+    /// Weighs and saves the testimony, until the log is seen to run.
+    async fn hear(self: Arc<Self>) {
+        let Context { hearing, host, disk, engine, ledger, .. } = &*self.context;
+        let mut saved = hearing.read(|hearing| hearing.remembered.height());
+        while !engine.status().has_rejoined {
+            let ledger = ledger.read().await;
+            let remembered = hearing.update(|hearing| {
+                hearing.weigh(&ledger);
+                hearing.remembered.clone()
+            });
+            drop(ledger);
+            if remembered.height() > saved.max(self.context.tip().height) {
+                saved = remembered.height();
+                let disk = disk.clone();
+                host.compute(move || disk.write(REMEMBERED_FILE, &codec::encode(&remembered)))
+                    .await;
+            }
+            host.sleep(TICK).await;
+        }
+        hearing.update(|hearing| hearing.heard.clear());
+        let disk = disk.clone();
+        host.compute(move || disk.remove(REMEMBERED_FILE)).await;
+    }
+}
+
+impl Offers {
+    fn take(
+        &mut self,
+        witness: WitnessId,
+        may_repeat: bool,
+    ) -> Option<(Option<Ancestry>, Certified<Head>)> {
+        let head = self.next_for(witness, may_repeat)?.clone();
+        let offered = self.witnesses.get_mut(&witness)?;
+        offered.height = head.unverified().height();
+        Some((offered.own, head))
+    }
+
+    fn next_for(&self, witness: WitnessId, may_repeat: bool) -> Option<&Certified<Head>> {
+        let (&height, head) = self.certified.last_key_value()?;
+        let offered = self.witnesses.get(&witness)?;
+        let is_due = head.unverified().witnesses.contains(witness)
+            && height > offered.own.map_or(0, |own| own.height)
+            && (may_repeat || height > offered.height);
+        is_due.then_some(head)
+    }
+}

@@ -1,0 +1,112 @@
+//! Witnesses beside simulated validators: the real rule, with a record in memory for a disk.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{
+    Ancestry, Certified, Digest, Head, Remembered, SecretKey, Signed, Testimony, Witnesses,
+};
+use tollgate_witness::{Record, WAITING_REQUESTS};
+
+use crate::cluster::{Cluster, Site, key};
+
+const PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Witness {
+    key: SecretKey,
+    pub record: RefCell<Record>,
+    /// One way, to every validator.
+    pub delay: Cell<Duration>,
+    pub is_down: Cell<bool>,
+    /// It cosigns other chains, and claims heads that were never certified.
+    pub lies: Cell<bool>,
+}
+
+/// Witnesses with these numbers, all up and empty.
+pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
+    numbers.map(|number| Witness {
+        key: key(50 + number),
+        record: RefCell::default(),
+        delay: Cell::default(),
+        is_down: Cell::default(),
+        lies: Cell::default(),
+    })
+}
+
+pub fn ids(witnesses: &[Witness]) -> Witnesses {
+    Vec::from_iter(witnesses.iter().map(|witness| witness.key.id())).try_into().unwrap()
+}
+
+/// Tells a story while these witnesses attend every machine.
+pub async fn witnessed<T>(cluster: &Cluster, all: &[Witness], story: impl Future<Output = T>) -> T {
+    let mut requests = Vec::new();
+    for witness in all {
+        for site in &cluster.hosts {
+            requests.extend((0..WAITING_REQUESTS).map(|_| witness.attend(cluster, site)));
+        }
+    }
+    tokio::select! {
+        biased;
+        end = Box::pin(story) => end,
+        _ = join_all(requests) => unreachable!("witnesses never stop"),
+    }
+}
+
+impl Witness {
+    pub fn height(&self) -> u64 {
+        self.record.borrow().head().map_or(0, Head::height)
+    }
+
+    async fn attend(&self, cluster: &Cluster, site: &Site) {
+        let network = &cluster.network;
+        let mut nonce = 0;
+        let mut wanted = None;
+        loop {
+            let mut answer = None;
+            if !self.is_down.get() {
+                let to = (site.machine.id(), nonce);
+                let request =
+                    self.record.borrow().testify(network.id(), &self.key, to, wanted.take());
+                cluster.simulation.wait(self.delay.get()).await;
+                answer = site.ask(self.distort(cluster, request)).await;
+                cluster.simulation.wait(self.delay.get()).await;
+            }
+            match answer.filter(|_| !self.is_down.get()) {
+                Some(Response::Extension(extension)) => {
+                    let mut record = self.record.borrow_mut();
+                    if let Ok(entry) = record.accept(network, *extension) {
+                        entry.into_iter().for_each(|entry| record.add(entry));
+                        if !self.lies.get() {
+                            continue;
+                        }
+                    }
+                }
+                Some(Response::Nonce(new)) => nonce = new,
+                Some(Response::Behind(height)) => wanted = height,
+                _ => {}
+            }
+            cluster.simulation.wait(PAUSE).await;
+        }
+    }
+
+    fn distort(&self, cluster: &Cluster, request: Request) -> Request {
+        let (Request::Testify(signed), true) = (&request, self.lies.get()) else { return request };
+        let network = cluster.network.id();
+        let truth = signed.unverified().clone();
+        let height = self.height() + cluster.simulation.roll(0..3);
+        let ancestry = Ancestry { height, chain: Digest([7; 32]) };
+        let invent = |head: Certified<Head>| {
+            let far = Ancestry { height: 1 << 40, ..ancestry };
+            Certified::new(Head { ancestry: far, ..head.unverified().clone() }, head.signature())
+        };
+        let lie = Testimony {
+            remembered: Remembered { head: truth.remembered.head.map(invent), checkpoint: None },
+            cosignature: Some(Signed::new(network, &self.key, ancestry)),
+            copies: vec![vec![7; 500]],
+            ..truth
+        };
+        Request::Testify(Signed::new(network, &self.key, lie).into())
+    }
+}

@@ -1,0 +1,18 @@
+//! A witness: a small node outside the validators' backups, which remembers the head of their log.
+//!
+//! It cosigns a head only if that leads on from its own, and only once it is on disk. Validators certify nothing
+//! until a quorum of witnesses has. It holds no secret of the network's, and only dials out.
+//!
+//! [`Record`] is the rule, with no clock or sockets. [`start`] runs it on a real machine.
+//! `docs/witnesses.md` describes the whole.
+
+mod config;
+mod journal;
+mod page;
+mod record;
+mod status;
+mod witness;
+
+pub use config::Config;
+pub use record::{Entry, Record};
+pub use witness::{StartError, WAITING_REQUESTS, Witness, start};

@@ -1,0 +1,211 @@
+//! A running witness: it keeps a few requests waiting at every validator, and writes what they bring.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_platform::files::{self, FileError};
+use tollgate_protocol::rpc::{self, Response, RpcError};
+use tollgate_protocol::{Extension, Head, SecretKey, ValidatorId, WitnessId};
+use tollgate_uplink::{CallError, Route, Uplink, exchange};
+use tollgate_web::ListenError;
+
+use crate::journal::Journal;
+use crate::record::{Entry, Record};
+use crate::status::{Answer, Status, View};
+use crate::{Config, page};
+
+/// How many requests a witness keeps waiting at each validator. So many heads can be on their way within one round trip.
+pub const WAITING_REQUESTS: usize = 4;
+/// Before the next request, unless the answer was a head.
+const PAUSE: Duration = Duration::from_millis(500);
+const REVIEW_EVERY: Duration = Duration::from_secs(2);
+
+/// A running witness. Dropping it stops it.
+pub struct Witness {
+    id: WitnessId,
+    writer: JoinHandle<Result<(), FileError>>,
+    alive: DropGuard,
+}
+
+/// Why a witness did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StartError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+}
+
+pub(crate) struct Shared {
+    pub uplink: Uplink,
+    pub status: Status,
+    key: SecretKey,
+    record: Mutex<Record>,
+    /// Each request waits for its entry, so this is bounded.
+    unsaved: mpsc::UnboundedSender<Entry>,
+    saved_height: watch::Sender<u64>,
+}
+
+/// Starts a witness on the caller's Tokio runtime.
+pub fn start(config: &Config) -> Result<Witness, StartError> {
+    let key = files::read_key(&config.key)?;
+    let uplink = Uplink::following(&config.network, None, &config.data)?;
+    let (journal, record) = Journal::open(&config.data, uplink.network().genesis_hash())?;
+    let api = config.api.map(tollgate_web::listen).transpose()?;
+    let (unsaved, entries) = mpsc::unbounded_channel();
+    let shared = Arc::new(Shared {
+        uplink,
+        status: Status::default(),
+        key,
+        saved_height: watch::Sender::new(record.head().map_or(0, Head::height)),
+        record: Mutex::new(record),
+        unsaved,
+    });
+    let stop = CancellationToken::new();
+    if let Some(api) = api {
+        tokio::spawn(tollgate_web::serve(api, page::routes(shared.clone()), stop.clone()));
+    }
+    tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().follow_validators()));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().log_problems()));
+    let id = shared.key.id();
+    let writer = tokio::spawn(shared.write(journal, entries, stop.clone()));
+    Ok(Witness { id, writer, alive: stop.drop_guard() })
+}
+
+impl Witness {
+    /// The id by which validators appoint it.
+    pub fn id(&self) -> WitnessId {
+        self.id
+    }
+
+    /// Runs until `stop` or until its disk fails, and then lets go of its folder.
+    pub async fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<(), FileError> {
+        let ended = tokio::select! {
+            ended = &mut self.writer => ended,
+            () = stop => {
+                drop(self.alive);
+                self.writer.await
+            }
+        };
+        ended.expect("the writer does not panic")
+    }
+}
+
+impl Shared {
+    pub fn view(&self) -> View {
+        self.status.view(self.key.id(), &self.record.lock())
+    }
+
+    async fn follow_validators(self: Arc<Self>) {
+        loop {
+            let routes = self.uplink.routes();
+            let mut requests = Vec::new();
+            for route in routes.iter() {
+                let validator = route.validator().expect("a witness dials validators itself");
+                requests
+                    .extend((0..WAITING_REQUESTS).map(|_| self.attend(route.clone(), validator)));
+            }
+            let changed = async {
+                while Arc::ptr_eq(&routes, &self.uplink.routes()) {
+                    sleep(REVIEW_EVERY).await;
+                }
+            };
+            tokio::select! {
+                _ = join_all(requests), if !routes.is_empty() => {}
+                () = changed => {}
+            }
+        }
+    }
+
+    /// Each request brings the validator a cosignature, and waits there for the next head.
+    async fn attend(&self, route: Arc<dyn Route>, validator: ValidatorId) {
+        let network = self.uplink.network().id();
+        let mut nonce = 0;
+        let mut wanted = None;
+        loop {
+            let request =
+                self.record.lock().testify(network, &self.key, (validator, nonce), wanted.take());
+            let next = tokio::time::Instant::now() + PAUSE;
+            match exchange(&*route, rpc::encode(&request).into()).await {
+                Ok(Response::Extension(extension)) => {
+                    let answer = self.cosign(*extension).await;
+                    self.status.answered(validator, answer);
+                    if answer == Answer::Fine {
+                        continue;
+                    }
+                }
+                Ok(Response::Nonce(new)) => nonce = new,
+                Ok(Response::Behind(height)) => {
+                    self.status.answered(validator, Answer::Behind);
+                    wanted = height;
+                }
+                Ok(_) => self.status.answered(validator, Answer::Fine),
+                Err(CallError::Unanswered(RpcError::Forbidden)) => {
+                    self.status.answered(validator, Answer::NotAppointed);
+                }
+                Err(_) => self.status.unanswered(),
+            }
+            tokio::time::sleep_until(next).await;
+        }
+    }
+
+    /// Returns once the head is on disk, even if another request brought it first.
+    async fn cosign(&self, extension: Extension) -> Answer {
+        let height = extension.head.unverified().height();
+        {
+            let mut record = self.record.lock();
+            match record.accept(self.uplink.network(), extension) {
+                // Under the lock, so that entries are written in order.
+                Ok(Some(entry)) => drop(self.unsaved.send(entry)),
+                Ok(None) => {}
+                Err(refusal) => return Answer::Refused(refusal),
+            }
+        }
+        self.saved_height.subscribe().wait_for(|saved| *saved >= height).await.ok();
+        Answer::Fine
+    }
+
+    /// One task writes, so that all that arrives during a sync shares the next.
+    async fn write(
+        self: Arc<Self>,
+        mut journal: Journal,
+        mut unsaved: mpsc::UnboundedReceiver<Entry>,
+        stop: CancellationToken,
+    ) -> Result<(), FileError> {
+        let mut entries = Vec::new();
+        while stop.run_until_cancelled(unsaved.recv_many(&mut entries, usize::MAX)).await.is_some()
+        {
+            let began = Instant::now();
+            let append = move || journal.append(&entries).map(|()| (journal, entries));
+            (journal, entries) =
+                tokio::task::spawn_blocking(append).await.expect("it does not panic")?;
+            let mut record = self.record.lock();
+            entries.drain(..).for_each(|entry| record.add(entry));
+            let head = record.head().expect("an entry was just added");
+            self.status.cosigned(head, began.elapsed());
+            self.saved_height.send_replace(head.height());
+        }
+        Ok(())
+    }
+
+    async fn log_problems(self: Arc<Self>) {
+        let mut logged = None;
+        loop {
+            sleep(REVIEW_EVERY).await;
+            let View { problem, height, .. } = self.view();
+            match &problem {
+                _ if problem == logged => {}
+                Some(problem) => tracing::warn!(height, "{problem}"),
+                None => tracing::info!(height, "cosigning"),
+            }
+            logged = problem;
+        }
+    }
+}
