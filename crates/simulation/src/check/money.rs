@@ -260,13 +260,14 @@ impl Record {
         let moved = |transfer: &Transfer| transfer.written.0 + transfer.read();
         let hops = if self.users[place].hops == Hops::One { 1 } else { 2 };
         // A proxy sends an application's first bytes before any exit has answered, and none may.
-        let unanswered = transfers().filter(|transfer| transfer.exit().is_none());
-        let early: u64 = unanswered.map(|transfer| transfer.written.0.min(32 << 10)).sum();
+        let unanswered = || transfers().filter(|transfer| transfer.exit().is_none());
+        let early: u64 = unanswered().map(|transfer| transfer.written.0.min(32 << 10)).sum();
         let mut signed_in_all = 0;
         for relay in 0..self.relays.len() {
             // An exit is paid for what applications moved, and for a part of what they hung up on.
             let exited = || transfers().filter(|transfer| transfer.exit() == Some(relay));
-            let dropped = || exited().filter(|transfer| transfer.was_dropped());
+            let begun = || unanswered().filter(|transfer| transfer.written.1 > 0);
+            let dropped = || exited().chain(begun()).filter(|transfer| transfer.was_dropped());
             let unread: u64 = dropped().map(|transfer| transfer.written.1 - transfer.read()).sum();
             let as_exit = exited().map(moved).sum::<u64>()
                 + unread.min(dropped().count() as u64 * PAID_OF_A_CANCELLED);
