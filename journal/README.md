@@ -109,6 +109,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [full-form](full-form.md) | How are two million users played against real validators? |
 | [attackers](attackers.md) | Are our cheats strong enough to prove anything? Its scores are from before [sustained-scores](sustained-scores.md). |
 | [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
+| [quick-tests](quick-tests.md) | Why did the tests take half an hour, and what runs them now? |
 | [simulation](simulation.md) | What did the validators' seeded simulation find? |
 | [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? **Partly superseded:** what it left failing by [last-failing-seeds](last-failing-seeds.md). |
 | [last-failing-seeds](last-failing-seeds.md) | Why did 26 seeds in 10,000 fail, and how did two hops leak? |

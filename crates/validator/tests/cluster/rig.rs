@@ -57,8 +57,10 @@ impl Rig {
     }
 
     pub fn with_params(params: Params, outsiders: usize) -> Self {
-        // Left for `cargo clean`: a validator that is still writing as its folder goes stops the process.
-        let mut folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        // Left for `scripts/test` or `cargo clean` to remove: a validator that is still writing as its
+        // folder goes stops the process.
+        let parent = std::env::var_os("TMPDIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+        let mut folder = tempfile::tempdir_in(parent).unwrap();
         folder.disable_cleanup(true);
         let keys: Vec<_> = (0..4 + outsiders).map(|_| SecretKey::generate()).collect();
         let founding = Founding::among(&keys[..4]).unwrap().with_term_blocks(40);
