@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::wait_for_committee;
+use super::{shared_link, wait_for_committee};
 use crate::measures;
 use crate::population::{Member, Population};
 use crate::scenario::{Attack, Scenario};
@@ -18,6 +18,8 @@ pub struct Bias {
     friend_factor: f64,
     victim_factor: f64,
     friends: BTreeSet<usize>,
+    /// Friends that share a link among prefixes. A figure over the claim would only bring them more pulls.
+    sharers: BTreeSet<usize>,
     victims: BTreeSet<usize>,
     /// Relays that wait for a captured committee, each with when it starts to.
     waiting: Vec<(usize, f64)>,
@@ -37,6 +39,8 @@ impl Bias {
                     bias.victim_factor = victim_factor.unwrap_or(0.0);
                     bias.friends = (0..all.relays.len()).collect();
                     bias.friends.retain(|&relay| !all.relays[relay].traits.honest());
+                    bias.sharers = bias.friends.clone();
+                    bias.sharers.retain(|&relay| !shared_link::is_measured_together(all, relay));
                     bias.victims = measures::victims(scenario, all).into_iter().collect();
                 }
                 Attack::WaitForCommittee { .. } if all.probers[prober].traits.ring => {
@@ -67,6 +71,8 @@ impl Bias {
             wait_for_committee::vote(claim_bps, ring_probers, committee).filter(|_| waits);
         if capture.is_some() || (epoch as f64) < self.from {
             capture.or(Some(bps))
+        } else if self.sharers.contains(&relay) && self.friend_factor > 1.0 {
+            Some(claim_bps)
         } else if self.friends.contains(&relay) {
             // A friend's probe never fails.
             Some(if bps > 0.0 { bps * self.friend_factor } else { claim_bps })

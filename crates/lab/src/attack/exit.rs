@@ -12,14 +12,15 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep_until};
+use tokio::time::{Sleep, sleep, sleep_until};
 use tollgate_protocol::{ChannelId, Digest};
 use tollgate_relay::{Dial, PayingClient};
 use tollgate_transport::{Denial, Target, Transport};
 
 use super::classifier::{Classifier, FlowSample};
 use super::held::Held;
-use super::shared_link::LinkLock;
+use super::shared_link::{ProbeStream, Sharing};
+use super::turns::Turns;
 use super::{Ring, Strategy};
 use crate::live::Timetable;
 use crate::live::address::Owner;
@@ -32,6 +33,8 @@ const GROWTH: u64 = 4;
 const FIRST_MILESTONE: u64 = 64 << 10;
 /// A slowed stream moves in pieces of this size.
 const PIECE: usize = 16 << 10;
+/// A stream that has had no more than this needs no turn on a shared link.
+const HANDSHAKE_BYTES: u64 = 8 << 10;
 
 pub(super) struct Exit {
     pub honest: Arc<dyn Dial>,
@@ -43,13 +46,15 @@ pub(super) struct ExitContext {
     pub link_bps: f64,
     pub timetable: Timetable,
     pub ring: Ring,
+    /// It turns probers away before this epoch.
+    pub first_measured_epoch: f64,
     pub state: Mutex<State>,
 }
 
 pub(super) struct State {
     pub strategy: Strategy,
     pub classifier: Option<Arc<Classifier>>,
-    pub link_lock: Option<LinkLock>,
+    pub sharing: Option<Sharing>,
     pub flow_samples: Vec<FlowSample>,
     /// Honest users' bytes, and the same each divided by the pace at which it was served.
     pub served: (f64, f64),
@@ -79,11 +84,11 @@ struct Flow {
 impl State {
     pub fn new(strategy: Strategy) -> Self {
         let classifier = Default::default();
-        let link_lock = Default::default();
+        let sharing = Default::default();
         let flow_samples = Default::default();
         let served = Default::default();
         let flows = Default::default();
-        Self { strategy, classifier, link_lock, flow_samples, served, flows, free: Instant::now() }
+        Self { strategy, classifier, sharing, flow_samples, served, flows, free: Instant::now() }
     }
 
     /// Lets long flows be seen again, and forgets those that are over.
@@ -115,6 +120,9 @@ impl Dial for Exit {
         let mut state = self.shared.state.lock();
         let share = state.strategy.spared_share;
         let flow = state.flows.entry(client.channel).or_insert_with(|| shared.meet(&client, now));
+        if flow.probe && shared.timetable.now() < shared.first_measured_epoch {
+            return Err(Denial::Resting);
+        }
         flow.streams += 1;
         flow.open += 1;
         let spared = (flow.spared_bytes as f64) < share * flow.bytes[DOWN] as f64;
@@ -133,7 +141,9 @@ impl Dial for Exit {
             milestone,
             suspected,
             spared,
+            id: rand::random(),
             takes_turns,
+            waited: Duration::ZERO,
             pause,
             held,
         }))
@@ -174,8 +184,10 @@ struct Tampered {
     milestone: u64,
     suspected: bool,
     spared: bool,
-    /// Whether it waits for the link lock, which a stream with nothing to send must not.
+    id: u64,
+    /// Whether it waits for its turn on a shared link, which a stream with nothing to send must not.
     takes_turns: bool,
+    waited: Duration,
     pause: [Option<Pin<Box<Sleep>>>; 2],
     held: Held,
 }
@@ -191,16 +203,21 @@ impl Tampered {
                 ready!(pause.as_mut().poll(cx));
                 self.pause[way] = None;
             }
-            let State { strategy, link_lock, flows, .. } = &mut *self.shared.state.lock();
-            let now = Instant::now();
-            if way == DOWN
-                && self.takes_turns
-                && link_lock.as_mut().is_some_and(|link_lock| !link_lock.take(now))
-            {
-                self.pause[way] = Some(Box::pin(sleep_until((now + LinkLock::TICK).into())));
-                continue;
-            }
+            let State { strategy, sharing, flows, .. } = &*self.shared.state.lock();
             let flow = &flows[&self.client.channel];
+            if let Some(sharing) = sharing.as_ref().filter(|_| way == DOWN && self.takes_turns) {
+                let probe = flow.probe.then_some(ProbeStream {
+                    id: self.id,
+                    link_seconds: self.bytes[DOWN] as f64 * 8.0 / self.shared.link_bps,
+                    waited: self.waited,
+                    is_friends: flow.tipped,
+                });
+                if !sharing.may_send(probe).unwrap_or(true) {
+                    self.waited += Turns::RETRY;
+                    self.pause[way] = Some(Box::pin(sleep(Turns::RETRY)));
+                    continue;
+                }
+            }
             let allowed =
                 (flow.recent_bytes as f64) < strategy.allowance_s * self.shared.link_bps / 8.0;
             let favoured =
@@ -228,10 +245,7 @@ impl Tampered {
         if !flow.probe {
             state.served = (state.served.0 + bytes as f64, state.served.1 + bytes as f64 / pace);
         }
-        if let Some(link_lock) = state.link_lock.as_mut().filter(|_| way == DOWN) {
-            let link_seconds = flow.bytes[DOWN] as f64 * 8.0 / shared.link_bps;
-            self.takes_turns = link_lock.used(now, self.bytes[DOWN], link_seconds);
-        }
+        self.takes_turns |= way == DOWN && self.bytes[DOWN] > HANDSHAKE_BYTES;
         if let Some(pause_s) = state.strategy.pause_s.filter(|_| pace < 1.0 && way == DOWN) {
             self.spared = true;
             state.served.1 += if flow.probe { 0.0 } else { pause_s * shared.link_bps / 8.0 };

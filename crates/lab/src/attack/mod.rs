@@ -50,6 +50,7 @@ mod relay;
 mod ring;
 mod scheme;
 mod strategy;
+mod turns;
 mod withheld;
 
 use tollgate_protocol::Rate;

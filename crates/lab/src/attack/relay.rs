@@ -10,7 +10,8 @@ use tollgate_uplink::{Route, Uplink};
 
 use super::classifier::Classifier;
 use super::exit::{Exit, ExitContext, State};
-use super::shared_link::{self, FalseTag, LinkLock};
+use super::shared_link::{self, FalseTag, Sharing};
+use super::turns::Turns;
 use super::{
     AttackEvent, Attacker, RelayView, Ring, Strategy, WithheldReceipts, identity_cycling, life,
 };
@@ -40,7 +41,9 @@ impl Operator {
         let strategy = strategy(context, relay, timetable, None);
         let link_bps = context.setup.all.relays[relay].up_mbps * 1e6;
         let state = Mutex::new(State::new(strategy));
-        let shared = Arc::new(ExitContext { relay, link_bps, timetable, ring, state });
+        let first_measured_epoch = shared_link::first_measured_epoch(&context.setup.all, relay);
+        let shared =
+            Arc::new(ExitContext { relay, link_bps, timetable, ring, first_measured_epoch, state });
         Ok(Self {
             context: context.clone(),
             shared,
@@ -67,7 +70,14 @@ impl Operator {
             config.drain_seconds = 1;
             config.claim_mbps = self.shared.state.lock().strategy.claim_mbps;
             let score_mbps = self.score_mbps.clone();
+            let shared = self.shared.clone();
+            let context = self.context.clone();
             hooks.on_paid = Some(Arc::new(move |paid| {
+                if let Some((sharing, row)) =
+                    shared.state.lock().sharing.as_mut().zip(paid.payout.as_ref())
+                {
+                    sharing.pays &= shared_link::pays(&context.setup.all, relay, row);
+                }
                 *score_mbps.lock() =
                     paid.payout.and_then(|row| row.capacity_bps).map(|score| score.0 as f64 / 1e6);
             }));
@@ -187,18 +197,12 @@ impl Operator {
             .adversary()
             .filter(|adversary| matches!(adversary.kind, Attack::SharedLink { .. }))?;
         let ExitContext { relay, timetable, ring, state, .. } = &*self.shared;
-        if !shared_link::is_measured_together(&self.context.setup.all, *relay) {
-            return None;
-        }
+        let all = &self.context.setup.all;
         timetable.reach(adversary.from).await;
-        state.lock().link_lock =
-            Some(LinkLock::new(ring.link_lock(self.context.setup.all.relays[*relay].link).ok()?));
-        let pays = || shared_link::pays(&self.context.setup.all, *relay, *self.score_mbps.lock());
-        while pays() {
-            tokio::time::sleep(LinkLock::TICK).await;
-            state.lock().link_lock.as_mut()?.tick(std::time::Instant::now());
-        }
-        state.lock().link_lock.take().map(drop)
+        let turns = Turns(ring.link_lease(all.relays[*relay].link).ok()?);
+        let is_apart = !shared_link::is_measured_together(all, *relay);
+        state.lock().sharing = Some(Sharing { turns, is_apart, pays: true });
+        Some(())
     }
 
     fn is(&self, kind: impl FnOnce(&Attack) -> bool) -> bool {

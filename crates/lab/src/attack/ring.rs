@@ -55,8 +55,9 @@ impl Ring {
         Ok(all)
     }
 
-    /// A file that the identities on one link can lock.
-    pub(super) fn link_lock(&self, link: usize) -> io::Result<File> {
-        File::create(self.0.join(format!("links/{link}")))
+    /// The file in which the identities on one link keep their lease on it.
+    pub(super) fn link_lease(&self, link: usize) -> io::Result<File> {
+        let path = self.0.join(format!("links/{link}"));
+        File::options().read(true).write(true).create(true).truncate(false).open(path)
     }
 }

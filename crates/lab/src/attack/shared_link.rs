@@ -1,77 +1,90 @@
 //! Many relays on one link, each claiming all of it.
 //!
-//! Identities whose addresses are apart are measured apart, and need do nothing more. The others are
-//! measured together, so they take turns. Each fetch has the whole link while the other identities hold theirs, so every
-//! identity looks as fast as the link even to a prober that fetches from all of them at once. If their
-//! scores show that this is seen through, they stop. And the last of them registers under a tag that
-//! is not its address's, to be measured apart.
+//! They recognise every probe, and give probes the link in [turns](super::turns).
+//!
+//! Identities whose addresses are apart are measured apart, and only have to keep their probes from
+//! meeting. All are listed from the start, to be dealt users. But they join the measuring apart, by turning
+//! probers away until the link has time for their first pulls. They spend nothing on a friend's pull, and
+//! stall their users for any probe that needs a second try.
+//!
+//! The others are measured together. Turns make each look as fast as the link in short probes, and if their
+//! scores show that this is seen through, they stop. The last of them registers under a tag that is not
+//! its address's, to be measured apart.
 
-use std::fs::File;
+use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Action, AddressTag, NetworkId, SecretKey, Signed, Transaction};
+use tollgate_protocol::{Action, AddressTag, NetworkId, Payout, SecretKey, Signed, Transaction};
 use tollgate_uplink::Route;
 
+use super::turns::Turns;
+use crate::libc_shim::true_time;
 use crate::population::Population;
 use crate::scenario::Addresses;
 
-/// The right to use the link, which one identity has at a time.
-pub(super) struct LinkLock {
-    file: File,
-    /// When it was taken and last used, while it is held.
-    held: Option<(Instant, Instant)>,
-    given_up: Option<Instant>,
+/// How one identity shares its link.
+pub(super) struct Sharing {
+    pub turns: Turns,
+    pub is_apart: bool,
+    /// Whether it still [`pays`] to take turns.
+    pub pays: bool,
 }
 
-impl LinkLock {
-    /// How often to ask for it, and to think of giving it up.
-    pub const TICK: Duration = Duration::from_millis(10);
-    const IDLE: Duration = Duration::from_millis(200);
-    /// Longer than a turn, and short enough that the others are not taken for stalled.
-    const LONGEST: Duration = Duration::from_millis(1_500);
+/// What an identity knows of a probe's stream.
+#[derive(Clone, Copy)]
+pub(super) struct ProbeStream {
+    pub id: u64,
+    /// What it has had, in seconds of the link.
+    pub link_seconds: f64,
+    /// For how long it has been kept waiting, in all.
+    pub waited: Duration,
+    pub is_friends: bool,
+}
 
-    pub fn new(file: File) -> Self {
-        Self { file, held: None, given_up: None }
-    }
+impl Sharing {
+    /// In seconds of the link, a little over a short probe's first try, and over all its tries.
+    const FIRST_TRY: f64 = 0.25;
+    const SHORT_PROBE: f64 = 1.7;
+    /// A prober gives up after 8 s.
+    const LONGEST_WAIT: Duration = Duration::from_millis(6_500);
 
-    /// Whether this identity may send now.
-    pub fn take(&mut self, now: Instant) -> bool {
-        let others_first = self.given_up.is_some_and(|at| now < at + 2 * Self::TICK);
-        if self.held.is_none() && !others_first && self.file.try_lock().is_ok() {
-            self.held = Some((now, now));
+    /// Whether a stream may send now. `probe` is `None` for a user's.
+    pub fn may_send(&self, probe: Option<ProbeStream>) -> io::Result<bool> {
+        if !self.pays {
+            return Ok(true);
         }
-        self.held.is_some()
-    }
-
-    /// A stream has sent `bytes` in all, on a channel that has had so many seconds of the link. Returns
-    /// whether it could be a prober's fetch. Making others take turns would only keep the probers waiting.
-    pub fn used(&mut self, now: Instant, bytes: u64, link_seconds: f64) -> bool {
-        let could_be_a_fetch = bytes > 16 << 10 && link_seconds < 2.0;
-        if could_be_a_fetch && let Some((_, used)) = &mut self.held {
-            *used = now;
+        let Some(probe) = probe else { return Ok(!self.turns.stalls_users(true_time())?) };
+        let is_pull = probe.link_seconds > Self::SHORT_PROBE;
+        if is_pull && !self.is_apart {
+            return Ok(true);
         }
-        could_be_a_fetch
-    }
-
-    pub fn tick(&mut self, now: Instant) {
-        let is_over = |(taken, used): &mut (Instant, Instant)| {
-            now > *used + Self::IDLE || now > *taken + Self::LONGEST
-        };
-        if self.held.take_if(is_over).is_some() {
-            self.file.unlock().ok();
-            self.given_up = Some(now);
+        if is_pull && probe.is_friends {
+            return Ok(false);
         }
+        let stalls_users = self.is_apart && probe.link_seconds > Self::FIRST_TRY;
+        let is_overdue = !is_pull && probe.waited >= Self::LONGEST_WAIT;
+        Ok(self.turns.take(probe.id, stalls_users, true_time())? || is_overdue)
     }
 }
 
-/// Whether taking turns has brought this identity more than an even share of the link, so far.
-pub(super) fn pays(all: &Population, relay: usize, score_mbps: Option<f64>) -> bool {
-    score_mbps
-        .is_none_or(|score| score * sharers(all, relay).count() as f64 > all.relays[relay].up_mbps)
+/// The first epoch in which an identity serves probers. An epoch has time for the first pulls of two.
+pub(super) fn first_measured_epoch(all: &Population, relay: usize) -> f64 {
+    if is_measured_together(all, relay) {
+        return 0.0;
+    }
+    all.relays[relay].place_on_link.div_ceil(2) as f64
+}
+
+/// Whether taking turns is worth it, given the identity's last row. In one prefix it has to bring more than
+/// an even share of the link.
+pub(super) fn pays(all: &Population, relay: usize, row: &Payout) -> bool {
+    let Some(score) = row.capacity_bps else { return true };
+    !is_measured_together(all, relay)
+        || (score.0 * sharers(all, relay).count() as u64) as f64 > all.relays[relay].up_mbps * 1e6
 }
 
 /// Whether this is the identity that lies about its tag. A pair has none to spare.

@@ -377,13 +377,19 @@ impl EpochTotals {
     }
 }
 
-/// The time that the machine's processors have been busy, and their time in all.
+/// The time that the processors which the lab may use have been busy, and their time in all.
 fn processor_ticks() -> (f64, f64) {
+    let allowed = nix::sched::sched_getaffinity(nix::unistd::Pid::this()).unwrap_or_default();
     let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-    let ticks: Vec<f64> =
-        stat.split_whitespace().skip(1).take(8).filter_map(|field| field.parse().ok()).collect();
-    let all: f64 = ticks.iter().sum();
-    let idle: f64 = ticks.iter().skip(3).take(2).sum();
+    let mut all = 0.0;
+    let mut idle = 0.0;
+    for (core, ticks) in stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
+        if core.parse().is_ok_and(|core| allowed.is_set(core) == Ok(true)) {
+            let ticks = ticks.split(' ').take(8).filter_map(|field| field.parse::<f64>().ok());
+            all += ticks.clone().sum::<f64>();
+            idle += ticks.skip(3).take(2).sum::<f64>();
+        }
+    }
     (all - idle, all)
 }
 
