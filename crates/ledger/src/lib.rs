@@ -56,7 +56,7 @@ mod validators;
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
 pub use ledger::{Ledger, RecordCounts};
-pub use measurement::{Discrepancy, replay_scores};
+pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
 pub use nullifiers::{
     Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier, gather_results,
 };

@@ -22,6 +22,8 @@ mod epoch;
 mod error;
 mod hooks;
 mod host;
+#[cfg(test)]
+mod launch;
 mod measurer;
 mod origin;
 mod page;

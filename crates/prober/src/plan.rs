@@ -12,23 +12,20 @@
 //! epoch for which the ledger has ordered pulls. Such an epoch is cut into equal parts: one for each pull,
 //! and one for everyone else's short probes.
 //!
-//! Newcomers' pulls get the time that others' leave, and at least a third. When so many come at once that
-//! most would wait over two epochs for a score, that time is shared max-min fairly. A *limited* pull asks
-//! for fewer bytes, and is still read over the whole length of a pull, so it is a sound lower bound.
+//! Newcomers' pulls get the time that routine pulls and doubts leave, and at least a third. One pull can make
+//! a first score, so every newcomer's first comes before anyone's second, and the slowest relays, which cost
+//! least, go first. Pulls that only confirm a rate get the rest.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AddressTag, Digest, Draw, Lottery, Params, PrefixGroup, ProbeStatus, Rate, Report, Roster,
-    RosterProber, RosterRelay, SecretKey,
+    AddressTag, Digest, Draw, Lottery, Params, PrefixGroup, ProbeStatus, Rate, Report, RosterRelay,
+    ScoreHistory, SecretKey,
 };
 
 use crate::short_probe::confirming;
 use crate::trace::pull_window;
-
-/// A lower score is of little use, so a crowd that would need a lower limit has to wait.
-const LOWEST_LIMIT: Rate = Rate::mbps(1);
 
 /// One prober's work in one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -42,8 +39,7 @@ pub struct Plan {
 /// A probe to all the relays in one IP prefix, at once. Times count from the epoch's start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlannedProbe {
-    /// Whom to measure. For a limited pull, each one's claim is lowered to its limit. For a narrowed
-    /// probe, what is expected of each is lowered to fit the room.
+    /// Whom to measure. For a narrowed probe, what is expected of each is lowered to fit the room.
     pub relays: Vec<RosterRelay>,
     /// When to open channels and connect.
     pub connect_ms: u64,
@@ -53,8 +49,6 @@ pub struct PlannedProbe {
     pub start_ms: u64,
     /// Why a long pull follows it, if one does.
     pub pull: Option<PullKind>,
-    /// Whether that pull asks for less than is expected of the relays.
-    pub is_limited: bool,
     /// Whether its short probe has less room than the relays need.
     pub is_narrowed: bool,
     /// When it gives its room back, if it need not keep that to its end.
@@ -105,51 +99,46 @@ impl Plan {
         let mut plan = Self::default();
 
         // A crowd of newcomers must leave room for everyone's quorum, and the reverse.
-        let cost = |assignment: &Assignment, length_ms| {
-            u128::from(room(&assignment.relays).min(link).0) * u128::from(length_ms)
-        };
+        let cost = |room: Rate, length_ms| u128::from(room.min(link).0) * u128::from(length_ms);
         let probes_cost = |length_ms| {
-            assignments.iter().map(|assignment| cost(assignment, length_ms)).sum::<u128>()
+            let rooms = assignments.iter().map(|assignment| room(&assignment.relays));
+            rooms.map(|room| cost(room, length_ms)).sum::<u128>()
         };
-        let is_crowded = is_crowded(draw, &times);
-        if is_crowded || probes_cost(times.probe_ms) > schedule.capacity() / 2 {
+        let pull_ms = times.pull_ms;
+        let capacity = schedule.capacity();
+        let cost_at = |need, room_of: &dyn Fn(&[RosterRelay]) -> Rate| {
+            let pulls = assignments.iter().filter(|assignment| assignment.need() == Some(need));
+            pulls.map(|assignment| cost(room_of(&assignment.relays), pull_ms)).sum::<u128>()
+        };
+        // Pulls are then packed so tightly that one which is faster than its booking would slow the rest.
+        let is_launch = cost_at(Need::FirstScore, &room) > capacity;
+        let pull_room = if is_launch { room_for_claims } else { room };
+        let pulls_cost = |need| cost_at(need, &pull_room);
+        if is_launch || probes_cost(times.probe_ms) > capacity / 2 {
             // Most probes are over sooner than is allowed for, and one that is not only delays the next.
             times.probe_ms -= times.latency_ms / 2;
         }
-        let probes_cost = probes_cost(times.probe_ms);
-        let third = schedule.capacity() / 3;
-        let mut pull_budget =
-            schedule.capacity().saturating_sub(probes_cost).clamp(third, 2 * third);
-        let pulls_cost = |are_first| {
-            let pulls = assignments.iter().filter(|assignment| {
-                assignment.pull.is_some() && assignment.is_first_pull() == are_first
-            });
-            pulls.map(|assignment| cost(assignment, times.pull_ms)).sum::<u128>()
-        };
-        let mut first_budget = pull_budget.saturating_sub(pulls_cost(false)).max(pull_budget / 3);
-        if is_crowded {
-            // Short bookings at secret times leave gaps.
-            limit_first_pulls(&mut assignments, first_budget / 4 * 3, link, &times);
-        } else {
-            first_budget = first_budget.min(pulls_cost(true));
-        }
         // Short probes do not pack tightly around pulls, and a quorum matters more than a better score.
-        let slack_budget = schedule.capacity().saturating_sub(probes_cost / 2 * 3).max(third);
-        pull_budget = (pull_budget - first_budget).min(slack_budget);
+        let spare = capacity.saturating_sub(probes_cost(times.probe_ms) / 2 * 3);
+        let mut budget = spare.clamp(capacity / 3, capacity / 3 * 2);
+        let kept_for_doubts =
+            pulls_cost(Need::Doubt).min(budget.saturating_sub(pulls_cost(Need::Routine)) / 3 * 2);
         let mut pulls: Vec<_> = assignments.iter().enumerate().collect();
         pulls.sort_by_key(|(_, assignment)| {
-            (assignment.pull != Some(PullKind::Routine), !assignment.is_first_pull())
+            let is_first = assignment.need() == Some(Need::FirstScore);
+            (assignment.need(), is_first.then(|| (assignment.place, pull_room(&assignment.relays))))
         });
         let mut is_booked = vec![false; assignments.len()];
         for (index, assignment) in pulls {
             let Some(kind) = assignment.pull else { continue };
-            let budget =
-                if assignment.is_first_pull() { &mut first_budget } else { &mut pull_budget };
-            let cost = cost(assignment, assignment.pull_ms(&times));
-            if cost <= *budget
-                && let Some(start_ms) = schedule.book_pull(assignment, kind, &times)
+            let kept =
+                if assignment.need() == Some(Need::FirstScore) { kept_for_doubts } else { 0 };
+            let room = pull_room(&assignment.relays);
+            let cost = cost(room, pull_ms);
+            if cost + kept <= budget
+                && let Some(start_ms) = schedule.book_pull(assignment, room, kind, &times)
             {
-                *budget -= cost;
+                budget -= cost;
                 is_booked[index] = true;
                 plan.probes.push(assignment.probe(params, &times, link, start_ms, Some(kind)));
             }
@@ -168,21 +157,13 @@ impl Plan {
 }
 
 impl PlannedProbe {
-    /// What to report, given what was read. A pull that reached its limit is only a floor, so its short
-    /// probe is reported as no faster. The ledger then sees the rest of the committee's as a rise, and
-    /// orders pulls again. A narrowed probe that filled its room is a floor too, and so no failure.
+    /// What to report, given what was read. A narrowed probe that filled its room is a floor, and no failure.
     pub fn report(&self, read: Report) -> Report {
         let relay = self.relays.iter().find(|relay| relay.id == read.relay);
         if self.is_narrowed && relay.is_some_and(|relay| read.bps >= confirming(relay.expected)) {
             return Report { status: ProbeStatus::ProberLimited, ..read };
         }
-        let limit = relay.map(|relay| relay.claim).filter(|_| self.is_limited);
-        match limit.zip(read.pull_bps) {
-            Some((limit, pull_bps)) if pull_bps >= confirming(limit) && read.bps > pull_bps => {
-                Report { bps: pull_bps, status: ProbeStatus::ProberLimited, ..read }
-            }
-            _ => read,
-        }
+        read
     }
 }
 
@@ -192,65 +173,17 @@ pub(crate) fn room(relays: &[RosterRelay]) -> Rate {
     expected.saturating_add(Rate(expected.0 / 8))
 }
 
+/// The same, if those that have never been measured give all that a pull asks of them.
+fn room_for_claims(relays: &[RosterRelay]) -> Rate {
+    let mut relays = relays.to_vec();
+    for relay in relays.iter_mut().filter(|relay| relay.expected == RosterRelay::FIRST_GUESS) {
+        relay.expected = relay.ceiling().min(relay.claim);
+    }
+    room(&relays)
+}
+
 fn expected<'a>(relays: impl IntoIterator<Item = &'a RosterRelay>) -> Rate {
     relays.into_iter().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add)
-}
-
-/// Whether whole pulls of the newcomers would take the network's probers over two epochs. A limited pull
-/// has to be made again, so it is worth it only then. All probers judge this alike, or the slow ones would
-/// outvote the others' pulls.
-fn is_crowded(draw: &Draw, times: &Times) -> bool {
-    let mut demand = 0;
-    for group in draw.groups() {
-        if draw.members(group).all(|relay| relay.newcomer) {
-            demand += u128::from(group.pulls) * u128::from(expected(draw.members(group)).0);
-        }
-    }
-    let epoch_ms = times.whole.end.saturating_sub(times.whole.start);
-    let budget = u128::from(joint_link(draw.roster()).0) * u128::from(epoch_ms) * 2 / 3;
-    demand * u128::from(times.pull_ms) > 2 * budget
-}
-
-/// What all probers could take in, if each had as much link for its stake as the median unit of stake has.
-/// Work is drawn by stake, and a minority cannot move a median by declaring false links.
-fn joint_link(roster: &Roster) -> Rate {
-    let stake = |prober: &RosterProber| u128::from(prober.stake.0);
-    let total: u128 = roster.probers.iter().map(stake).sum();
-    let scaled = |prober: &RosterProber| {
-        u128::from(prober.link.0).saturating_mul(total) / stake(prober).max(1)
-    };
-    let mut probers: Vec<_> = roster.probers.iter().collect();
-    probers.sort_by_cached_key(|prober| scaled(prober));
-    let mut passed = 0;
-    let median = probers.into_iter().find(|prober| {
-        passed += stake(prober);
-        2 * passed >= total
-    });
-    Rate(u64::try_from(median.map_or(0, scaled)).unwrap_or(u64::MAX))
-}
-
-/// Finds the highest limit at which all first pulls fit the budget, and gives it to those that are faster.
-fn limit_first_pulls(assignments: &mut [Assignment], budget: u128, link: Rate, times: &Times) {
-    let mut fitting = LOWEST_LIMIT.0;
-    let mut too_high = link.0;
-    let mut cost_at = |limit: Rate| {
-        let mut cost = 0;
-        for assignment in assignments.iter_mut().filter(|assignment| assignment.is_first_pull()) {
-            assignment.limit = Some(limit).filter(|&limit| limit < expected(&assignment.relays));
-            let room = room(&assignment.relays).min(link);
-            cost += u128::from(room.0) * u128::from(assignment.pull_ms(times));
-        }
-        cost
-    };
-    while fitting + fitting / 100 < too_high {
-        let middle = fitting.midpoint(too_high);
-        if cost_at(Rate(middle)) <= budget {
-            fitting = middle;
-        } else {
-            too_high = middle;
-        }
-    }
-    cost_at(Rate(fitting));
 }
 
 /// How long to wait between opening a stream and fetching on it. A busy relay gives its link to a new
@@ -296,6 +229,17 @@ impl Times {
     }
 }
 
+/// What a pull is for, most pressing first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Routine,
+    FirstScore,
+    /// A rate may have changed.
+    Doubt,
+    /// The newest pull agrees with the rate, so the ledger has ordered under three.
+    Confirmation,
+}
+
 /// A group that the prober is drawn for.
 struct Assignment<'a> {
     group: &'a PrefixGroup,
@@ -303,8 +247,6 @@ struct Assignment<'a> {
     place: usize,
     relays: Vec<RosterRelay>,
     pull: Option<PullKind>,
-    /// The most that its pull asks of all the relays together.
-    limit: Option<Rate>,
     is_narrowed: bool,
     /// Random, and the same for every prober. It breaks ties, and orders the parts of an epoch.
     public_random: u64,
@@ -340,7 +282,6 @@ fn assignments<'a>(
                 place,
                 relays,
                 pull,
-                limit: None,
                 is_narrowed: false,
                 public_random,
                 secret_random,
@@ -360,16 +301,13 @@ fn assignments<'a>(
 }
 
 impl Assignment<'_> {
-    /// Whether it is an ordered pull of relays that are all new.
-    fn is_first_pull(&self) -> bool {
-        self.pull == Some(PullKind::Ordered) && self.relays.iter().all(|relay| relay.newcomer)
-    }
-
-    /// How long its pull takes, with its short probe, if the relays are as fast as expected.
-    fn pull_ms(&self, times: &Times) -> u64 {
-        let Some(limit) = self.limit else { return times.pull_ms };
-        let window_ms = times.pull_ms - times.probe_ms;
-        times.probe_ms + window_ms.saturating_mul(limit.0) / expected(&self.relays).0
+    fn need(&self) -> Option<Need> {
+        Some(match self.pull? {
+            PullKind::Routine => Need::Routine,
+            _ if self.relays.iter().all(|relay| relay.newcomer) => Need::FirstScore,
+            _ if usize::from(self.group.pulls) > ScoreHistory::PULLS / 2 => Need::Doubt,
+            PullKind::Ordered => Need::Confirmation,
+        })
     }
 
     /// Expects only so much of the relays that they need no more than this [`room`].
@@ -404,25 +342,13 @@ impl Assignment<'_> {
     ) -> PlannedProbe {
         // Some users fetch as soon as they arrive, and most have been there a while.
         let spare_ms = start_ms - times.span.start;
-        let limit = self.limit.filter(|_| pull.is_some());
-        let mut relays = self.relays.clone();
-        if let Some(limit) = limit {
-            for relay in &mut relays {
-                relay.claim = relay.expected.part(limit, expected(&self.relays));
-            }
-        }
         // A fetch of a fixed size overruns only by going slower than it was booked for. If it is a small
         // part of the link, making others wait for it would waste more than it takes.
-        let is_small = room(&relays).0 < link.0 / 2;
-        let lease_ms = match pull {
-            None => Some(times.probe_ms),
-            Some(_) => limit.map(|_| self.pull_ms(times)),
-        };
+        let is_small = room(&self.relays).0 < link.0 / 2;
         PlannedProbe {
-            relays,
-            is_limited: limit.is_some(),
+            relays: self.relays.clone(),
             is_narrowed: self.is_narrowed,
-            lease_ms: lease_ms.filter(|_| is_small),
+            lease_ms: (is_small && pull.is_none()).then_some(times.probe_ms),
             connect_ms: times.connect_ms + self.secret_random[1] % (spare_ms + 1),
             open_ms: start_ms - pause_ms(params) - times.latency_ms,
             start_ms,
@@ -460,28 +386,28 @@ impl LinkSchedule {
         u128::from(self.link.0) * u128::from(Self::SLOT_MS) * self.booked.len() as u128
     }
 
-    fn book_pull(&mut self, assignment: &Assignment, kind: PullKind, times: &Times) -> Option<u64> {
-        let length_ms = assignment.pull_ms(times);
-        let own_part = assignment.part(times, assignment.place);
-        match (kind, assignment.limit) {
-            (PullKind::Routine, _) => self.book(assignment, length_ms, times.span.clone(), false),
-            (PullKind::Ordered, None) => self.book(assignment, length_ms, own_part, true),
-            // A limited pull has time to spare, so overlapping another does less harm than being left out.
-            (PullKind::Ordered, Some(_)) => {
-                [own_part, times.span.clone()].iter().find_map(|part| {
-                    // A relay that is slower than expected may need the whole length of a pull.
-                    let end_ms = part.end.saturating_sub(times.pull_ms - length_ms);
-                    self.book(assignment, length_ms, part.start..end_ms, false)
-                })
-            }
-        }
+    fn book_pull(
+        &mut self,
+        assignment: &Assignment,
+        room: Rate,
+        kind: PullKind,
+        times: &Times,
+    ) -> Option<u64> {
+        let part = match kind {
+            PullKind::Routine => times.span.clone(),
+            PullKind::Ordered => assignment.part(times, assignment.place),
+        };
+        let aligned = kind == PullKind::Ordered;
+        self.book(assignment, room, times.pull_ms, part, aligned)
     }
 
     /// Books a short probe, and narrows it if it must.
     fn book_probe(&mut self, assignment: &mut Assignment, times: &Times) -> Option<u64> {
         let own_part = assignment.part(times, assignment.group.pulls.into());
         for part in [own_part, times.span.clone()] {
-            if let Some(start_ms) = self.book(assignment, times.probe_ms, part, false) {
+            if let Some(start_ms) =
+                self.book(assignment, room(&assignment.relays), times.probe_ms, part, false)
+            {
                 return Some(start_ms);
             }
         }
@@ -491,7 +417,7 @@ impl LinkSchedule {
             return None;
         }
         assignment.narrow(self.most_room(times.probe_ms).filter(|&most| most >= least)?);
-        self.book(assignment, times.probe_ms, times.span.clone(), false)
+        self.book(assignment, room(&assignment.relays), times.probe_ms, times.span.clone(), false)
     }
 
     /// The most of the link that is free for so long at a stretch.
@@ -509,11 +435,12 @@ impl LinkSchedule {
     fn book(
         &mut self,
         assignment: &Assignment,
+        room: Rate,
         length_ms: u64,
         part: Range<u64>,
         aligned: bool,
     ) -> Option<u64> {
-        let room = room(&assignment.relays).min(self.link);
+        let room = room.min(self.link);
         let length = Self::slots(length_ms);
         let first = (part.start.saturating_sub(self.start_ms) / Self::SLOT_MS) as usize;
         let end = part.end.saturating_sub(self.start_ms).div_ceil(Self::SLOT_MS) as usize;
@@ -707,7 +634,7 @@ mod tests {
     }
 
     /// 300 s epochs, and a hundred relays for each prober of 150 Mbps. One in ten claims 250 Mbps.
-    fn launch(is_new: impl Fn(u128) -> bool) -> (Params, Vec<Plan>) {
+    fn launch(is_new: impl Fn(u128) -> bool) -> Vec<Plan> {
         const MBPS: [u64; 10] = [5, 5, 7, 8, 10, 12, 14, 17, 26, 250];
         let params = Params::for_epoch_ms(300_000);
         let relay = |index: u128| {
@@ -724,9 +651,7 @@ mod tests {
         probers.sort_by_key(|prober| prober.id);
         let roster = Roster { epoch: Epoch(1), relays: (0..3_000).map(relay).collect(), probers };
         let draw = Draw::new(&params, roster, Digest([3; 32]));
-        let plans =
-            (0..30).map(|id| Plan::new(&params, &draw, &key(id), 8_000, |_| true)).collect();
-        (params, plans)
+        (0..30).map(|id| Plan::new(&params, &draw, &key(id), 8_000, |_| true)).collect()
     }
 
     fn newcomers_pulls(plans: &[Plan]) -> Vec<&PlannedProbe> {
@@ -735,46 +660,18 @@ mod tests {
     }
 
     #[test]
-    fn at_a_launch_nearly_every_relay_gets_its_probes_and_three_pulls_of_a_few_mbps() {
-        let (params, plans) = launch(|_| true);
-        let pulls = newcomers_pulls(&plans);
-        let left_out: usize = plans.iter().map(|plan| plan.left_out).sum();
-        assert!(pulls.len() > 8_900 && left_out < 90, "{} pulls, {left_out} left out", pulls.len());
-        for pull in pulls {
-            let limit = pull.relays[0].claim;
-            assert!((Rate(1_500_000)..Rate::mbps(4)).contains(&limit), "{limit}");
-            assert!(pull.start_ms + params.pull_ms < params.epoch_ms);
-        }
-    }
-
-    #[test]
     fn a_few_newcomers_get_whole_pulls_though_everyone_else_is_waiting_for_some() {
-        let (_, plans) = launch(|index| index % 30 == 0);
+        let plans = launch(|index| index % 30 == 0);
         let pulls = newcomers_pulls(&plans);
-        assert!(pulls.len() > 270 && pulls.iter().all(|pull| !pull.is_limited), "{}", pulls.len());
+        assert!(pulls.len() > 270, "{}", pulls.len());
     }
 
     #[test]
     fn when_every_relay_is_waiting_for_pulls_none_loses_its_quorum() {
-        let (_, plans) = launch(|_| false);
+        let plans = launch(|_| false);
         let pulls = plans.iter().flat_map(|plan| &plan.probes).filter(|probe| probe.pull.is_some());
         assert!(pulls.count() > 1_000);
         assert_eq!(plans.iter().map(|plan| plan.left_out).sum::<usize>(), 0);
-    }
-
-    #[test]
-    fn only_a_pull_that_reached_its_limit_is_reported_as_a_floor() {
-        let (_, plans) = launch(|_| true);
-        let pull = newcomers_pulls(&plans)[0];
-        let RosterRelay { id, claim: limit, .. } = pull.relays[0];
-        let read = |pull_bps| Report {
-            relay: id,
-            bps: Rate::mbps(20),
-            status: ProbeStatus::Measured,
-            pull_bps: Some(pull_bps),
-        };
-        assert_eq!(pull.report(read(limit)).bps, limit);
-        assert_eq!(pull.report(read(Rate(limit.0 / 2))), read(Rate(limit.0 / 2)));
     }
 
     #[test]

@@ -136,6 +136,7 @@ document! {
         /// What all the relays in its IP prefix sustained together.
         pub prefix_bps: Rate,
         /// What the short probe just before it read, or the last committee's if that is more and the pull found no fall.
+        /// For a pull that left the relay with under three, it is what its own committee's read.
         pub probe_bps: Rate,
     }
 
@@ -266,7 +267,7 @@ impl Measurement {
                 "Other relays in your IP prefix were measured at the same time, and share the speed."
             }
             Reason::NoPulls => {
-                "A score needs long downloads by two probers, and there are too few."
+                "A score needs two long downloads, or one that agrees with the short probes."
             }
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
             Reason::NoQuorum => "Too few of the committee's probers reported.",

@@ -1,6 +1,7 @@
 //! Promise 4: a published score was reached by a majority of the whole committee that was drawn, in
 //! figures that those probers really signed, and is within the claim. Most of the relay's last five long
-//! pulls, and at least two, must have reached it too, as their probers signed them.
+//! pulls must have reached it too, as their probers signed them, or one of its first two that agreed with
+//! the short probes.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -136,14 +137,14 @@ fn check_majority(
     }
 }
 
-/// `pulls` is what the relay's long pulls read, newest first, as far as the record goes back. Each
-/// prober that was drawn adds one at most.
+/// `pulls` is what the relay's long pulls read, newest first, as far as the record goes back, and
+/// whether each agreed with its epoch's short probes. Each prober that was drawn adds one at most.
 fn check_pulls(
     epoch: Epoch,
     row: &Measurement,
     draw: Option<&Draw>,
     record: &EpochHistory,
-    pulls: &mut Vec<Rate>,
+    pulls: &mut Vec<(Rate, bool)>,
     network: &Network,
     violations: &mut Violations,
 ) {
@@ -159,14 +160,19 @@ fn check_pulls(
             let detail = format_args!("epoch {epoch}: nobody signed {relay:.12}'s pull of {pull}");
             violations.add(Breach::ScoreWithoutMajority, detail);
         }
-        pulls.insert(0, signed.map_or(pull, |signed| signed.pull_bps.min(pull)));
+        let pull = signed.map_or(pull, |signed| signed.pull_bps.min(pull));
+        let faster =
+            row.reports_by_place().filter(|other| other.bps.min(row.claim_bps).0 / 5 * 4 > pull.0);
+        pulls.insert(0, (pull, 2 * faster.count() <= row.committee.len()));
     }
     pulls.truncate(KEPT);
     let Some(score) = row.capacity_bps else { return };
     // A snapshot may hold pulls that were made before the record began.
     let is_known = network.genesis().snapshot.is_none() || pulls.len() == KEPT;
-    let reached = pulls.iter().filter(|&&pull| pull >= score).count();
-    if score > row.claim_bps || is_known && (reached < 2 || 2 * reached <= pulls.len()) {
+    let mut reached = pulls.iter().filter(|(pull, _)| *pull >= score);
+    let is_confirmed = reached.clone().count() > pulls.len().max(2) / 2
+        || pulls.len() < 3 && reached.any(|&(_, agrees)| agrees);
+    if score > row.claim_bps || is_known && !is_confirmed {
         let claim = row.claim_bps;
         let detail = format_args!(
             "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and pulls of {pulls:?}"

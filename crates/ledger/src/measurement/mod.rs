@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Lottery, LotteryTicket, Measurement,
     Params, ProbeStatus, ProberId, ProberReport, Rate, Reason, Refusal, RelayId, Report, Roster,
-    RosterRelay,
+    RosterRelay, Version,
 };
 
 use self::pulls::Budgets;
@@ -197,7 +197,7 @@ impl Scorer {
                         }
                     }
                 }
-                let results = score::epoch(draw, |relay, group| {
+                let results = score::epoch(draw, Version::FIRST, |relay, group| {
                     let reports = reports_on(relay);
                     let before = history(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };

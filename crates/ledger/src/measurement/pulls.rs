@@ -10,7 +10,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AddressTag, Measurement, Params, ProbeStatus, Pull, Rate, ScoreHistory};
+use tollgate_protocol::{
+    AddressTag, Measurement, Params, ProbeStatus, Pull, Rate, ScoreHistory, Version,
+};
 
 /// A majority of those kept.
 pub(super) const QUORUM: u8 = ScoreHistory::PULLS as u8 / 2 + 1;
@@ -69,14 +71,24 @@ impl Budgets {
     }
 }
 
-/// Adds one epoch's pulls.
-pub(super) fn record(history: &mut ScoreHistory, pulls: impl Iterator<Item = Pull>) {
+/// Adds one epoch's pulls. `probed` is what its short probes found, within the relay's claim.
+pub(super) fn record(history: &mut ScoreHistory, version: Version, pulls: Vec<Pull>, probed: Rate) {
     history.epochs_unpulled = history.epochs_unpulled.saturating_add(1);
-    for pull in pulls {
+    let may_stand_alone = may_stand_alone(history.pulls.len() + pulls.len(), version);
+    for mut pull in pulls {
+        // It has to agree with the committee, and not with its own prober.
+        if may_stand_alone && probed > Rate::ZERO {
+            pull.probe_bps = probed;
+        }
         history.epochs_unpulled = 0;
         history.pulls.insert(0, pull);
     }
     history.pulls.truncate(ScoreHistory::PULLS);
+}
+
+/// Whether one of so many pulls can set the rate. At a launch, probers have no room for three of each relay.
+fn may_stand_alone(pulls: usize, version: Version) -> bool {
+    pulls < QUORUM.into() && version != Version::FORMAT_1
 }
 
 /// A history in which this rate is settled.
@@ -91,13 +103,23 @@ pub(super) fn settled_at(rate: Rate) -> ScoreHistory {
 }
 
 /// The rate that the relay sustains, or zero.
-pub(super) fn sustained(history: &ScoreHistory) -> Rate {
-    median(history, |pull| pull.bps)
+pub(super) fn sustained(history: &ScoreHistory, version: Version) -> Rate {
+    median(history, version, |pull| pull.bps)
 }
 
-/// The highest figure that a majority of the pulls reached, and at least two of them.
-pub(super) fn median(history: &ScoreHistory, figure: impl Fn(&Pull) -> Rate) -> Rate {
-    majority(history.pulls.iter().map(figure), history.pulls.len().max(2))
+/// The highest figure that a majority of the pulls reached, and at least two of them. Until there are
+/// three, a pull that reached 4/5 of the short probes is enough.
+pub(super) fn median(
+    history: &ScoreHistory,
+    version: Version,
+    figure: impl Fn(&Pull) -> Rate,
+) -> Rate {
+    let of_most = majority(history.pulls.iter().map(&figure), history.pulls.len().max(2));
+    if !may_stand_alone(history.pulls.len(), version) {
+        return of_most;
+    }
+    let agreeing = history.pulls.iter().filter(|pull| pull.bps.0 >= pull.probe_bps.0 / 5 * 4);
+    agreeing.map(figure).fold(of_most, Rate::max)
 }
 
 /// What the relay gave in its prefix's worst pull but `n`. One that has just come there, with a rate from
@@ -136,9 +158,9 @@ pub(super) fn wanted(
     carried: Rate,
     upper_bound: Option<Rate>,
 ) -> Wanted {
-    let sustained = sustained(history);
+    let sustained = sustained(history, Version::FIRST);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
-    let then = median(history, |pull| pull.probe_bps);
+    let then = median(history, Version::FIRST, |pull| pull.probe_bps);
     let now = history.majority_bps.min(claim);
     if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
         return Wanted::Urgent(QUORUM);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AddressTag, ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, ScoreHistory,
-    parallel,
+    Version, parallel,
 };
 
 use super::pulls::{self, Budgets, Wanted};
@@ -14,8 +14,6 @@ use super::score;
 
 /// Below this a short probe is too few packets to time. Only a relay's own claim takes it lower.
 const SLOWEST: Rate = Rate::mbps(2);
-/// What a newcomer's claim is believed to be, at most.
-const FASTEST_NEWCOMER: Rate = Rate::mbps(50);
 
 /// No claim counts for more, and so no score.
 const FASTEST: Rate = Rate::mbps(10_000);
@@ -137,7 +135,7 @@ pub(super) fn fill_in(
         } else {
             pulls::wanted(params, history, relay.claim, record.carried, record.upper_bound)
         };
-        let mut found = pulls::sustained(history);
+        let mut found = pulls::sustained(history, Version::FIRST);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.
         relay.newcomer = found == Rate::ZERO || has_moved;
         // Otherwise it could answer in one prefix, and then order empty pulls in another for nothing.
@@ -147,7 +145,7 @@ pub(super) fn fill_in(
         if relay.newcomer || relay.pulls > 0 {
             found = found.max(history.majority_bps);
         }
-        let expected = if found == Rate::ZERO { FASTEST_NEWCOMER } else { found };
+        let expected = if found == Rate::ZERO { RosterRelay::FIRST_GUESS } else { found };
         relay.expected = expected.max(SLOWEST).min(relay.claim);
         relay.contested = record.contested > 0;
         relay.priority = priority(record);

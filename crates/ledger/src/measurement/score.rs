@@ -1,7 +1,7 @@
 //! From reports to a score.
 //!
-//! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be at least two,
-//!    and one since it last moved.
+//! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be two, or one
+//!    that agrees with the short probes, and one since it last moved.
 //! 2. Its score is the least of that, its claim, and the highest figure that a majority of this
 //!    epoch's committee reached in short probes, a missing report being zero. Zero is withheld.
 //!    That takes a majority of its places, and one of its probers. The first follows stake. The second
@@ -10,12 +10,14 @@
 //! 3. A short probe that read under half of that has *failed*. Of the last three epochs' failures two
 //!    are forgiven, and each further one takes its share of the probes, a 27th, off the score.
 //! 4. The scores in one IP prefix add up to no more than long pulls got from all its relays at once.
+//!    That takes at most a fifth from a relay that fell short in one pull of five.
 //!
 //! `journal/sustained-scores.md` has the reasons.
 
 use tollgate_protocol::{
     Draw, Lottery, LotteryTicket, Measurement, Params, PrefixGroup, ProbeStatus, ProberId,
-    ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory, parallel,
+    ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory, Version,
+    parallel,
 };
 
 use super::pulls::{self, majority};
@@ -49,16 +51,17 @@ pub enum Discrepancy {
 }
 
 /// Works an epoch's scores out again from its draw and the reports in its rows. It returns each
-/// relay's history, which is what its row in the next epoch must start from.
+/// relay's history, which is what its row in the next epoch must start from. `version` is the epoch's.
 pub fn replay_scores(
     params: &Params,
+    version: Version,
     draw: &Draw,
     rows: &[Measurement],
 ) -> Result<Vec<ScoreHistory>, Discrepancy> {
     if !rows.iter().map(|row| row.relay).eq(draw.roster().relays.iter().map(|relay| relay.id)) {
         return Err(Discrepancy::Roster);
     }
-    let results = epoch(draw, |place, group| {
+    let results = epoch(draw, version, |place, group| {
         let Measurement { reports, tickets, before, .. } = &rows[place];
         let report =
             |prober: ProberId| reports.iter().find(|report| report.prober == prober).copied();
@@ -98,20 +101,21 @@ fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId)
 /// the roster, and its group.
 pub(super) fn epoch(
     draw: &Draw,
+    version: Version,
     evidence: impl Fn(usize, &PrefixGroup) -> Evidence + Sync,
 ) -> Vec<(Measurement, ScoreHistory)> {
     let by_group = parallel::map(draw.groups(), |group| {
         let committee: Vec<_> = draw.committee(group).collect();
         let mut rows = Vec::with_capacity(group.members.len());
         for (&place, relay) in group.members.iter().zip(draw.members(group)) {
-            rows.push(unscored(relay, committee.clone(), evidence(place as usize, group)));
+            rows.push(unscored(relay, version, committee.clone(), evidence(place as usize, group)));
         }
         let prefix_pulls = prefix_pulls(draw.probers(group).map(|(_, prober)| prober), &rows);
         let mut results = Vec::with_capacity(rows.len());
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
-            results.push(score(row, relay, &prefix_pulls));
+            results.push(score(row, relay, version, &prefix_pulls));
         }
-        share_link(&mut results);
+        share_link(&mut results, version);
         results
     });
     let mut by_place = vec![None; draw.roster().relays.len()];
@@ -130,18 +134,23 @@ pub(super) fn undrawn(
 ) -> Vec<(Measurement, ScoreHistory)> {
     let verdict = |relay: &RosterRelay| {
         let evidence = Evidence { before: history(relay.id), ..Evidence::default() };
-        (unscored(relay, Vec::new(), evidence), history(relay.id))
+        (unscored(relay, Version::FIRST, Vec::new(), evidence), history(relay.id))
     };
     roster.relays.iter().map(verdict).collect()
 }
 
-fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -> Measurement {
+fn unscored(
+    relay: &RosterRelay,
+    version: Version,
+    committee: Vec<ProberId>,
+    evidence: Evidence,
+) -> Measurement {
     Measurement {
         relay: relay.id,
         committee,
         reports: evidence.reports,
         tickets: evidence.tickets,
-        sustained_bps: pulls::sustained(&evidence.before),
+        sustained_bps: pulls::sustained(&evidence.before, version),
         capacity_bps: None,
         reason: if relay.barred { Reason::OpenProbeChannels } else { Reason::NoCommittee },
         claim_bps: relay.claim,
@@ -168,6 +177,7 @@ fn prefix_pulls(
 fn score(
     mut row: Measurement,
     relay: &RosterRelay,
+    version: Version,
     prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, ScoreHistory) {
     let mut history = row.before.clone();
@@ -189,12 +199,13 @@ fn score(
         }
         Some(Pull { bps, prefix_bps, probe_bps })
     });
-    pulls::record(&mut history, new_pulls);
-    row.sustained_bps = pulls::sustained(&history);
     history.majority_bps =
         majority(row.reports_by_place().map(|report| report.bps), places).min(ceiling);
+    let probed = history.majority_bps.min(row.claim_bps);
+    pulls::record(&mut history, version, new_pulls.collect(), probed);
+    row.sustained_bps = pulls::sustained(&history, version);
 
-    let figure = row.sustained_bps.min(row.claim_bps).min(history.majority_bps);
+    let figure = row.sustained_bps.min(probed);
     // What a relay sustained in another prefix says nothing of its link here.
     let is_untried = relay.newcomer && history.epochs_unpulled > 0;
     if figure == Rate::ZERO || is_untried {
@@ -289,9 +300,13 @@ fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
 /// The link goes first to what each relay gave in the worst of the prefix's last five pulls, then in its second
 /// worst, and so on. The worst figures of the same pulls always fit. So the excess is taken from those that were
 /// fast or present in turns, and not from a steady neighbour.
-fn share_link(group: &mut [(Measurement, ScoreHistory)]) {
+///
+/// One low pull of five may be a prober's lie, so a relay always keeps 4/5 of its second worst. That is at most
+/// its mean, and the means of identities on one link add up to no more than the link.
+fn share_link(group: &mut [(Measurement, ScoreHistory)], version: Version) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
-    let link = scored.map(|(_, history)| pulls::median(history, |pull| pull.prefix_bps)).max();
+    let link =
+        scored.map(|(_, history)| pulls::median(history, version, |pull| pull.prefix_bps)).max();
     let mut left = u128::from(link.unwrap_or_default().0);
     let mut shares = vec![0; group.len()];
     for rank in 0..=ScoreHistory::PULLS {
@@ -308,8 +323,12 @@ fn share_link(group: &mut [(Measurement, ScoreHistory)]) {
         }
         left -= given;
     }
-    for ((row, _), share) in group.iter_mut().zip(shares) {
-        lower(row, Rate(u64::try_from(share).unwrap_or(u64::MAX)), Reason::SharedLink);
+    for ((row, history), share) in group.iter_mut().zip(shares) {
+        let mut share = Rate(u64::try_from(share).unwrap_or(u64::MAX));
+        if history.in_prefix.len() == ScoreHistory::PULLS && version != Version::FORMAT_1 {
+            share = share.max(Rate(pulls::nth_worst(history, 1).unwrap_or_default().0 / 5 * 4));
+        }
+        lower(row, share, Reason::SharedLink);
     }
 }
 
