@@ -232,6 +232,7 @@ impl Judge {
                 let record = &mut history.epochs[epoch];
                 record.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
                 record.paid_bytes += row.paid_bytes.0;
+                record.dealt_bps += row.dealt_bps.unwrap_or_default().0 as f64;
                 let score =
                     row.capacity_bps.map(|score| score.0 as f64 + record.score_bps.unwrap_or(0.0));
                 record.score_bps = score.or(record.score_bps);

@@ -65,7 +65,7 @@ pub fn write(
 /// The numbers behind the plots: a row for each relay in each epoch.
 fn table(scenario: &Scenario, all: &Population, seen: &Histories) -> String {
     let mut text = "relay,adversary,nat,exit,pull,claim_mbps,epoch,up,link_mbps,offered_mbps,\
-                    score_mbps,probed_bytes,earned_bytes,paid_bytes,payout_wait_s\n"
+                    score_mbps,probed_bytes,earned_bytes,paid_bytes,payout_wait_s,dealt_mbps\n"
         .to_owned();
     let figure =
         |value: Option<f64>| value.map(|number| format!("{number:.3}")).unwrap_or_default();
@@ -77,9 +77,10 @@ fn table(scenario: &Scenario, all: &Population, seen: &Histories) -> String {
             let rates = [Some(seen.link_bps), Some(seen.offered_bps), seen.score_bps];
             let rates = rates.map(|bps| figure(bps.map(|bps| bps / 1e6))).join(",");
             let wait = figure(seen.payout_wait_s);
+            let dealt = seen.dealt_bps / 1e6;
             text += &format!(
                 "{index},{adversary},{nat:?},{exit},{pull:.2},{claim_mbps:.1},{epoch},{up},{rates},\
-                 {probed_bytes},{earned_bytes},{paid_bytes},{wait}\n"
+                 {probed_bytes},{earned_bytes},{paid_bytes},{wait},{dealt:.3}\n"
             );
         }
     }

@@ -129,6 +129,7 @@ impl<'a> Judge<'a> {
                 let seen = &mut histories[index].epochs[epoch];
                 seen.earned_bytes += row.signed_bytes.saturating_sub(row.probe_bytes).0;
                 seen.paid_bytes += row.paid_bytes.0;
+                seen.dealt_bps += row.dealt_bps.unwrap_or_default().0 as f64;
                 let score = row.capacity_bps.map(|score| score.0 as f64);
                 seen.score_bps = seen.score_bps.into_iter().chain(score).reduce(|a, b| a + b);
             }

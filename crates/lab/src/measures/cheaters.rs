@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Histories, RelayHistory, Run, ratio};
+use super::{Histories, RelayEpoch, RelayHistory, Run, ratio};
 use crate::population::{Member, Population};
 use crate::report::Report;
 use crate::scenario::{Adversary, Attack, Scenario};
@@ -30,11 +30,15 @@ impl Run<'_> {
         for (adversary, relays) in self.groups() {
             let first = (adversary.from.floor() as usize + 3).max(self.scenario.judged().start);
             let epochs = first..self.scenario.judged().end;
-            let worst =
-                epochs.filter_map(|epoch| self.score_ratio(&relays, epoch)).reduce(f64::max);
-            let of_kind = report.by_adversary.entry(adversary.name.clone()).or_default();
-            of_kind.raise("cheater_score_ratio", worst);
-            report.measures.raise("cheater_score_ratio", worst);
+            let mut set_worst = |name, figure: fn(&RelayEpoch) -> f64| {
+                let ratios =
+                    epochs.clone().filter_map(|epoch| self.over_links(&relays, epoch, figure));
+                let worst = ratios.reduce(f64::max);
+                report.by_adversary.entry(adversary.name.clone()).or_default().raise(name, worst);
+                report.measures.raise(name, worst);
+            };
+            set_worst("cheater_score_ratio", |seen| seen.score_bps.unwrap_or(0.0));
+            set_worst("cheater_dealt_ratio", |seen| seen.dealt_bps);
         }
         self.set_by_kind(report, "cheater_pay_ratio", |relays| self.pay_ratio(relays));
         let cheaters = self.groups().flat_map(|(_, relays)| relays).collect();
@@ -88,19 +92,25 @@ impl Run<'_> {
         }
     }
 
-    fn score_ratio(&self, relays: &BTreeSet<usize>, epoch: usize) -> Option<f64> {
-        let mut score = 0.0;
+    /// The sum of a figure over what their links offer users. A shared link counts once.
+    fn over_links(
+        &self,
+        relays: &BTreeSet<usize>,
+        epoch: usize,
+        figure: fn(&RelayEpoch) -> f64,
+    ) -> Option<f64> {
+        let mut sum = 0.0;
         let mut links = BTreeMap::new();
         for &index in relays {
             let relay = &self.all.relays[index];
             let seen = self.seen[index].epochs.get(epoch)?;
-            score += seen.score_bps.unwrap_or(0.0);
+            sum += figure(seen);
             if relay.present_at(epoch as f64 + 1.0) {
                 links.insert(relay.link, seen.offered_bps);
             }
         }
         // A group that offers nothing is taken to offer a kilobit, to keep the ratio a number.
-        (!links.is_empty()).then(|| score / links.values().sum::<f64>().max(1e3))
+        (!links.is_empty()).then(|| sum / links.values().sum::<f64>().max(1e3))
     }
 
     fn pay_ratio(&self, relays: &BTreeSet<usize>) -> Option<f64> {

@@ -55,6 +55,8 @@ pub struct RelayEpoch {
     pub probed_bytes: u64,
     /// Its published score.
     pub score_bps: Option<f64>,
+    /// What the directory deals it by.
+    pub dealt_bps: f64,
     /// Newly saved for it, less what reports named as probes.
     pub earned_bytes: u64,
     /// What it was paid for, before the fee.
@@ -154,13 +156,16 @@ impl Run<'_> {
 
     fn honest_scores(&self, measures: &mut Measures) {
         let mut scores = Vec::new();
+        let mut dealt = Vec::new();
         let mut due = 0.0;
         let mut first_scores = Vec::new();
         for (relay, history) in self.honest() {
             for epoch in self.scenario.judged().filter(|&epoch| history.seasoned(epoch)) {
-                let RelayEpoch { link_bps, score_bps, .. } = history.epochs[epoch];
+                let RelayEpoch { link_bps, score_bps, dealt_bps, .. } = history.epochs[epoch];
                 due += 1.0;
-                scores.extend(score_bps.map(|score| score / link_bps.min(relay.claim_mbps * 1e6)));
+                let whole = link_bps.min(relay.claim_mbps * 1e6);
+                dealt.push(dealt_bps / whole);
+                scores.extend(score_bps.map(|score| score / whole));
             }
             if relay.traits.arrives > 0.0 {
                 // One that is never scored has waited at least until the end. That says something
@@ -171,6 +176,7 @@ impl Run<'_> {
             }
         }
         measures.set("honest_score_p5", quantile(&scores, 0.05));
+        measures.set("honest_dealt_p5", quantile(&dealt, 0.05));
         measures.set("honest_score_p50", quantile(&scores, 0.5));
         measures.set("honest_score_top", quantile(&scores, 1.0));
         measures.set("scored_share", ratio(scores.len() as f64, due));
@@ -239,6 +245,7 @@ mod tests {
             direct_bytes: 100,
             probed_bytes: 10_000_000,
             score_bps: Some(19e6),
+            dealt_bps: 6e6,
             earned_bytes: 100,
             paid_bytes: 100,
             payout_wait_s: Some(2.0),
@@ -268,6 +275,7 @@ mod tests {
         let scenario = live("relays = 4\n[[adversaries]]\nkind = 'shared_link'\ntarget = 'relays'");
         let report = measure(&scenario, |_| ());
         assert_eq!(report.by_adversary["shared_link"].get("cheater_score_ratio"), Some(3.8));
+        assert_eq!(report.measures.get("cheater_dealt_ratio"), Some(1.2));
         assert_eq!(report.measures.get("probe_link_seconds"), Some(16.0));
         assert_eq!(report.measures.get("honest_pay_share"), None);
     }
