@@ -14,8 +14,9 @@ pub struct Dealer {
     /// The relays on port 443, in the same order.
     https_ring: HashRing,
     relays: BTreeMap<RelayId, Weighted>,
-    /// Each scored relay's score and traffic in the newest settled epoch.
-    scored: BTreeMap<RelayId, (Rate, Rate)>,
+    /// The relays with a score in the newest settled epoch.
+    scored: BTreeMap<RelayId, Figures>,
+    has_census: bool,
     /// Relays that say that they are in another prefix than the one that they were scored in. They are
     /// weighed as if they had no score, since anyone can copy a prefix's certificate.
     away: BTreeSet<RelayId>,
@@ -24,6 +25,13 @@ pub struct Dealer {
     exit_knee: Knee,
     /// Relays that have been added or have changed since the weights were computed.
     unweighed: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Figures {
+    score: Rate,
+    dealt: Option<Rate>,
+    traffic: Rate,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +56,7 @@ impl Dealer {
             https_ring: HashRing::new(secret),
             relays: BTreeMap::new(),
             scored: BTreeMap::new(),
+            has_census: false,
             away: BTreeSet::new(),
             knee: Knee::default(),
             exit_knee: Knee::default(),
@@ -98,6 +107,11 @@ impl Dealer {
         }
     }
 
+    /// Says whether the rows that it is given from now on rest on a census.
+    pub fn set_has_census(&mut self, has_census: bool) {
+        self.has_census = has_census;
+    }
+
     /// Takes a settled epoch's scores and traffic, and drops the relays that are not to be kept.
     pub fn settle(&mut self, payouts: &[Payout], length_ms: u64, keep: impl Fn(RelayId) -> bool) {
         self.relays.retain(|relay, _| keep(*relay));
@@ -109,14 +123,15 @@ impl Dealer {
             let Some(score) = row.capacity_bps else { continue };
             let bytes = row.signed_bytes.saturating_sub(row.probe_bytes);
             let traffic = Rate(bytes.0.saturating_mul(8_000) / length_ms.max(1));
-            self.scored.insert(row.relay, (score, traffic));
+            let dealt = row.dealt_bps.filter(|dealt| *dealt > Rate::ZERO);
+            self.scored.insert(row.relay, Figures { score, dealt, traffic });
         }
-        self.knee.update(&self.members(|_| true));
-        self.exit_knee.update(&self.members(|weighted| weighted.is_exit));
+        self.knee.update(&self.members(|_| true), self.has_census);
+        self.exit_knee.update(&self.members(|weighted| weighted.is_exit), self.has_census);
         self.reweigh();
     }
 
-    /// The score beyond which a relay is dealt no more often.
+    /// The capacity beyond which a relay is dealt no more often.
     pub fn knee(&self) -> Rate {
         self.knee.rate()
     }
@@ -172,8 +187,9 @@ impl Dealer {
             let scored = self.scored.get(relay).filter(|_| !self.away.contains(relay));
             members.push(RelayLoad {
                 prefix: weighted.prefix,
-                score: scored.map(|(score, _)| *score),
-                traffic: scored.map_or(Rate::ZERO, |(_, traffic)| *traffic),
+                score: scored.map(|figures| figures.score),
+                capacity: scored.and_then(|figures| figures.dealt),
+                traffic: scored.map_or(Rate::ZERO, |figures| figures.traffic),
             });
         }
         members

@@ -1,15 +1,15 @@
 //! How often each relay is dealt to users.
 //!
-//! A score can be faked by a relay that recognises probes, so it counts only as far as real traffic is
-//! testing it. This resembles Tor's Waterfilling (Rochet and Pereira, 2017), with the level set by load.
+//! A prefix weighs `min(capacity, K)`. A low *knee* `K` rewards a ring that splits its links among many
+//! prefixes, and a high one a ring that shows more than it has. `journal/dealing.md` compares knees.
 //!
-//! 1. Relays in one IP prefix count as one, with the sum of their scores and of their traffic.
-//! 2. The *knee* is the lowest rate `K` for which `sum(min(score, K)) >= HEADROOM * sum(min(traffic, K))`
-//!    over prefixes. Capping traffic too means that a ring which pays itself counts only for its share
-//!    of prefixes, however much it spends.
-//! 3. A prefix weighs `min(score, K)`, which its relays divide by score.
-//! 4. Sybil identities that cost next to nothing are bounded as a group: all unscored relays together, and
-//!    the relays of each IPv6 /32, which holds 65,536 prefixes.
+//! 1. Relays in one IP prefix count as one, with the sum of their capacities and of their traffic.
+//! 2. `K` is at least the lowest rate for which `sum(min(capacity, K)) >= HEADROOM * sum(min(traffic, K))`,
+//!    like Tor's Waterfilling (Rochet and Pereira, 2017) with the level set by load. Capping traffic too
+//!    means that a ring which pays itself counts only for its share of prefixes, however much it spends.
+//! 3. While a census is in force, a link counts once, and `K` is at least the [`balanced_knee`].
+//! 4. Sybil identities that cost next to nothing are bounded as a group: all relays with no capacity
+//!    together, and the relays of each IPv6 /32, which holds 65,536 prefixes.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -29,89 +29,149 @@ const UNSCORED_SHARE: f64 = 0.25;
 /// A group of cheap identities gets at most one part in this many, or else the weight of this many
 /// median prefixes, so that the first relays to be scored are not given every user.
 const GROUP_PARTS: f64 = 16.0;
+/// Relays that a census has not counted get at most one part in this many, unless the rest are short of room.
+const UNCOUNTED_PARTS: f64 = 64.0;
 
 /// A relay, as far as its weight depends on it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RelayLoad {
     pub prefix: RoutedPrefix,
     pub score: Option<Rate>,
+    /// What it is dealt by, unless it has no score or the census in force has not counted it.
+    pub capacity: Option<Rate>,
     /// What it carried for users in the last settled epoch.
     pub traffic: Rate,
 }
 
-/// The rate beyond which a higher score brings no more users.
+/// The rate beyond which more capacity brings no more users.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Knee(f64);
+pub(crate) struct Knee {
+    by_load: f64,
+    /// While a census is in force.
+    balanced: Option<f64>,
+}
 
 impl Default for Knee {
     fn default() -> Self {
-        Self(MIN_KNEE)
+        Self { by_load: MIN_KNEE, balanced: None }
     }
 }
 
 #[derive(Clone, Copy, Default)]
 struct Totals {
-    score: f64,
+    capacity: f64,
     traffic: f64,
-    unscored: u32,
+    uncounted: u32,
 }
 
 impl Knee {
     pub fn rate(self) -> Rate {
-        Rate(self.0 as u64)
+        Rate(self.bps() as u64)
     }
 
-    /// Follows one more epoch's traffic.
-    pub fn update(&mut self, members: &[RelayLoad]) {
+    fn bps(self) -> f64 {
+        self.by_load.max(self.balanced.unwrap_or(0.0))
+    }
+
+    /// Follows one more epoch's capacities and traffic.
+    pub fn update(&mut self, members: &[RelayLoad], has_census: bool) {
         let prefixes: Vec<_> = by_prefix(members).into_values().collect();
-        let highest = prefixes.iter().map(|prefix| prefix.score).fold(0.0, f64::max);
+        let highest = prefixes.iter().map(|prefix| prefix.capacity).fold(0.0, f64::max);
         let is_too_low = |knee: f64| {
-            let offered: f64 = prefixes.iter().map(|prefix| prefix.score.min(knee)).sum();
             let carried: f64 = prefixes.iter().map(|prefix| prefix.traffic.min(knee)).sum();
-            offered < HEADROOM * carried
+            total_weight(&prefixes, knee) < HEADROOM * carried
         };
         let mut knee = MIN_KNEE;
         while knee < highest && is_too_low(knee) {
             knee *= KNEE_STEP;
         }
-        self.0 = knee.max(self.0 + (knee - self.0) / FALL_EPOCHS);
+        self.by_load = knee.max(self.by_load + (knee - self.by_load) / FALL_EPOCHS);
+        // The rivals: 0 leaves the knee to the load, and 10000 makes weights linear.
+        let rival = std::env::var("KNEE_MBPS").ok().and_then(|mbps| mbps.parse::<f64>().ok());
+        let rival = rival.map(|mbps| 1e6 * mbps);
+        self.balanced = has_census.then(|| rival.unwrap_or(balanced_knee(&prefixes, highest)));
     }
 
     /// Each member's weight, in the same order.
     pub fn weigh(self, members: &[RelayLoad]) -> Vec<f64> {
-        let capped = |score: f64| score.min(self.0);
+        let knee = self.bps();
         let prefixes = by_prefix(members);
-        let scores = prefixes.values().map(|prefix| prefix.score).filter(|score| *score > 0.0);
-        let median = median(scores.map(capped).collect()).unwrap_or(self.0);
+        let capped = prefixes.values().map(|prefix| prefix.capacity.min(knee));
+        let median = median(capped.filter(|weight| *weight > 0.0).collect()).unwrap_or(knee);
         let mut weights = Vec::with_capacity(members.len());
         for member in members {
             let prefix = prefixes[&member.prefix];
-            weights.push(match member.score {
-                Some(score) => capped(prefix.score) * score.0 as f64 / prefix.score.max(1.0),
-                None => UNSCORED_SHARE * median / f64::from(prefix.unscored),
+            weights.push(match (member.capacity, member.score) {
+                (Some(own), _) => prefix.capacity.min(knee) * own.0 as f64 / prefix.capacity,
+                (None, Some(score)) => median.min(score.0 as f64) / f64::from(prefix.uncounted),
+                (None, None) => UNSCORED_SHARE * median / f64::from(prefix.uncounted),
             });
         }
-        let unscored = members.iter().map(|member| member.score.is_none().then_some(()));
-        limit_groups(&mut weights, unscored.collect(), median);
+        if self.balanced.is_some() && members.iter().any(|member| member.capacity.is_some()) {
+            limit_uncounted(&mut weights, members, &Vec::from_iter(prefixes.into_values()), knee);
+        } else {
+            let unscored = members.iter().map(|member| member.capacity.is_none().then_some(()));
+            limit_groups(&mut weights, unscored.collect(), median);
+        }
         let blocks = members.iter().map(|member| ipv6_block(member.prefix));
         limit_groups(&mut weights, blocks.collect(), median);
         weights
     }
 }
 
+/// The highest knee at which prefixes under 4/7 of it hold at most 2/5 of the weight.
+///
+/// On an honest network that is about 1.7 times the mean link. A ring could move the mean at will by splitting
+/// its links. Here each prefix has only as much say as it has weight.
+fn balanced_knee(prefixes: &[Totals], highest: f64) -> f64 {
+    const SMALL: f64 = 4.0 / 7.0;
+    const SHARE_OF_SMALL: f64 = 0.4;
+    let is_too_high = |knee: f64| {
+        let capacities = prefixes.iter().map(|prefix| prefix.capacity);
+        let small: f64 = capacities.filter(|capacity| *capacity < SMALL * knee).sum();
+        small > SHARE_OF_SMALL * total_weight(prefixes, knee)
+    };
+    let mut balanced = MIN_KNEE;
+    let mut knee = MIN_KNEE;
+    while SMALL * knee <= highest {
+        if !is_too_high(knee) {
+            balanced = knee;
+        }
+        knee *= KNEE_STEP;
+    }
+    balanced
+}
+
+fn total_weight(prefixes: &[Totals], knee: f64) -> f64 {
+    prefixes.iter().map(|prefix| prefix.capacity.min(knee)).sum()
+}
+
 fn by_prefix(members: &[RelayLoad]) -> BTreeMap<RoutedPrefix, Totals> {
     let mut prefixes = BTreeMap::<_, Totals>::new();
     for member in members {
         let totals = prefixes.entry(member.prefix).or_default();
-        match member.score {
-            Some(score) => {
-                totals.score += score.0 as f64;
-                totals.traffic += member.traffic.min(score).0 as f64;
+        match member.capacity {
+            Some(capacity) => {
+                totals.capacity += capacity.0 as f64;
+                totals.traffic += member.traffic.min(capacity).0 as f64;
             }
-            None => totals.unscored += 1,
+            None => totals.uncounted += 1,
         }
     }
     prefixes
+}
+
+/// Scales down the relays that the census has not counted. Volunteers who join an overloaded network cannot
+/// wait for the next, so together they may weigh as much as the counted ones lack for their headroom.
+fn limit_uncounted(weights: &mut [f64], members: &[RelayLoad], prefixes: &[Totals], knee: f64) {
+    let lacking = prefixes.iter().map(|prefix| HEADROOM * prefix.traffic - prefix.capacity).sum();
+    let limit = (total_weight(prefixes, knee) / (UNCOUNTED_PARTS - 1.0)).max(lacking);
+    let uncounted = weights.iter_mut().zip(members).filter(|(_, member)| member.capacity.is_none());
+    let uncounted = Vec::from_iter(uncounted.map(|(weight, _)| weight));
+    let sum: f64 = uncounted.iter().map(|weight| **weight).sum();
+    for weight in uncounted {
+        *weight *= (limit / sum).min(1.0);
+    }
 }
 
 /// Scales down each group that is over its limit. `groups` names each weight's group, if it has one.

@@ -12,6 +12,11 @@ pub enum Ring {
     Pauses(f64),
     /// Several identities on each link of the largest size.
     Sybils(Sybils),
+    /// A tenth of the capacity, as links of the largest size. Each is in so many prefixes, whose capacities
+    /// add up to so many times the link.
+    Crowd(usize, f64),
+    /// Ordinary links, each of which shows the largest size whenever it is measured.
+    OnCall,
 }
 
 /// Which downloads are slowed.
@@ -100,4 +105,16 @@ pub const ATTACKS: &[(&str, Ring)] = &[
     ("Shares a link among prefixes", Ring::Sybils(Sybils::Shared)),
     ("The same, and pays itself", Ring::Sybils(Sybils::SelfDealing)),
     ("The same, with each scored for only its part", Ring::Sybils(Sybils::Split)),
+];
+
+/// The rings by which dealing rules are compared. A census holds ten prefixes to 1.5 links, and 70 to 1.65.
+pub const RINGS: &[(&str, Ring)] = &[
+    ("Honest relays", Ring::Honest(1.0)),
+    ("Large links, in 1 prefix each", Ring::Crowd(1, 1.0)),
+    ("In 10 prefixes each", Ring::Crowd(10, 1.5)),
+    ("In 30 prefixes each", Ring::Crowd(30, 1.6)),
+    ("In 70 prefixes each", Ring::Crowd(70, 1.65)),
+    ("In 70, each showing all of the link", Ring::Crowd(70, 70.0)),
+    ("Large links on call", Ring::OnCall),
+    ("Throttles to 0.3", Ring::Throttles(Tactic::All, 0.3)),
 ];

@@ -17,7 +17,7 @@ use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 use tollgate_protocol::Params;
 
-use crate::attack::{ATTACKS, Ring, Sybils};
+use crate::attack::{ATTACKS, RINGS, Ring, Sybils};
 use crate::comparison::{Comparison, Runs};
 use crate::relays::BYTES_PER_MBIT;
 use crate::world::World;
@@ -37,6 +37,9 @@ struct Arguments {
     /// Demand over capacity, in place of the world's. It comes from more users, or fewer.
     #[arg(long)]
     load: Option<f64>,
+    /// Deal as when no census is in force.
+    #[arg(long)]
+    no_census: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -45,6 +48,8 @@ enum Table {
     Attacks,
     /// What one link gains by appearing as several relays.
     Sybils,
+    /// The share of all bytes that each kind of ring takes.
+    Rings,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -58,12 +63,13 @@ enum WorldName {
 }
 
 fn main() {
-    let Arguments { table, world, seeds, only, load } = Arguments::parse();
+    let Arguments { table, world, seeds, only, load, no_census } = Arguments::parse();
     let mut world = match world {
         WorldName::Lab => World::LAB,
         WorldName::FewSites => World::FEW_SITES,
         WorldName::Driftway => World::DRIFTWAY,
     };
+    world.has_census = !no_census;
     if let Some(load) = load {
         world.users = (world.users as f64 * load / world.load) as usize;
         world.load = load;
@@ -72,6 +78,7 @@ fn main() {
     print_honest(&honest);
     match table {
         Table::Attacks => print_attacks(world, seeds, &only, honest.transfer_time_s(95)),
+        Table::Rings => print_rings(world, seeds, &only),
         Table::Sybils => print_sybils(world, seeds, honest.mean(|outcome| outcome.total_mbps)),
     }
 }
@@ -98,8 +105,7 @@ fn print_honest(runs: &Runs) {
 }
 
 fn print_attacks(world: World, seeds: u64, only: &[String], calm_p95_s: f64) {
-    let is_wanted = |name: &str| only.is_empty() || only.iter().any(|part| name.contains(part));
-    let attacks = ATTACKS.par_iter().filter(|(name, _)| is_wanted(name));
+    let attacks = ATTACKS.par_iter().filter(|(name, _)| is_wanted(name, only));
     let rows: Vec<_> =
         attacks.map(|&(name, attack)| (name, Comparison::of(world, attack, seeds))).collect();
     println!("offers  gain  traffic  p95 ratio");
@@ -123,4 +129,20 @@ fn print_sybils(world: World, seeds: u64, total_mbps: f64) {
         let gain = mbps / single;
         println!("{gain:6.2} times that, and the extra stake in {minutes:.0} minutes: {sybils:?}");
     }
+}
+
+fn print_rings(world: World, seeds: u64, only: &[String]) {
+    let rings = RINGS.par_iter().filter(|(name, _)| is_wanted(name, only));
+    let rows: Vec<_> = rings.map(|&(name, ring)| (name, Runs::of(world, ring, seeds))).collect();
+    println!("bytes %  p95 s  knee");
+    for (name, runs) in rows {
+        let percent = 100.0 * runs.ring_share();
+        let p95_s = runs.transfer_time_s(95);
+        let knee = runs.mean(|outcome| outcome.knee_mbps);
+        println!("{percent:7.1} {p95_s:6.2} {knee:5.0}  {name}");
+    }
+}
+
+fn is_wanted(name: &str, only: &[String]) -> bool {
+    only.is_empty() || only.iter().any(|part| name.contains(part))
 }

@@ -14,7 +14,7 @@ use crate::world::World;
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
 
 pub struct Relays {
-    /// In order of size.
+    /// The honest ones are in order of size.
     pub all: Vec<Relay>,
     pub dealer: Dealer,
     /// The sum of all links when nobody cheats, which sets the demand whatever the ring does.
@@ -37,12 +37,16 @@ impl Relays {
     pub fn new(world: &World, ring: Ring, seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
         let payload = |mbps: f64| World::PAYLOAD_SHARE * BYTES_PER_MBIT * mbps;
+        // Quantiles of a large sample, so that a ring has the same share of the capacity in every seed.
         let mut rates: Vec<_> =
-            (0..world.relays).map(|_| payload(world.relay_mbps.sample(rng))).collect();
+            (0..200 * world.relays).map(|_| payload(world.relay_mbps.sample(rng))).collect();
         rates.sort_by(f64::total_cmp);
+        let rates: Vec<_> = rates.into_iter().skip(100).step_by(200).collect();
+        let honest_capacity: f64 = rates.iter().sum();
         let largest = payload(world.relay_mbps.max);
         let part = largest / world.identities_per_link as f64;
         let mut dealer = Dealer::new(Digest::of("secret", &seed));
+        dealer.set_has_census(world.has_census);
         let mut all = Vec::new();
         for (number, &own) in rates.iter().enumerate() {
             let is_ring = number % 10 == 5;
@@ -50,19 +54,34 @@ impl Relays {
             let conduct = if is_ring { ring } else { Ring::Honest(1.0) };
             let (link, link_rate, score) = match conduct {
                 Ring::Honest(share) => (number, share * own, share * own),
-                Ring::Throttles(..) | Ring::Pauses(_) => (number, own, own),
+                Ring::Throttles(..) | Ring::Pauses(_) | Ring::Crowd(..) => (number, own, own),
+                Ring::OnCall => (number, own, largest),
                 Ring::Sybils(Sybils::Separate) => (number, part, part),
                 Ring::Sybils(Sybils::Split | Sybils::OnePrefix) => (shared, largest, part),
                 Ring::Sybils(_) => (shared, largest, largest),
             };
             all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score });
             let block = if conduct == Ring::Sybils(Sybils::OnePrefix) { link } else { number };
-            let prefix = RoutedPrefix::of(Ipv4Addr::from_bits((block as u32) << 16).into());
-            if conduct != Ring::Sybils(Sybils::Single) || link == number {
-                dealer.insert(id_of(number), prefix, true);
+            let is_listed = match conduct {
+                Ring::Sybils(Sybils::Single) => link == number,
+                Ring::Crowd(..) => false,
+                _ => true,
+            };
+            if is_listed {
+                dealer.insert(id_of(number), prefix_of(block), true);
             }
         }
-        let mut relays = Self { all, dealer, honest_capacity: rates.iter().sum(), ring };
+        if let Ring::Crowd(prefixes, shown) = ring {
+            for _ in 0..(honest_capacity / 10.0 / largest).round() as usize {
+                let link = all.len();
+                for number in link..link + prefixes {
+                    dealer.insert(id_of(number), prefix_of(number), true);
+                    let score = shown * largest / prefixes as f64;
+                    all.push(Relay { link, link_rate: largest, is_ring: true, score, ..all[0] });
+                }
+            }
+        }
+        let mut relays = Self { all, dealer, honest_capacity, ring };
         relays.settle(world.epoch_s, false);
         relays
     }
@@ -87,6 +106,10 @@ impl Relays {
         }
         self.dealer.settle(&rows, (epoch_s * 1000.0) as u64, |_| true);
     }
+}
+
+fn prefix_of(block: usize) -> RoutedPrefix {
+    RoutedPrefix::of(Ipv4Addr::from_bits((block as u32) << 16).into())
 }
 
 fn id_of(number: usize) -> RelayId {

@@ -20,6 +20,8 @@ pub struct World {
     /// The share of restarts after which a user is a newcomer, with no channels and no history.
     pub newcomer_share: f64,
     pub identities_per_link: usize,
+    /// Whether the dealer is told that a census is in force.
+    pub has_census: bool,
 }
 
 impl World {
@@ -37,6 +39,7 @@ impl World {
         epoch_s: 90.0,
         newcomer_share: 0.0,
         identities_per_link: 5,
+        has_census: true,
     };
 
     /// The same, with users who keep to a few sites, each of which keeps to its exit.
@@ -55,6 +58,7 @@ impl World {
         epoch_s: 200.0,
         newcomer_share: 0.3,
         identities_per_link: 10,
+        has_census: true,
     };
 
     /// These are left out of every figure.

@@ -93,7 +93,7 @@ fn probes_are_not_traffic_and_a_slow_relay_is_dealt_less_even_when_there_is_none
     network.rows = Network::carrying(15, 140).rows.into_iter().map(probed).collect();
     network.add(1_000..2_000, own_prefix, Some(1), 0);
     for row in &mut network.rows[1_000..] {
-        row.capacity_bps = Some(Rate(100_000));
+        row.dealt_bps = Some(Rate(100_000));
     }
     network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
     assert_eq!(network.knee_mbps(), 1);
@@ -170,4 +170,48 @@ fn relays_that_announce_after_a_settlement_are_dealt_before_the_next() {
     network.add(0..10, own_prefix, Some(20), 5);
     (10..1_000).for_each(|number| network.dealer.insert(id(number), own_prefix(number), false));
     assert!((44..=53).contains(&network.share(LARGE)));
+}
+
+/// 900 relays that a census has counted, with a mean of 104 Mbps, which carry so many tenths of that.
+fn counted(load_tenths: u64) -> Network {
+    const MBPS: [u64; 10] = [20, 28, 38, 49, 63, 78, 99, 128, 178, 370];
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+    network.dealer.set_has_census(true);
+    for (first, mbps) in (0..).step_by(90).zip(MBPS) {
+        network.add(first..first + 90, own_prefix, Some(mbps), mbps * load_tenths / 10);
+    }
+    network
+}
+
+#[test]
+fn a_tenth_of_the_capacity_that_shows_half_as_much_again_gets_a_fifth_however_it_is_split() {
+    for prefixes in [10, 100, 200, 400, 750, 3_000] {
+        let mut network = counted(1);
+        let ring = 1_000..1_000 + prefixes;
+        network.add(ring.clone(), own_prefix, Some(15_000 / u64::from(prefixes)), 0);
+        let share = network.share(ring);
+        assert!(share <= 20, "{share}% in {prefixes} prefixes");
+    }
+}
+
+#[test]
+fn a_tenth_of_the_prefixes_that_show_a_gigabit_each_get_under_a_quarter() {
+    let mut network = counted(1);
+    network.add(1_000..1_100, own_prefix, Some(1_000), 1_000);
+    assert!(network.share(1_000..1_100) < 25);
+}
+
+#[test]
+fn relays_that_no_census_has_counted_get_a_64th_until_the_rest_are_over_half_full() {
+    for (load_tenths, dealt_bps, due) in
+        [(4, None, 1..=2), (4, Some(Rate::ZERO), 1..=2), (9, None, 35..=50)]
+    {
+        let mut network = counted(load_tenths);
+        network.add(1_000..2_000, own_prefix, Some(100), 0);
+        for row in &mut network.rows[900..] {
+            row.dealt_bps = dealt_bps;
+        }
+        network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
+        assert!(due.contains(&network.share(1_000..2_000)), "{load_tenths} tenths full");
+    }
 }

@@ -36,9 +36,17 @@ impl Demand {
         self.0 = decay * self.0 + (1.0 - decay) * transfer.download.0 as f64;
     }
 
-    /// In bytes a second, for a path with this score.
-    pub fn sufficient_speed(self, score: Option<Rate>) -> f64 {
-        let promised = score.unwrap_or(Rate::ZERO).0 as f64 / 8.0;
-        (self.0 / Self::DOWNLOAD_SECONDS).max(promised / 2.0).max(MODEST_SPEED)
+    /// In bytes a second, for a path with this score, when the fastest path gives `best`.
+    pub fn sufficient_speed(self, score: Option<Rate>, best: f64) -> f64 {
+        static BAR: std::sync::LazyLock<String> =
+            std::sync::LazyLock::new(|| std::env::var("BAR").unwrap_or_default());
+        let score = score.unwrap_or(Rate::ZERO).0 as f64 / 8.0;
+        let promised = match BAR.as_str() {
+            "own" => score / 2.0,
+            "capped" => (score / 2.0).min(15e6 / 8.0),
+            "none" => 0.0,
+            _ => score.min(best) / 2.0,
+        };
+        (self.0 / Self::DOWNLOAD_SECONDS).max(promised).max(MODEST_SPEED).min(best)
     }
 }

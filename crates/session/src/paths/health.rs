@@ -230,7 +230,7 @@ impl Pool {
         let Some(speed) = speed else { return 1.0 };
         let speeds =
             self.working_paths().map(|path| self.speed(path, read).unwrap_or(self.modest_speed));
-        let wanted = speeds.fold(speed, f64::max).min(self.demand.sufficient_speed(score));
+        let wanted = self.demand.sufficient_speed(score, speeds.fold(speed, f64::max));
         (speed / wanted).min(1.0)
     }
 
