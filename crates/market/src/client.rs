@@ -165,6 +165,7 @@ impl Client {
                 is_behind_nat: false,
                 rendezvous: None,
                 weight: 1.0,
+                is_displaced: false,
                 score: Some(score),
             };
             (candidate, self.pool.history(id).unwrap_or_default())

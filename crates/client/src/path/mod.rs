@@ -352,6 +352,7 @@ impl Paths {
         state.pool.set_relays(roster.known.relays.iter().map(|(&id, entry)| {
             let candidate = Candidate {
                 score: entry.score,
+                is_displaced: entry.is_displaced(),
                 id,
                 address: entry.newest_address(),
                 exit: entry.exit.clone(),

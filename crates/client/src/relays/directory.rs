@@ -145,22 +145,52 @@ impl Directory {
         }
     }
 
-    /// Every few epochs, renews a pass and asks by every route, since one relay could show only
-    /// its friends.
+    /// Every few epochs, renews a pass and asks them all. Time before a restart counts towards the wait.
     async fn survey(&self) {
         let epoch = Duration::from_millis(self.params().epoch_ms);
+        let last_listed = self.paths.roster.lock().last_listed();
+        let mut waited = last_listed.map_or(Duration::ZERO, |time| self.age(time));
         loop {
-            sleep(epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0))).await;
+            let wait = epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0));
+            sleep(wait.saturating_sub(std::mem::take(&mut waited)).max(wait / 32)).await;
             self.renew_one_pass().await;
-            let passes = self.paths.roster.lock().known.passes.clone();
-            for pass in passes.into_iter().take(Self::SURVEYED_PASSES) {
+            self.ask_every_pass().await;
+        }
+    }
+
+    /// Learns what the passes show, and what they have stopped showing. The newest are asked by every route,
+    /// since one relay could show only its friends.
+    async fn ask_every_pass(&self) {
+        let passes = self.paths.roster.lock().known.passes.clone();
+        let known = self.known_relays();
+        let mut shown = BTreeSet::new();
+        let mut is_whole = true;
+        for (place, pass) in passes.iter().enumerate() {
+            let is_in_force = pass.is_in_force(self.params(), self.now());
+            let mut answers = Vec::new();
+            if place < Self::SURVEYED_PASSES {
                 let responses = self.wallet.uplink().ask_all(&pass.request()).await;
                 for response in responses.into_iter().flatten() {
                     if let Response::Listings(listings) = response {
-                        self.learn(&listings);
+                        answers.push(listings);
                     }
                 }
+            } else if is_in_force {
+                answers.extend(self.wallet.uplink().listings(&pass.request()).await);
             }
+            is_whole &=
+                !is_in_force || answers.iter().any(|answer| answer.len() >= Discover::RELAYS);
+            for listings in answers {
+                self.learn(&listings);
+                shown.extend(listings.iter().map(|it| it.descriptor.unverified().contact.relay));
+            }
+        }
+        if is_whole && !shown.is_empty() {
+            // A pass may have been bought meanwhile.
+            shown.extend(self.known_relays().difference(&known));
+            self.paths.roster.lock().displace_all_but(&shown);
+            self.paths.roster_changed.notify_one();
+            self.paths.wake();
         }
     }
 

@@ -1,6 +1,6 @@
 //! The relays that a client knows, as it keeps them on disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,8 +49,7 @@ pub(crate) struct Entry {
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
-    /// One known only from an invitation has none.
-    pub sightings: Option<Sightings>,
+    listed: Listed,
     pub history: History,
     /// Whether it holds a channel that can be used.
     pub is_prepaid: bool,
@@ -60,6 +59,15 @@ pub(crate) struct Entry {
     /// Why its last session ended, unless another has been funded since.
     #[borsh(skip)]
     pub avoided: Option<FailureReason>,
+}
+
+/// Whether the client's passes show a relay. The first two are encoded as format 1's `Option` was.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+enum Listed {
+    /// It is known only from an invitation.
+    Never,
+    Still(Sightings),
+    Formerly(Sightings),
 }
 
 /// What a client has seen of a relay in this run, saved for the commands that run beside it or after it.
@@ -87,9 +95,21 @@ impl Known {
 }
 
 impl Entry {
+    fn sightings(&self) -> Option<Sightings> {
+        match self.listed {
+            Listed::Never => None,
+            Listed::Still(sightings) | Listed::Formerly(sightings) => Some(sightings),
+        }
+    }
+
+    /// Whether the client's passes have stopped showing it.
+    pub fn is_displaced(&self) -> bool {
+        matches!(self.listed, Listed::Formerly(_))
+    }
+
     /// The chance that it can be reached at `then`. Behind NAT, its rendezvous has to last as well.
     fn survival(&self, then: Timestamp) -> f64 {
-        let own = self.sightings.map_or(0.0, |sightings| sightings.survival(then));
+        let own = self.sightings().map_or(0.0, |sightings| sightings.survival(then));
         if self.contact.via.is_some() { own * own } else { own }
     }
 
@@ -114,7 +134,7 @@ impl Entry {
 
     /// Whether there is only a stranger's word for it, and nothing to lose with it.
     fn is_hearsay(&self) -> bool {
-        self.sightings.is_none() && !self.is_prepaid
+        self.sightings().is_none() && !self.is_prepaid
     }
 
     pub fn has_failed(&self) -> bool {
@@ -145,6 +165,11 @@ impl RelayTable {
     pub fn needs_spares(&self, now: Timestamp) -> bool {
         let working: f64 = self.known.relays.values().map(|entry| entry.survival(now)).sum();
         working < Self::WANTED_WORKING
+    }
+
+    /// When a pass last showed a relay, to within an epoch.
+    pub fn last_listed(&self) -> Option<Timestamp> {
+        self.known.relays.values().filter_map(|entry| Some(entry.sightings()?.last)).max()
     }
 
     /// What is known of a relay at first hand.
@@ -224,19 +249,28 @@ impl RelayTable {
         // A serial is the time of an announcement, in the relay's own word.
         let last = Timestamp(descriptor.serial).min(now);
         let earlier =
-            old.filter(|old| old.contact == descriptor.contact).and_then(|old| old.sightings);
+            old.filter(|old| old.contact == descriptor.contact).and_then(Entry::sightings);
         let first = earlier.map_or(now, |earlier| earlier.first);
         if old.is_none() {
             self.known.fruitless_passes = 0;
         }
         let entry = self.insert(descriptor.contact.clone(), descriptor.exit.clone());
-        entry.sightings = Some(Sightings { first, last });
+        entry.listed = Listed::Still(Sightings { first, last });
         entry.serial = Some(descriptor.serial);
         entry.score = score;
         if let Some(contacts) = contacts {
             (entry.contact, entry.other, entry.is_swapped) = contacts;
         }
         is_new
+    }
+
+    /// Takes all the relays that the client's passes show now.
+    pub fn displace_all_but(&mut self, shown: &BTreeSet<RelayId>) {
+        for (_, entry) in self.known.relays.iter_mut().filter(|(id, _)| !shown.contains(id)) {
+            if let Listed::Still(sightings) = entry.listed {
+                entry.listed = Listed::Formerly(sightings);
+            }
+        }
     }
 
     /// Takes a relay's word that it is no exit, over any descriptor but a newer one.
@@ -260,16 +294,16 @@ impl RelayTable {
     }
 
     fn insert(&mut self, contact: Contact, exit: Option<ExitPolicy>) -> &mut Entry {
+        let latest = self.last_listed().map(|time| time.0);
         let relays = &mut self.known.relays;
         if relays.len() >= Self::MAX_RELAYS && !relays.contains_key(&contact.relay) {
             let unused = relays.values().filter(|entry| !entry.is_in_use);
-            let latest = relays.values().filter_map(|entry| Some(entry.sightings?.last.0)).max();
             let then = Timestamp(latest.unwrap_or(0).saturating_add(ABSENCE_MS));
             let introduced = relays.values().filter(|entry| entry.is_hearsay()).count();
             // A few of invitations' relays stay until they fail. Positive floats sort as their bits do.
             let worst = unused.min_by_key(|entry| {
                 let is_surplus = entry.is_hearsay() && introduced >= Self::MAX_INTRODUCED;
-                let worth = (entry.sightings.is_none(), entry.survival(then).to_bits());
+                let worth = (entry.sightings().is_none(), entry.survival(then).to_bits());
                 (entry.is_prepaid, !is_surplus, entry.avoided.is_none(), worth)
             });
             if let Some(worst) = worst.map(|entry| entry.contact.relay) {
@@ -284,7 +318,7 @@ impl RelayTable {
             exit: None,
             score: None,
             serial: None,
-            sightings: None,
+            listed: Listed::Never,
             history: History::default(),
             standing: Standing::Unknown,
             is_in_use: false,
@@ -390,7 +424,7 @@ mod tests {
     fn see(table: &mut RelayTable, number: u8, first_hour: u64, last_hour: u64) {
         let [first, last] = [first_hour, last_hour].map(|hour| Timestamp(hour * HOUR_MS));
         let entry = table.insert(introduction(number, false).contact, None);
-        entry.sightings = Some(Sightings { first, last });
+        entry.listed = Listed::Still(Sightings { first, last });
     }
 
     #[test]
@@ -405,6 +439,19 @@ mod tests {
             see(&mut table, number, 1000, 1000);
         }
         assert!(!table.known.relays.contains_key(&RelayId([0; 32])));
+    }
+
+    #[test]
+    fn a_relay_that_passes_stop_showing_stays_displaced_after_a_restart_but_an_invited_one_is_not()
+    {
+        let mut table = empty_table();
+        see(&mut table, 0, 0, 1);
+        see(&mut table, 1, 0, 1);
+        table.introduce(introduction(2, true));
+        table.displace_all_but(&[RelayId([0; 32])].into());
+        let saved = borsh::to_vec(&table.known.to_save(Epoch(0))).unwrap();
+        let Known { relays, .. } = borsh::from_slice(&saved).unwrap();
+        assert_eq!(Vec::from_iter(relays.values().map(Entry::is_displaced)), [false, true, false]);
     }
 
     #[test]

@@ -131,9 +131,9 @@ impl Pool {
         let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
         let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
         let reliability = self.relay_of(path).history.delivery.reliability();
-        speed
-            * reliability
-            * if self.is_draining(path) || self.is_credit_blocked(path) { POOR } else { 1.0 }
+        let is_to_be_left =
+            self.is_displaced(path) || self.is_draining(path) || self.is_credit_blocked(path);
+        speed * reliability * if is_to_be_left { POOR } else { 1.0 }
     }
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
@@ -144,7 +144,7 @@ impl Pool {
             relay.candidate.score,
             ServiceRecord::conclusive_speed,
         );
-        speed * delivery.reliability() <= POOR
+        speed * delivery.reliability() <= POOR || relay.candidate.is_displaced
     }
 
     /// The slower hop's speed.
@@ -161,7 +161,7 @@ impl Pool {
                 Closing::Failing(stall)
             }
             _ if self.sessions[&id].status.is_draining => Closing::Draining,
-            _ if self.is_draining(id) => Closing::Unneeded,
+            _ if self.is_draining(id) || self.is_displaced(id) => Closing::Unneeded,
             _ => Closing::Slow,
         }
     }
@@ -223,6 +223,10 @@ impl Pool {
 
     fn is_draining(&self, path: SessionId) -> bool {
         self.hops(path).any(|hop| self.sessions[&hop].status.is_draining)
+    }
+
+    fn is_displaced(&self, path: SessionId) -> bool {
+        self.hops(path).any(|hop| self.relay_of(hop).candidate.is_displaced)
     }
 
     /// A speed as a share of the best among the paths that work, or of a sufficient one if that is less.

@@ -151,6 +151,9 @@ pub struct Candidate {
     pub weight: f64,
     /// Its published score. It earns nothing here, and only raises the speed that is expected of it.
     pub score: Option<Rate>,
+    /// The client's passes have stopped showing it. It then counts as a poor path, or a relay would keep for
+    /// good the users that it was dealt for a capacity which it no longer shows.
+    pub is_displaced: bool,
 }
 
 /// What the client has learnt of a relay at first hand, and keeps across restarts.

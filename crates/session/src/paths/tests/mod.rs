@@ -178,6 +178,38 @@ fn long_downloads_still_find_the_fastest_path() {
 }
 
 #[test]
+fn a_busy_client_leaves_a_relay_that_it_is_no_longer_dealt_and_goes_back_if_nothing_else_works() {
+    let unknown = Relay { is_known: false, ..exit(20.0) };
+    let mut world = busy(Hops::Auto, &[exit(20.0), exit(20.0), exit(20.0), unknown], 0);
+    world.relays[0].is_displaced = true;
+    world.relays[3].is_known = true;
+    world.delivered.clear();
+    for site in 0..30 {
+        world.fetch(&format!("{site}.example"), 2 * MB);
+    }
+    assert_eq!(Vec::from_iter(world.delivered.keys().copied()), [1, 2, 3]);
+
+    world.is_ledger_up = false;
+    for relay in &mut world.relays[1..] {
+        relay.state = State::Down;
+    }
+    assert!(world.fetch("last.example", MB) < 5 * SECOND);
+}
+
+#[test]
+fn a_light_user_pays_no_fee_to_leave_relays_that_it_is_no_longer_dealt() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0); 8], 0);
+    world.fetch("chat.example", 20_000);
+    world.run(60 * SECOND);
+    for relay in 0..8 {
+        world.relays[relay].is_displaced = world.is_prepaid(relay);
+    }
+    world.fetch("chat.example", 20_000);
+    world.run(HOUR);
+    assert_eq!(world.channels.len(), 2);
+}
+
+#[test]
 fn a_slow_relay_is_replaced_at_most_once_an_epoch() {
     let mut relays = [exit(3.0); 12];
     relays[0] = exit(20.0);

@@ -29,6 +29,7 @@ pub struct Relay {
     pub score_mbps: f64,
     pub state: State,
     pub is_known: bool,
+    pub is_displaced: bool,
     pub port: u16,
     /// The relay that also sees each dial of this one.
     pub rendezvous: Option<usize>,
@@ -53,6 +54,7 @@ pub fn exit(mbps: f64) -> Relay {
         score_mbps: mbps,
         state: State::Up,
         is_known: true,
+        is_displaced: false,
         port: 443,
         rendezvous: None,
         reaches_ledger: true,
@@ -290,6 +292,7 @@ impl World {
                 is_behind_nat: false,
                 rendezvous: relay.rendezvous.map(id),
                 weight: 1.0,
+                is_displaced: relay.is_displaced,
                 score: Some(Rate((relay.score_mbps * 1e6) as u64)),
             };
             (candidate, self.pool.history(id(number)).unwrap_or_default())
