@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tollgate_limit::rate::Bucket;
 
-use super::round_robin::RESERVED_SHARE;
+use super::round_robin::CROWDS_SHARE;
 
 /// The most that users get. A figure is 7/6 of what was counted, so 6/7 of the link shows all of it.
 const USERS_SHARE: f64 = 1.0 / 8.0;
@@ -33,12 +33,12 @@ impl CensusShare {
             bucket.charge(rate * seconds);
             bucket
         };
-        let at_once = (USERS_SHARE - RESERVED_SHARE) * link * window.as_secs_f64();
+        let at_once = (USERS_SHARE - CROWDS_SHARE) * link * window.as_secs_f64();
         Self {
             link: empty(link, SLACK_SECONDS),
             // It catches up on what users displaced, as far as the link has room.
             census: empty(CENSUS_SHARE * link, window.as_secs_f64()),
-            users: Bucket::full(RESERVED_SHARE * link, at_once, now),
+            users: Bucket::full(CROWDS_SHARE * link, at_once, now),
             has_held_users: false,
         }
     }
