@@ -20,6 +20,9 @@ use tollgate_protocol::{Rate, RoutedPrefix};
 const HEADROOM: f64 = 2.0;
 /// In bits a second. Even on an idle network, a relay that is too slow for video is dealt less.
 const MIN_KNEE: f64 = 1e6;
+/// Links that are rented for each census could lift any knee that follows the capacities. This is 1.5 times
+/// the design target's mean link, and 6 times what its median user can take.
+const MAX_BALANCED_KNEE: f64 = 150e6;
 /// The knee moves in steps of this factor, so validators that differ by a few relays mostly agree.
 const KNEE_STEP: f64 = 1.05;
 /// The knee rises at once, and falls over this many epochs.
@@ -89,7 +92,7 @@ impl Knee {
         // The rivals: 0 leaves the knee to the load, and 10000 makes weights linear.
         let rival = std::env::var("KNEE_MBPS").ok().and_then(|mbps| mbps.parse::<f64>().ok());
         let rival = rival.map(|mbps| 1e6 * mbps);
-        self.balanced = has_census.then(|| rival.unwrap_or(balanced_knee(&prefixes, highest)));
+        self.balanced = has_census.then(|| rival.unwrap_or(balanced_knee(&prefixes)));
     }
 
     /// Each member's weight, in the same order.
@@ -119,27 +122,20 @@ impl Knee {
     }
 }
 
-/// The highest knee at which prefixes under 4/7 of it hold at most 2/5 of the weight.
+/// Twice the size under which a third of all capacity lies, and at most [`MAX_BALANCED_KNEE`].
 ///
-/// On an honest network that is about 1.7 times the mean link. A ring could move the mean at will by splitting
-/// its links. Here each prefix has only as much say as it has weight.
-fn balanced_knee(prefixes: &[Totals], highest: f64) -> f64 {
-    const SMALL: f64 = 4.0 / 7.0;
-    const SHARE_OF_SMALL: f64 = 0.4;
-    let is_too_high = |knee: f64| {
-        let capacities = prefixes.iter().map(|prefix| prefix.capacity);
-        let small: f64 = capacities.filter(|capacity| *capacity < SMALL * knee).sum();
-        small > SHARE_OF_SMALL * total_weight(prefixes, knee)
+/// That size is about the mean link. A ring could take the mean itself as low as it liked by splitting its
+/// links, but it moves this only by its share of the capacity.
+fn balanced_knee(prefixes: &[Totals]) -> f64 {
+    let whole = total_weight(prefixes, f64::INFINITY);
+    let under = |size: f64| -> f64 {
+        prefixes.iter().map(|prefix| prefix.capacity).filter(|capacity| *capacity < size).sum()
     };
-    let mut balanced = MIN_KNEE;
-    let mut knee = MIN_KNEE;
-    while SMALL * knee <= highest {
-        if !is_too_high(knee) {
-            balanced = knee;
-        }
-        knee *= KNEE_STEP;
+    let mut knee = MAX_BALANCED_KNEE;
+    while knee > MIN_KNEE && under(knee / 2.0) > whole / 3.0 {
+        knee /= KNEE_STEP;
     }
-    balanced
+    knee
 }
 
 fn total_weight(prefixes: &[Totals], knee: f64) -> f64 {

@@ -107,13 +107,13 @@ pub const ATTACKS: &[(&str, Ring)] = &[
     ("The same, with each scored for only its part", Ring::Sybils(Sybils::Split)),
 ];
 
-/// The rings by which dealing rules are compared. A census holds ten prefixes to 1.5 links, and 70 to 1.65.
+/// The rings by which dealing rules are compared. A census holds a link to 1.5 times itself.
 pub const RINGS: &[(&str, Ring)] = &[
     ("Honest relays", Ring::Honest(1.0)),
     ("Large links, in 1 prefix each", Ring::Crowd(1, 1.0)),
     ("In 10 prefixes each", Ring::Crowd(10, 1.5)),
-    ("In 30 prefixes each", Ring::Crowd(30, 1.6)),
-    ("In 70 prefixes each", Ring::Crowd(70, 1.65)),
+    ("In 30 prefixes each", Ring::Crowd(30, 1.5)),
+    ("In 70 prefixes each", Ring::Crowd(70, 1.5)),
     ("In 70, each showing all of the link", Ring::Crowd(70, 70.0)),
     ("Large links on call", Ring::OnCall),
     ("Throttles to 0.3", Ring::Throttles(Tactic::All, 0.3)),

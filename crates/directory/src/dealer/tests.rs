@@ -195,10 +195,20 @@ fn a_tenth_of_the_capacity_that_shows_half_as_much_again_gets_a_fifth_however_it
 }
 
 #[test]
-fn a_tenth_of_the_prefixes_that_show_a_gigabit_each_get_under_a_quarter() {
+fn a_tenth_of_the_prefixes_that_show_a_gigabit_each_get_under_a_fifth() {
     let mut network = counted(1);
     network.add(1_000..1_100, own_prefix, Some(1_000), 1_000);
-    assert!(network.share(1_000..1_100) < 25);
+    assert!(network.share(1_000..1_100) < 20);
+}
+
+#[test]
+fn a_network_of_slow_links_has_a_lower_knee_which_a_crowd_of_prefixes_does_not_move() {
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+    network.dealer.set_has_census(true);
+    network.add(0..900, own_prefix, Some(12), 0);
+    assert_eq!(network.knee_mbps(), 23);
+    network.add(1_000..3_000, own_prefix, Some(1), 0);
+    assert_eq!(network.knee_mbps(), 23);
 }
 
 #[test]
