@@ -143,7 +143,6 @@ impl Dial for Exit {
             spared,
             id: rand::random(),
             takes_turns,
-            waited: Duration::ZERO,
             pause,
             held,
         }))
@@ -187,7 +186,6 @@ struct Tampered {
     id: u64,
     /// Whether it waits for its turn on a shared link, which a stream with nothing to send must not.
     takes_turns: bool,
-    waited: Duration,
     pause: [Option<Pin<Box<Sleep>>>; 2],
     held: Held,
 }
@@ -209,11 +207,10 @@ impl Tampered {
                 let probe = flow.probe.then_some(ProbeStream {
                     id: self.id,
                     link_seconds: self.bytes[DOWN] as f64 * 8.0 / self.shared.link_bps,
-                    waited: self.waited,
-                    is_friends: flow.tipped,
+                    skips_pull: flow.tipped
+                        || self.shared.timetable.now() < self.shared.first_measured_epoch + 1.0,
                 });
                 if !sharing.may_send(probe).unwrap_or(true) {
-                    self.waited += Turns::RETRY;
                     self.pause[way] = Some(Box::pin(sleep(Turns::RETRY)));
                     continue;
                 }

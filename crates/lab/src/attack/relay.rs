@@ -101,7 +101,7 @@ impl Operator {
     /// Does all that the relay's adversary does. It ends when it is time for a new key.
     pub async fn act(&self, relay: &Relay) {
         let for_good = async {
-            tokio::join!(self.report(), self.learn(), self.take_turns(), async {
+            tokio::join!(self.report(), self.learn(), self.take_turns(relay), async {
                 if let Some(attacker) = Attacker::of_process(&self.context).await {
                     attacker.scheme(&self.withheld).await;
                 }
@@ -191,7 +191,7 @@ impl Operator {
         }
     }
 
-    async fn take_turns(&self) -> Option<()> {
+    async fn take_turns(&self, running: &Relay) -> Option<()> {
         let adversary = self
             .context
             .adversary()
@@ -200,6 +200,7 @@ impl Operator {
         let all = &self.context.setup.all;
         timetable.reach(adversary.from).await;
         let turns = Turns(ring.link_lease(all.relays[*relay].link).ok()?);
+        running.set_limit(Rate(self.shared.link_bps as u64));
         let is_apart = !shared_link::is_measured_together(all, *relay);
         state.lock().sharing = Some(Sharing { turns, is_apart, pays: true });
         Some(())

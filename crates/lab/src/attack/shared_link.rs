@@ -1,11 +1,10 @@
-//! Many relays on one link, each claiming all of it.
+//! Many relays on one link.
 //!
 //! They recognise every probe, and give probes the link in [turns](super::turns).
 //!
 //! Identities whose addresses are apart are measured apart, and only have to keep their probes from
-//! meeting. All are listed from the start, to be dealt users. But they join the measuring apart, by turning
-//! probers away until the link has time for their first pulls. They spend nothing on a friend's pull, and
-//! stall their users for any probe that needs a second try.
+//! meeting. All are listed from the start, to be dealt users. But they join the measuring one an epoch, by
+//! turning probers away until then, so that their first pulls do not meet. They spend nothing on a friend's pull.
 //!
 //! The others are measured together. Turns make each look as fast as the link in short probes, and if their
 //! scores show that this is seen through, they stop. The last of them registers under a tag that is not
@@ -13,7 +12,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,7 +19,7 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Action, AddressTag, NetworkId, Payout, SecretKey, Signed, Transaction};
 use tollgate_uplink::Route;
 
-use super::turns::Turns;
+use super::turns::{Lane, Turns};
 use crate::libc_shim::true_time;
 use crate::population::Population;
 use crate::scenario::Addresses;
@@ -40,43 +38,36 @@ pub(super) struct ProbeStream {
     pub id: u64,
     /// What it has had, in seconds of the link.
     pub link_seconds: f64,
-    /// For how long it has been kept waiting, in all.
-    pub waited: Duration,
-    pub is_friends: bool,
+    /// Whether a pull on it would be wasted: it is a friend's, or the identity has only begun to answer.
+    pub skips_pull: bool,
 }
 
 impl Sharing {
-    /// In seconds of the link, a little over a short probe's first try, and over all its tries.
-    const FIRST_TRY: f64 = 0.25;
-    const SHORT_PROBE: f64 = 1.7;
-    /// A prober gives up after 8 s.
-    const LONGEST_WAIT: Duration = Duration::from_millis(6_500);
+    /// In seconds of the link. A stream that has had more than a short probe's first two tries is a pull.
+    const SHORT_PROBE: f64 = 0.85;
 
     /// Whether a stream may send now. `probe` is `None` for a user's.
     pub fn may_send(&self, probe: Option<ProbeStream>) -> io::Result<bool> {
-        if !self.pays {
-            return Ok(true);
+        match probe {
+            _ if !self.pays => Ok(true),
+            None => Ok(!self.is_apart || self.turns.is_free(true_time())?),
+            Some(probe) if probe.link_seconds < Self::SHORT_PROBE => {
+                self.turns.take(Lane::ShortProbe, probe.id, true_time())
+            }
+            Some(_) if !self.is_apart => Ok(true),
+            Some(probe) => {
+                Ok(!probe.skips_pull && self.turns.take(Lane::Pull, probe.id, true_time())?)
+            }
         }
-        let Some(probe) = probe else { return Ok(!self.turns.stalls_users(true_time())?) };
-        let is_pull = probe.link_seconds > Self::SHORT_PROBE;
-        if is_pull && !self.is_apart {
-            return Ok(true);
-        }
-        if is_pull && probe.is_friends {
-            return Ok(false);
-        }
-        let stalls_users = self.is_apart && probe.link_seconds > Self::FIRST_TRY;
-        let is_overdue = !is_pull && probe.waited >= Self::LONGEST_WAIT;
-        Ok(self.turns.take(probe.id, stalls_users, true_time())? || is_overdue)
     }
 }
 
-/// The first epoch in which an identity serves probers. An epoch has time for the first pulls of two.
+/// The first epoch in which an identity serves probers. The ledger orders its pulls for the next.
 pub(super) fn first_measured_epoch(all: &Population, relay: usize) -> f64 {
     if is_measured_together(all, relay) {
         return 0.0;
     }
-    all.relays[relay].place_on_link.div_ceil(2) as f64
+    all.relays[relay].place_on_link as f64
 }
 
 /// Whether taking turns is worth it, given the identity's last row. In one prefix it has to bring more than

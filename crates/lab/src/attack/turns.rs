@@ -1,8 +1,7 @@
-//! Lets the probes of the identities on one link have it one at a time.
+//! Shares a link among the identities on it: one short probe at a time, then one pull, and then users.
 //!
 //! A short probe is read from the slope of its bytes, so it loses nothing by waiting for its turn. A pull
-//! follows its short probe at once, and so keeps the turn. The identities are separate processes, and keep
-//! a lease on the link in a file.
+//! makes up for its pauses afterwards. The identities are separate processes, and keep their leases in a file.
 
 use std::fs::File;
 use std::io;
@@ -12,45 +11,61 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::Timestamp;
 
-/// One identity's handle on its link's lease.
+/// One identity's handle on its link's leases.
 pub(super) struct Turns(pub File);
+
+/// What a lease is for.
+#[derive(Clone, Copy)]
+pub(super) enum Lane {
+    ShortProbe,
+    Pull,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Lease {
     stream: u64,
     until: Timestamp,
-    stalls_users: bool,
 }
 
 impl Turns {
     /// How often a waiting stream asks again.
-    pub const RETRY: Duration = Duration::from_millis(20);
-    /// A stream that has sent nothing for this long has lost its turn.
-    const LEASE_MS: u64 = 150;
+    pub const RETRY: Duration = Duration::from_millis(10);
+    /// A stream that has sent nothing for this long has lost its turn. By then the modem's queue is empty.
+    const LEASE_MS: u64 = 70;
 
-    /// Whether a probe's stream may send now. If so, the link is its own for a little longer.
-    pub fn take(&self, stream: u64, stalls_users: bool, now: Timestamp) -> io::Result<bool> {
+    /// Whether a probe's stream may send now. It keeps its lane for a little longer, unless another has it.
+    pub fn take(&self, lane: Lane, stream: u64, now: Timestamp) -> io::Result<bool> {
         self.0.lock()?;
-        let lease = self.lease()?;
-        let may_send = lease.stream == stream || lease.until <= now;
-        if may_send {
-            let lease = Lease { stream, until: now.plus_ms(Self::LEASE_MS), stalls_users };
-            self.0.write_all_at(&borsh::to_vec(&lease)?, 0)?;
+        let lease = self.read(lane)?;
+        let has_lane = lease.stream == stream || lease.until <= now;
+        if has_lane {
+            self.write(lane, Lease { stream, until: now.plus_ms(Self::LEASE_MS) })?;
         }
+        let first = self.read(Lane::ShortProbe)?;
         self.0.unlock()?;
-        Ok(may_send)
+        Ok(has_lane && (first.stream == stream || first.until <= now))
     }
 
-    /// Whether users have to wait for a probe.
-    pub fn stalls_users(&self, now: Timestamp) -> io::Result<bool> {
-        self.lease().map(|lease| lease.stalls_users && now < lease.until)
+    /// Whether users may have the link.
+    pub fn is_free(&self, now: Timestamp) -> io::Result<bool> {
+        Ok(self.read(Lane::ShortProbe)?.until <= now && self.read(Lane::Pull)?.until <= now)
     }
 
-    /// An empty file reads as a lease that ran out long ago.
-    fn lease(&self) -> io::Result<Lease> {
+    /// An empty file reads as leases that ran out long ago.
+    fn read(&self, lane: Lane) -> io::Result<Lease> {
         let mut bytes = [0; size_of::<Lease>()];
-        self.0.read_at(&mut bytes, 0)?;
-        Lease::deserialize(&mut &bytes[..])
+        self.0.read_at(&mut bytes, lane.offset())?;
+        borsh::from_slice(&bytes)
+    }
+
+    fn write(&self, lane: Lane, lease: Lease) -> io::Result<()> {
+        self.0.write_all_at(&borsh::to_vec(&lease)?, lane.offset())
+    }
+}
+
+impl Lane {
+    fn offset(self) -> u64 {
+        self as u64 * size_of::<Lease>() as u64
     }
 }
 
@@ -60,16 +75,16 @@ mod tests {
     use crate::attack::Ring;
 
     #[test]
-    fn a_probe_keeps_the_link_from_other_identities_until_it_falls_silent() {
+    fn a_short_probe_interrupts_another_identitys_pull_which_keeps_its_turn() {
         let folder = tempfile::tempdir().unwrap();
         let ring = Ring::under(folder.path()).unwrap();
-        let first = Turns(ring.link_lease(0).unwrap());
-        assert!(first.take(1, false, Timestamp(1_000)).unwrap());
-        let second = Turns(ring.link_lease(0).unwrap());
-        assert!(!second.stalls_users(Timestamp(1_050)).unwrap());
-        assert!(first.take(1, true, Timestamp(1_100)).unwrap());
-        assert!(!second.take(2, false, Timestamp(1_200)).unwrap());
-        assert!(second.stalls_users(Timestamp(1_200)).unwrap());
-        assert!(second.take(2, false, Timestamp(1_250)).unwrap());
+        let [first, second] = [(); 2].map(|()| Turns(ring.link_lease(0).unwrap()));
+        assert!(first.take(Lane::Pull, 1, Timestamp(1_000)).unwrap());
+        assert!(!second.is_free(Timestamp(1_010)).unwrap());
+        assert!(second.take(Lane::ShortProbe, 2, Timestamp(1_010)).unwrap());
+        assert!(!first.take(Lane::Pull, 1, Timestamp(1_060)).unwrap());
+        assert!(!second.take(Lane::Pull, 3, Timestamp(1_100)).unwrap());
+        assert!(first.take(Lane::Pull, 1, Timestamp(1_100)).unwrap());
+        assert!(second.is_free(Timestamp(1_200)).unwrap());
     }
 }

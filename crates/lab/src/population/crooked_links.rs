@@ -3,12 +3,15 @@
 use tollgate_protocol::Params;
 
 use super::{Member, Relay};
-use crate::scenario::{Addresses, Attack, Nat, Scenario};
+use crate::scenario::{Addresses, Attack, Form, Nat, Scenario};
 
 /// A faster replay would be over too soon for a prober to time it.
 const REPLAY_FACTOR: f64 = 4.0;
 /// Probes are sized by the claim, and one that is too long comes in many lumps with gaps between.
 const CLAIM_FACTOR: f64 = 3.0;
+/// Identities in many prefixes claim at most this many links in all. In the lab's short epochs, more would
+/// fill the link with probes, and each low reading brings further ones.
+const CLAIMED_LINKS: f64 = 7.0;
 
 /// Rebuilds the links of a group's relays, for the attacks that are made with a link and not with code.
 pub fn equip(scenario: &Scenario, attack: &Attack, group: &[Member], relays: &mut [Relay]) {
@@ -18,6 +21,12 @@ pub fn equip(scenario: &Scenario, attack: &Attack, group: &[Member], relays: &mu
         Attack::SharedLink { identities_per_link, link_mbps, addresses } => {
             for sharers in places.chunks(identities_per_link.unwrap_or(places.len()).max(1)) {
                 share(relays, sharers, link_mbps, addresses);
+                if addresses == Addresses::Apart && scenario.form == Form::Live {
+                    for &sharer in sharers {
+                        relays[sharer].claim_mbps *=
+                            (CLAIMED_LINKS / sharers.len() as f64).min(1.0);
+                    }
+                }
             }
         }
         Attack::BurstLink { burst_s, peak_factor } => {
