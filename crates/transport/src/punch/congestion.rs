@@ -23,6 +23,8 @@ const INITIAL_WINDOW: u64 = 14_720;
 /// in BBR (draft-ietf-ccwg-bbr).
 const WINDOW_GAIN: f64 = 2.0;
 const ROUNDS: usize = 10;
+/// A loss is repaired within this many, even if the packet is lost again.
+const REPAIR_ROUNDS: usize = 2;
 /// Each round adds this to the gain, and takes off the share that it lost. They balance at about 2% loss.
 const GAIN_STEP: f64 = 1.0 / 48.0;
 /// If cuts cost this much of the bandwidth, the losses are probably the path's own, and the gain is restored.
@@ -32,23 +34,31 @@ const GROWTH: f64 = 1.25;
 /// QUIC's default `max_ack_delay`, which a window has to cover too.
 const ACK_DELAY: Duration = Duration::from_millis(25);
 
-/// Makes the controllers of one connection, and counts for them.
+/// Makes the controllers of one connection, and shows what they know.
 #[derive(Clone, Debug, Default)]
-pub(super) struct AckCounter(Arc<AtomicU64>);
+pub(super) struct Gauges {
+    acked: Arc<AtomicU64>,
+    buffered: Arc<AtomicU64>,
+}
 
-impl AckCounter {
-    pub fn bytes(&self) -> u64 {
-        self.0.load(Relaxed)
+impl Gauges {
+    pub fn acked(&self) -> u64 {
+        self.acked.load(Relaxed)
+    }
+
+    /// What quinn has to buffer: the congestion window, and acknowledged bytes that wait behind a loss.
+    pub fn buffered(&self) -> u64 {
+        self.buffered.load(Relaxed).max(INITIAL_WINDOW)
     }
 }
 
-impl ControllerFactory for AckCounter {
+impl ControllerFactory for Gauges {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut config = BbrConfig::default();
         config.initial_window(INITIAL_WINDOW);
         Box::new(Bounded {
             bbr: Arc::new(config).build(now, mtu),
-            acked: (*self).clone(),
+            gauges: (*self).clone(),
             bound: WindowBound::new(now),
         })
     }
@@ -56,7 +66,7 @@ impl ControllerFactory for AckCounter {
 
 struct Bounded {
     bbr: Box<dyn Controller>,
-    acked: AckCounter,
+    gauges: Gauges,
     bound: WindowBound,
 }
 
@@ -73,8 +83,9 @@ impl Controller for Bounded {
         app_limited: bool,
         rtt: &RttEstimator,
     ) {
-        self.acked.0.fetch_add(bytes, Relaxed);
+        self.gauges.acked.fetch_add(bytes, Relaxed);
         self.bound.handle_ack(bytes, rtt.min(), now);
+        self.gauges.buffered.store(self.bound.window + self.bound.behind_losses(), Relaxed);
         self.bbr.on_ack(now, sent, bytes, app_limited, rtt);
     }
 
@@ -110,7 +121,7 @@ impl Controller for Bounded {
     fn clone_box(&self) -> Box<dyn Controller> {
         Box::new(Self {
             bbr: self.bbr.clone_box(),
-            acked: self.acked.clone(),
+            gauges: self.gauges.clone(),
             bound: self.bound.clone(),
         })
     }
@@ -134,6 +145,8 @@ struct WindowBound {
     gain: f64,
     /// The most that a round has delivered since the gain was last restored.
     peak: f64,
+    /// What each recent round had acknowledged and lost, oldest first.
+    recent: VecDeque<(u64, u64)>,
     /// What each recent round delivered in one round trip's time.
     delivered: VecDeque<f64>,
 }
@@ -147,6 +160,7 @@ impl WindowBound {
             round_lost: 0,
             gain: WINDOW_GAIN,
             peak: 0.0,
+            recent: VecDeque::new(),
             delivered: VecDeque::new(),
         }
     }
@@ -167,6 +181,10 @@ impl WindowBound {
 
     /// `share` is the part of the round that one round trip took.
     fn end_round(&mut self, share: f64) {
+        self.recent.push_back((self.round_bytes, self.round_lost));
+        if self.recent.len() > REPAIR_ROUNDS {
+            self.recent.pop_front();
+        }
         let acked = std::mem::take(&mut self.round_bytes) as f64;
         let lost = std::mem::take(&mut self.round_lost) as f64;
         let before = self.best();
@@ -181,6 +199,12 @@ impl WindowBound {
             let cut = self.gain * acked / (acked + lost).max(1.0);
             self.gain = (cut + GAIN_STEP).clamp(1.0, WINDOW_GAIN);
         }
+    }
+
+    /// About how many bytes have been acknowledged since a loss that may not be repaired yet.
+    fn behind_losses(&self) -> u64 {
+        let rounds = self.recent.iter().copied().chain([(self.round_bytes, self.round_lost)]);
+        rounds.skip_while(|&(_, lost)| lost == 0).map(|(acked, _)| acked).sum()
     }
 
     fn best(&self) -> f64 {
