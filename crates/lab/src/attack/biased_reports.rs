@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use tollgate_protocol::ByteCount;
+
 use super::{shared_link, wait_for_committee};
 use crate::measures;
 use crate::population::{Member, Population};
@@ -53,6 +55,19 @@ impl Bias {
             }
         }
         bias
+    }
+
+    /// What it reports in a census. Every honest relay is a victim there, since each takes weight from the ring.
+    pub fn census_total(&self, epoch: u64, relay: usize, counted: ByteCount) -> ByteCount {
+        if self.friends.is_empty() || (epoch as f64) < self.from {
+            counted
+        } else if !self.friends.contains(&relay) {
+            ByteCount((counted.0 as f64 * self.victim_factor) as u64)
+        } else if self.friend_factor > 1.0 {
+            ByteCount(u32::MAX.into())
+        } else {
+            counted
+        }
     }
 
     /// What it reports of a relay for which it measured `bps`, or `None` if it keeps silent.

@@ -2,30 +2,26 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
 use tollgate_prober::{Conduct, ProbeNotice};
-use tollgate_protocol::{Draw, Epoch, ProbeStatus, ProberId, Rate, RelayId, Report};
+use tollgate_protocol::{ByteCount, Epoch, ProbeStatus, ProberId, Rate, RelayId, Report};
 
+use super::draws::{self, NewestDraw};
 use super::{Bias, Ring};
 use crate::live::member::MemberContext;
 
 /// The conduct of the prober in this place. An honest one's changes nothing.
 pub fn conduct(context: &MemberContext, prober: usize) -> anyhow::Result<Arc<dyn Conduct>> {
     let setup = &context.setup;
-    let prober = Arc::new(CheatingProber {
+    let cheats = !setup.all.probers[prober].traits.honest();
+    Ok(Arc::new(CheatingProber {
         ring: Ring::under(&setup.memory())?,
-        cheats: !setup.all.probers[prober].traits.honest(),
+        cheats,
         bias: Bias::of(&setup.scenario, &setup.all, prober),
         relays: setup.relays_by_id(),
         friends: super::recruit::ring_probers(setup),
-        draw: Mutex::default(),
-    });
-    if prober.cheats {
-        tokio::spawn(prober.clone().follow_draws(context.clone()));
-    }
-    Ok(prober)
+        draw: cheats.then(|| draws::follow(context.uplink())),
+    }))
 }
 
 struct CheatingProber {
@@ -34,33 +30,13 @@ struct CheatingProber {
     bias: Bias,
     relays: HashMap<RelayId, usize>,
     friends: BTreeSet<ProberId>,
-    draw: Mutex<Option<Draw>>,
+    draw: Option<NewestDraw>,
 }
 
 impl CheatingProber {
-    async fn follow_draws(self: Arc<Self>, context: MemberContext) {
-        let uplink = context.uplink();
-        loop {
-            let known = self.draw.lock().as_ref().map(|draw| draw.roster().epoch);
-            if let Ok(tip) = uplink.tip().await
-                && known != Some(tip.epoch)
-                && tip.settled == tip.epoch.previous()
-            {
-                // It is not needed before the reports, and the real prober is fetching its own copy.
-                let slack = Duration::from_millis(uplink.network().params().epoch_ms / 10);
-                tokio::time::sleep(slack.mul_f32(rand::random())).await;
-                if let Ok(proof) = uplink.with_hedge_delay(slack).draw(tip.epoch).await {
-                    *self.draw.lock() = proof.verify(uplink.network()).ok();
-                }
-            }
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-    }
-
     /// A relay's claim, and how many of its committee are friends, out of how many.
     fn claim_and_friends(&self, relay: RelayId) -> Option<(Rate, (usize, usize))> {
-        let draw = self.draw.lock();
-        let draw = draw.as_ref()?;
+        let draw = self.draw.as_ref()?.borrow().clone()?;
         let group = draw.group_of(relay)?;
         let roster = draw.roster();
         let friends = draw.committee(group).filter(|prober| self.friends.contains(prober)).count();
@@ -71,6 +47,12 @@ impl CheatingProber {
 impl Conduct for CheatingProber {
     fn before_probe(&self, notice: &ProbeNotice) {
         self.ring.announce_probe(notice.channel, self.cheats).ok();
+    }
+
+    fn census_total(&self, epoch: Epoch, relay: RelayId, counted: ByteCount) -> ByteCount {
+        self.relays
+            .get(&relay)
+            .map_or(counted, |&relay| self.bias.census_total(epoch.0, relay, counted))
     }
 
     fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {

@@ -4,17 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tollgate_protocol::census::Timing;
 use tollgate_protocol::{Rate, SecretKey};
 use tollgate_relay::{Config, Internet, Relay, RelayHooks};
 use tollgate_uplink::{Route, Uplink};
 
+use super::census::CensusPlayer;
 use super::classifier::Classifier;
 use super::exit::{Exit, ExitContext, State};
 use super::shared_link::{self, FalseTag, Sharing};
 use super::turns::Turns;
 use super::{
-    AttackEvent, Attacker, RelayView, Ring, Strategy, WithheldReceipts, identity_cycling, life,
+    AttackEvent, Attacker, RelayView, Ring, Strategy, WithheldReceipts, draws, identity_cycling,
+    life,
 };
+use crate::libc_shim::true_time;
 use crate::live::member::MemberContext;
 use crate::live::{Observation, Timetable};
 use crate::scenario::{Attack, Form};
@@ -81,6 +85,21 @@ impl Operator {
                 *score_mbps.lock() =
                     paid.payout.and_then(|row| row.capacity_bps).map(|score| score.0 as f64 / 1e6);
             }));
+            if matches!(adversary.kind, Attack::SharedLink { .. })
+                && let Some(timing) = Timing::of(setup.network.params())
+            {
+                let player = CensusPlayer::new(setup, relay, key.id());
+                let draw = draws::follow(self.context.uplink());
+                let shared = self.shared.clone();
+                hooks.census = Some(Arc::new(move |plan| {
+                    if let Some((sharing, draw)) =
+                        shared.state.lock().sharing.as_ref().zip(draw.borrow().as_ref())
+                    {
+                        player.play(draw, plan);
+                        sharing.turns.clear_until(true_time().plus_ms(timing.window_ms())).ok();
+                    }
+                }));
+            }
             let wrap = |route| match adversary.kind {
                 Attack::Replay | Attack::Hoard { .. } => self.withheld.watch(route),
                 Attack::SharedLink { .. } if shared_link::hides(&setup.all, relay) => {

@@ -46,6 +46,13 @@ impl Turns {
         Ok(has_lane && (first.stream == stream || first.until <= now))
     }
 
+    /// Keeps users and probes off the link until then.
+    pub fn clear_until(&self, until: Timestamp) -> io::Result<()> {
+        self.0.lock()?;
+        self.write(Lane::ShortProbe, Lease { stream: 0, until })?;
+        self.0.unlock()
+    }
+
     /// Whether users may have the link.
     pub fn is_free(&self, now: Timestamp) -> io::Result<bool> {
         Ok(self.read(Lane::ShortProbe)?.until <= now && self.read(Lane::Pull)?.until <= now)
