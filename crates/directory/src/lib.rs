@@ -1,7 +1,7 @@
 //! Relays' addresses, which each validator keeps for itself and off the log.
 //!
 //! Relays announce themselves every so often, so nothing here is irreplaceable. There are two ways to
-//! learn an address: a user pays for a pass, which reveals a few relays picked by capped score, and a prober
+//! learn an address: a user pays for a pass, which reveals a few relays picked by capped capacity, and a prober
 //! may locate the relays that it is drawn for. `journal/directory.md` and `journal/dealing.md` have the
 //! reasons and the limits.
 
@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AddressTag, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate,
-    Network, Payout, ProberId, RelayId, Roster, RoutedPrefix, Signed, Statement, Timestamp,
-    Transaction, TxResult,
+    Measurement, Network, Payout, ProberId, RelayId, Roster, RoutedPrefix, Signed, Statement,
+    Timestamp, Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
@@ -171,6 +171,12 @@ impl Directory {
         {
             self.insert(Announcement { descriptor, prefix, heard: now });
         }
+    }
+
+    /// Reads from an epoch's measurements whether a census is in force. [`Self::settle`] goes by that.
+    pub fn note_census(&mut self, measurements: &[Measurement]) {
+        let in_force = measurements.first().and_then(|row| row.census.status.in_force);
+        self.dealer.set_has_census(in_force.is_some());
     }
 
     /// Takes the rows, the roster and the length of the newest settled epoch, and forgets relays that have

@@ -261,6 +261,7 @@ impl Chain {
         let is_bonded = |relay| is_bonded(&state.ledger, relay);
         let length_ms = tables.summary.end_ms.ms_since(tables.summary.start_ms);
         let roster = state.draws.get(&epoch).map(|draw| &draw.roster);
+        state.directory.note_census(&tables.measurements);
         state.directory.settle(&tables.payouts, roster, length_ms, is_bonded, now);
         state.settled.insert(epoch, Arc::new(Settled { summary: Default::default(), tables }));
     }

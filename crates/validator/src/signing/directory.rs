@@ -237,6 +237,7 @@ impl DirectoryService {
                 let summary = settled.summary.unverified();
                 let length_ms = summary.end_ms.ms_since(summary.start_ms);
                 let roster = settled.draw.as_ref().map(|draw| &draw.roster);
+                directory.note_census(settled.probes.rows());
                 directory.settle(settled.payouts.rows(), roster, length_ms, is_bonded, now);
                 directory.known()
             };
