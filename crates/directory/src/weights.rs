@@ -89,10 +89,7 @@ impl Knee {
             knee *= KNEE_STEP;
         }
         self.by_load = knee.max(self.by_load + (knee - self.by_load) / FALL_EPOCHS);
-        // The rivals: 0 leaves the knee to the load, and 10000 makes weights linear.
-        let rival = std::env::var("KNEE_MBPS").ok().and_then(|mbps| mbps.parse::<f64>().ok());
-        let rival = rival.map(|mbps| 1e6 * mbps);
-        self.balanced = has_census.then(|| rival.unwrap_or(balanced_knee(&prefixes)));
+        self.balanced = has_census.then(|| balanced_knee(&prefixes));
     }
 
     /// Each member's weight, in the same order.

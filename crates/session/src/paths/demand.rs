@@ -5,11 +5,12 @@
 //! counts as equal to the fastest once it delivers
 //!
 //! ```text
-//! sufficient speed = max(typical download / 3 s, its own score / 2, 2 Mbit/s)
+//! sufficient speed = max(typical download / 3 s, min(its own score, the fastest path) / 2, 2 Mbit/s)
 //! ```
 //!
 //! A long download raises the first term with every lap, so a user who needs the fastest path still
-//! finds it. The second holds a relay to its word: a score can only count against it.
+//! finds it. The second holds a relay to its word: a score can only count against it. It stops
+//! at what the user's own line has shown, or a ring would win ties by claiming little.
 
 use tollgate_protocol::Rate;
 
@@ -38,15 +39,7 @@ impl Demand {
 
     /// In bytes a second, for a path with this score, when the fastest path gives `best`.
     pub fn sufficient_speed(self, score: Option<Rate>, best: f64) -> f64 {
-        static BAR: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("BAR").unwrap_or_default());
-        let score = score.unwrap_or(Rate::ZERO).0 as f64 / 8.0;
-        let promised = match BAR.as_str() {
-            "own" => score / 2.0,
-            "capped" => (score / 2.0).min(15e6 / 8.0),
-            "none" => 0.0,
-            _ => score.min(best) / 2.0,
-        };
-        (self.0 / Self::DOWNLOAD_SECONDS).max(promised).max(MODEST_SPEED).min(best)
+        let promised = (score.unwrap_or(Rate::ZERO).0 as f64 / 8.0).min(best);
+        (self.0 / Self::DOWNLOAD_SECONDS).max(promised / 2.0).max(MODEST_SPEED).min(best)
     }
 }
