@@ -15,6 +15,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? ([The model](sustained_scores.py)) |
 | [census](census.md) | How does one link count once, however many IP prefixes it is in? |
 | [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what was done about it? |
+| [honest-tail](honest-tail.md) | Why did honest relays read low behind NAT, far away and when busy? |
+| [first-scores](first-scores.md) | How is a whole network scored at its launch? |
 | [probing](probing.md) | How is a link probed, and how little of it is enough? **Largely superseded** by [sustained-scores](sustained-scores.md): short probes no longer raise a score. |
 | [scoring](scoring.md) | How do nine reports become a score? ([The model](scoring_model.py)) **Largely superseded** by [sustained-scores](sustained-scores.md). The majority and the count of failures remain. |
 | [probe-money](probe-money.md) | How does a prober get back what its probes paid? **Partly superseded** by [prober-pay](prober-pay.md), which narrowed the allowances. |
@@ -79,6 +81,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the bug fixes cost in speed? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
 | [directory](directory.md) | Who learns a relay's address? **Partly superseded:** picking by score by [dealing](dealing.md). |
+| [knee](knee.md) | Up to what capacity is a relay dealt more users, now that a census counts each link once? |
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? **Partly superseded:** its model and live figures by [market-attacks](market-attacks.md). |
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? **Partly superseded:** the hello by [cover](cover.md), and two hops by [paths](paths.md). |
 | [cover](cover.md) | How does a relay pass for a web site, with no TLS stack of our own? |
