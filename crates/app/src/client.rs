@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
+use tollgate_platform::home::Ownership;
 use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
 use tollgate_wallet::{Invitation, Wallet};
 
 use crate::folder::{FILE, Home};
 use crate::output::Output;
+use crate::owner::{self, Owner};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
 use crate::sweep::sweep_notes;
@@ -97,11 +99,14 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Some(HopsFlag::Two) => Hops::Two,
         None => config.hops,
     };
-    let mut server = config.api.map(|address| Server::listen(address, &config)).transpose()?;
+    let ownership = &owner::take_over(&config.home()).await?;
+    let owner = Owner::start(ownership);
+    let listen = |address| Server::listen(address, &config, owner.service());
+    let mut server = config.api.map(listen).transpose()?;
 
     let needs_invitation = config.invite.is_none()
         && config.network.is_none()
-        && matches!(Access::find(&config, None, None).await, Err(StartError::NoNetwork));
+        && matches!(Access::find(ownership, &config, None, None).await, Err(StartError::NoNetwork));
     // An invitation from an earlier run must not keep a newer one from being pasted.
     let may_be_stale = !is_given
         && config.invite.is_some()
@@ -115,7 +120,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let start = async {
         match &mut server {
             Some(server) if needs_invitation || may_be_stale => {
-                if may_be_stale && let Some(client) = resume_join(&config).await? {
+                if may_be_stale && let Some(client) = resume_join(ownership, &config).await? {
                     server.show(client.clone());
                     show_page(server);
                     return Ok(client);
@@ -124,13 +129,15 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
                 let text = format!("To join, paste an invitation into your page:\n  {link}");
                 output.show(&json!({ "page": link, "waiting_for": "invitation" }), text)?;
                 show_page(server);
-                let (client, invitation) = join_by_page(server, &config, may_be_stale).await;
+                let (client, invitation) =
+                    join_by_page(server, ownership, &config, may_be_stale).await;
                 kept.invite = Some(invitation);
                 is_new = true;
                 anyhow::Ok(client)
             }
             server => {
-                let client = Arc::new(start_or_rejoin(&config, is_remembered).await?);
+                let client = Arc::new(start_or_rejoin(ownership, &config, is_remembered).await?);
+                owner.service().serve_client(&client);
                 if let Some(server) = server {
                     server.show(client.clone());
                     show_page(server);
@@ -153,10 +160,10 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     }
     let Some(client) = client else { return Ok(()) };
     tokio::select! {
-        _ = async { tokio::join!(announce(&client, server.as_ref(), output), warn_of_low_credit(&client)) } => {}
+        _ = async { tokio::join!(announce(&client, server.as_ref(), output), watch(&client)) } => {}
         () = stop => {}
     }
-    drop(server);
+    drop((server, owner));
     // A second signal does not wait for them.
     let second_stop = process::stop_signal()?;
     tokio::select! {
@@ -172,14 +179,18 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 /// has lost its list of relays, waits for the invitation's relays as it would for any others.
 ///
 /// If all of its data is lost, the sign is that it has a key, and its invitation `is_remembered`.
-async fn start_or_rejoin(config: &Config, is_remembered: bool) -> Result<Client, StartError> {
+async fn start_or_rejoin(
+    ownership: &Ownership,
+    config: &Config,
+    is_remembered: bool,
+) -> Result<Client, StartError> {
     let is_returning = is_remembered && config.key.exists();
     let mut backoff = Backoff::default();
     loop {
         let started = if is_returning {
-            Client::start_again(config.clone()).await
+            Client::start_again(ownership, config.clone()).await
         } else {
-            Client::start(config.clone()).await
+            Client::start_as(ownership, config.clone()).await
         };
         match started {
             Err(error @ StartError::Unanswered(_))
@@ -194,8 +205,11 @@ async fn start_or_rejoin(config: &Config, is_remembered: bool) -> Result<Client,
 }
 
 /// Tries the invitation of an earlier run, and returns `None` if its relays do not answer or its gift is gone.
-async fn resume_join(config: &Config) -> Result<Option<Arc<Client>>, StartError> {
-    match Client::start_again(config.clone()).await {
+async fn resume_join(
+    ownership: &Ownership,
+    config: &Config,
+) -> Result<Option<Arc<Client>>, StartError> {
+    match Client::start_again(ownership, config.clone()).await {
         Err(error @ StartError::Unanswered(_)) => {
             tracing::warn!("{error}; trying again");
             Ok(None)
@@ -212,13 +226,14 @@ async fn resume_join(config: &Config) -> Result<Option<Arc<Client>>, StartError>
 /// goes on trying the configuration's meanwhile.
 async fn join_by_page(
     server: &mut Server,
+    ownership: &Ownership,
     config: &Config,
     resumes: bool,
 ) -> (Arc<Client>, Invitation) {
     loop {
         let retry = async {
             let invitation = config.invite.clone().filter(|_| resumes)?;
-            let started = start_or_rejoin(config, true).await;
+            let started = start_or_rejoin(ownership, config, true).await;
             let client = started.inspect_err(|error| tracing::warn!("{error}")).ok()?;
             Some((Arc::new(client), invitation))
         };
@@ -233,12 +248,12 @@ async fn join_by_page(
             let config = Config { invite: Some(invitation.clone()), ..config.clone() };
             if let Some(key) = &key {
                 if files::read_key(&config.key).is_ok_and(|old| old.public() != key.public()) {
-                    Client::set_unused_key_aside(&config).await?;
+                    Client::set_unused_key_aside(ownership, &config).await?;
                 }
                 wallet::install_key(key, &config.key)?;
                 Wallet::restore_later(&config.data)?;
             }
-            anyhow::Ok(Arc::new(Client::start(config).await?))
+            anyhow::Ok(Arc::new(Client::start_as(ownership, config).await?))
         };
         match attempt.await {
             Ok(client) => {
@@ -282,11 +297,8 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) {
     let Addresses { socks, http } = client.addresses();
     let api = server.map(Server::address);
     // A wallet takes a few seconds to ask about its channels, and longer in an outage.
-    let deadline = Instant::now() + Duration::from_secs(6);
-    while !output.json && client.wallet().known_balance().is_none() && Instant::now() < deadline {
-        sleep(Duration::from_millis(20)).await;
-    }
-    let mut lines = vec![match client.wallet().known_balance() {
+    let timeout = if output.json { Duration::ZERO } else { Duration::from_secs(6) };
+    let mut lines = vec![match client.wallet().known_balance_within(timeout).await {
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
     }];
@@ -302,11 +314,13 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) {
     }
 }
 
-/// Warns each time that credit becomes low, while a friend can still be reached to ask for more.
-async fn warn_of_low_credit(client: &Client) {
+/// Warns each time that credit becomes low, while a friend can still be reached to ask for more, and
+/// when the network has been restarted.
+async fn watch(client: &Client) {
     let mut was_low = false;
     loop {
         sleep(Duration::from_secs(10)).await;
+        client.check_for_restart().await;
         let is_low = client.wallet().is_running_low();
         if is_low && !was_low {
             let left = client.wallet().balance().total();

@@ -5,6 +5,7 @@
 pub mod client;
 mod folder;
 pub mod output;
+pub mod owner;
 mod site;
 pub mod status;
 pub mod sweep;

@@ -78,7 +78,7 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
          paths        {} (relays known: {known_relays})\n\
          connections  {connections} since starting, of which {failed_connections} failed",
         if status.ready { "connected" } else { "not connected" },
-        credit.map_or(UNKNOWN_CREDIT.into(), |credit| credit.to_string()),
+        credit.map_or(UNKNOWN_CREDIT.into(), |credit| format!("{credit} at most")),
         status.account.to_bech32m(),
         status.paths.len(),
     );

@@ -6,8 +6,7 @@ use tokio::time::timeout;
 use tollgate_protocol::Params;
 use tollgate_wallet::{Balance, Wallet};
 
-use crate::wallet::history::DAY_MS;
-
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// How long to wait for a ledger that takes nothing in. A prober's large stock takes many deposits.
 const TIMEOUT: Duration = Duration::from_secs(3);
 

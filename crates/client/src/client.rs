@@ -3,18 +3,18 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
-use tollgate_platform::files::{self, FileError, KeyInUse};
-use tollgate_protocol::{AccountId, AccountState, Endpoint, Network, SecretKey};
+use tollgate_platform::files::{self, FileError};
+use tollgate_platform::home::{Home, Ownership};
+use tollgate_protocol::{AccountId, Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_session::paths::Hops;
 use tollgate_transport::TunnelOptions;
-use tollgate_uplink::Uplink;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
 
 use crate::config::{Config, Hooks};
@@ -26,7 +26,8 @@ use crate::proxy;
 use crate::relays::access::{Access, Caller, introduce};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
-use crate::status::Status;
+use crate::relays::membership::hears_of_restart;
+use crate::status::{Locked, Status};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
 
@@ -38,8 +39,9 @@ pub struct Client {
     dialer: Arc<Dialer>,
     access: Arc<Access>,
     addresses: Addresses,
+    hops: Hops,
+    has_heard_of_restart: AtomicBool,
     _running: DropGuard,
-    _key_in_use: Option<KeyInUse>,
 }
 
 /// Where a client listens.
@@ -58,15 +60,20 @@ impl Client {
     /// If there is no key yet it makes one. A join that fails before any credit can have come leaves
     /// none in its place, so that a seed phrase can still be given.
     pub async fn start(config: Config) -> Result<Self, StartError> {
+        Self::start_as(&config.home().take()?, config).await
+    }
+
+    /// The same, for a process that already owns the [key's files](Config::home).
+    pub async fn start_as(owner: &Ownership, config: Config) -> Result<Self, StartError> {
         let key = match files::read_key(&config.key) {
             Err(error) if error.is_missing() => None,
             key => Some(key?),
         };
-        match Self::launch(config.clone(), key, None, Hooks::default(), false).await {
+        match Self::launch(owner, config.clone(), key, None, Hooks::default(), false).await {
             // A key has appeared meanwhile, and it may have credit.
             Err(StartError::File(error)) if error.is_taken() && error.path == config.key => {
                 let key = files::read_key(&config.key)?;
-                Self::launch(config, Some(key), None, Hooks::default(), false).await
+                Self::launch(owner, config, Some(key), None, Hooks::default(), false).await
             }
             started => started,
         }
@@ -74,9 +81,9 @@ impl Client {
 
     /// The same, for a key that has used this invitation before. Even if its data is lost, it does not wait
     /// for the ledger to say what became of the gift.
-    pub async fn start_again(config: Config) -> Result<Self, StartError> {
+    pub async fn start_again(owner: &Ownership, config: Config) -> Result<Self, StartError> {
         let key = files::read_key(&config.key)?;
-        Self::launch(config, Some(key), None, Hooks::default(), true).await
+        Self::launch(owner, config, Some(key), None, Hooks::default(), true).await
     }
 
     /// The same, with the key and perhaps the network from elsewhere than the configuration's files.
@@ -86,21 +93,24 @@ impl Client {
         network: Option<(Network, Vec<Endpoint>)>,
         hooks: Hooks,
     ) -> Result<Self, StartError> {
-        Self::launch(config, Some(key), network, hooks, false).await
+        let home = if config.key.exists() { config.home() } else { Home::within(&config.data) };
+        Self::launch(&home.take()?, config, Some(key), network, hooks, false).await
     }
 
     /// Sets aside the key that a failed join left, so that a seed phrase can be given. It does nothing if
     /// the client has ever joined, or unless the ledger shows that the key owns nothing and awaits no gift.
-    pub async fn set_unused_key_aside(config: &Config) -> Result<(), StartError> {
+    pub async fn set_unused_key_aside(
+        owner: &Ownership,
+        config: &Config,
+    ) -> Result<(), StartError> {
         let key = files::read_key(&config.key)?;
         if Access::has_joined(&config.data) {
             return Ok(());
         }
-        let access = Access::find(config, None, None).await?;
-        let account = access.bank().account(key.id()).await.map_err(WalletError::from)?;
-        if account == AccountState::default()
-            && Wallet::is_unused(&key, &config.data, access.bank()).await?
-        {
+        let access = Access::find(owner, config, None, None).await?;
+        let wallet =
+            Wallet::open_account(owner, key.clone(), Some(&config.data), access.bank().clone())?;
+        if wallet.is_unused(&config.data).await? {
             Wallet::remove_saved(&config.data)?;
             set_key_aside(&config.key, key.id())?;
         }
@@ -108,6 +118,7 @@ impl Client {
     }
 
     async fn launch(
+        owner: &Ownership,
         config: Config,
         key: Option<SecretKey>,
         network: Option<(Network, Vec<Endpoint>)>,
@@ -123,9 +134,8 @@ impl Client {
         let local = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
-        let key_in_use = key.as_ref().and_then(|_| KeyInUse::declare(&config.key));
         let account = key.as_ref().map(SecretKey::id);
-        let dial_log = DialLog::load(&config.data, &config.key)?;
+        let dial_log = DialLog::load(owner, &config.data)?;
         dial_log.set_spares_exits(config.hops == Hops::Two);
         let access = Access::find_for(
             Caller::Client,
@@ -145,7 +155,8 @@ impl Client {
             return Err(FileError::at(&config.key)(taken).into());
         }
         let is_restored = !is_new && Wallet::is_restored(&config.data);
-        let wallet = Wallet::open_with_account_uplink(
+        let wallet = Wallet::open_as(
+            owner,
             key.clone(),
             &config.data,
             access.uplink().clone(),
@@ -188,8 +199,7 @@ impl Client {
                 }
                 Err(error) if error.is_empty_gift() => {
                     access.end_join();
-                    // Another client may have found the key meanwhile, and be taking a gift with it.
-                    if is_new && !KeyInUse::is_declared(&config.key) {
+                    if is_new {
                         wallet.discard().await?;
                         set_key_aside(&config.key, wallet.account())?;
                     }
@@ -200,15 +210,11 @@ impl Client {
         }
         // Saved relays are the sign that it has joined, after which its page asks for no invitation.
         tasks.serve(access.clone().keep_saved(paths.clone()));
-        if config.hops == Hops::Two {
-            tasks.serve(access.clone().watch_dials(paths.clone()));
-        }
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());
         let is_optimistic = config.optimistic;
         let udp_flows = Arc::new(Semaphore::new(proxy::udp::MAX_FLOWS));
-        let dialled = AtomicU64::new(0);
         let dialer = Arc::new(Dialer {
             paths,
             directory,
@@ -216,7 +222,6 @@ impl Client {
             tasks,
             is_optimistic,
             udp_flows,
-            dialled,
             on_connected: hooks.connected,
         });
         if let Some(listener) = socks {
@@ -225,7 +230,14 @@ impl Client {
         if let Some(listener) = http {
             dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::http::serve));
         }
-        Ok(Self { dialer, access, addresses, _running: running, _key_in_use: key_in_use })
+        Ok(Self {
+            dialer,
+            access,
+            addresses,
+            hops: config.hops,
+            has_heard_of_restart: AtomicBool::new(false),
+            _running: running,
+        })
     }
 
     /// Connects to a destination. A name is resolved by the exit, never here.
@@ -251,7 +263,41 @@ impl Client {
 
     /// How things stand.
     pub fn status(&self) -> Status {
-        self.dialer.paths.status(self.wallet())
+        let mut status = self.dialer.paths.status(self.wallet());
+        if self.has_heard_of_restart.load(Relaxed) && !status.ready {
+            status.is_restarted = true;
+            status.trouble = Some(ConnectError::Restarted.to_string());
+        } else if status.is_out_of_credit && !status.ready {
+            let balance = self.wallet().balance();
+            let amount = balance.total() - balance.free();
+            let is_of_use = balance.total() >= self.wallet().least_size().value() && amount.0 > 0;
+            if let Some(until_ms) = self.wallet().locked_until().filter(|_| is_of_use) {
+                status.locked = Some(Locked { amount, until_ms });
+                status.trouble = Some(format!(
+                    "no free credit: {amount} is prepaid at relays that cannot be used now, and comes back \
+                     by about {}; until then, redeem a gift, or have credit sent to this wallet's account",
+                    until_ms.utc()
+                ));
+            }
+        }
+        status
+    }
+
+    /// If it has no path and something is wrong, asks a relay whether the network was restarted. Its
+    /// [status](Self::status) then says so.
+    pub async fn check_for_restart(&self) {
+        let status = self.dialer.paths.status(self.wallet());
+        let is_stuck = !status.ready && status.trouble.is_some() && !status.is_out_of_credit;
+        let has_heard = is_stuck && hears_of_restart(self.wallet().uplink()).await;
+        if has_heard && !self.has_heard_of_restart.load(Relaxed) {
+            tracing::warn!("{}", ConnectError::Restarted);
+        }
+        self.has_heard_of_restart.store(has_heard, Relaxed);
+    }
+
+    /// How many relays its paths go through.
+    pub fn hops(&self) -> Hops {
+        self.hops
     }
 
     /// An invitation, with no gift, to some of the relays that it knows.
@@ -269,11 +315,6 @@ impl Client {
     /// Returns once the relays that it knows would survive a power cut.
     pub async fn save_relays(&self) -> std::io::Result<()> {
         self.access.try_save().await
-    }
-
-    /// The way to the ledger for whatever names this wallet's account.
-    pub fn account_uplink(&self) -> &Uplink {
-        self.access.bank()
     }
 
     /// Waits up to 30 s for the proxies' uploads whose sites have already answered in full, since their

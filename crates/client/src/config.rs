@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tollgate_platform::home::Home;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_session::paths::Hops;
 use tollgate_transport::{ReceiptObserver, Target};
@@ -68,6 +69,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Where the files that go with its key are.
+    pub fn home(&self) -> Home {
+        Home::of(&self.key, Some(&self.data))
+    }
+
     /// The same, with its relative paths taken to be in this folder.
     pub fn within(self, folder: &Path) -> Self {
         Self {

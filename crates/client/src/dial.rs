@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
@@ -81,8 +80,6 @@ pub(crate) struct Dialer {
     pub is_optimistic: bool,
     /// A permit for each UDP flow.
     pub udp_flows: Arc<Semaphore>,
-    /// Counts connections, which gives each a number in the log.
-    pub dialled: AtomicU64,
     pub on_connected: Option<crate::ConnectionHook>,
 }
 
@@ -97,8 +94,7 @@ struct Failure {
 impl Dialer {
     /// Waits until some path can take a connection.
     pub async fn ready(&self) -> Result<(), ConnectError> {
-        let ready = self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await;
-        ready.inspect_err(|_| self.paths.count_failure())
+        self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await
     }
 
     /// Opens a connection, and waits until a relay has reached the destination.
@@ -107,7 +103,7 @@ impl Dialer {
         target: &Target,
         early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
-        let span = debug_span!("connection", id = self.dialled.fetch_add(1, Relaxed));
+        let span = debug_span!("connection", id = self.paths.count_connection());
         let tries = self.try_paths(target, early_data).instrument(span.clone());
         let outcome = waking_timeout(timers::CONNECT, tries).await;
         outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {

@@ -22,8 +22,9 @@ pub enum StartError {
     )]
     ForeignInvitation { invited: NetworkId, own: NetworkId },
     #[error(
-        "unproven restart: the invitation says that its network was restarted, and a false one could take \
-         any credit that this wallet has or is given; get the network's file from those who run it, and give it with --network"
+        "unproven restart: the invitation or its relays say that the network was restarted, and a false restart could take \
+         any credit that this wallet has or is given; get the network's file from those who run it, and give it with --network. \
+         Keep the invitation, whose credit is still good"
     )]
     UnprovenRestart,
     #[error("foreign invitation: its relays are not on the network that it names; ask for another")]
@@ -55,6 +56,11 @@ pub enum ConnectError {
          or would; others are being looked for, and a newer invitation may help"
     )]
     NoPrivateExit,
+    #[error(
+        "the relays say that the network was restarted; get its new file from those who run it, and give it with \
+         --network. Your credit is kept"
+    )]
+    Restarted,
     #[error(transparent)]
     Wallet(#[from] WalletError),
     #[error(transparent)]

@@ -43,9 +43,10 @@ pub use path::Route;
 pub use path::budget::TopUpPolicy;
 pub use relays::FailureReason;
 pub use relays::access::Access;
+pub use relays::membership::hears_of_restart;
 pub use relays::roster::choice_weight;
 pub use session::Session;
-pub use status::{HopStatus, PathStatus, Status};
+pub use status::{HopStatus, Locked, PathStatus, Status};
 pub use tollgate_session::paths::{Health, Hops, Stall};
 pub use treasury::Treasury;
 

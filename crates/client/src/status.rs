@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 use tollgate_protocol::{
-    AccountId, ByteCount, Epoch, NetworkId, Rate, RelayId, UpgradeNotice, Version,
+    AccountId, Amount, ByteCount, Epoch, NetworkId, Rate, RelayId, Timestamp, UpgradeNotice,
+    Version,
 };
 use tollgate_session::paths::Health;
 use tollgate_wallet::Balance;
@@ -20,15 +21,19 @@ pub struct Status {
     pub ready: bool,
     /// What last went wrong, unless something has gone right since.
     pub trouble: Option<String>,
-    /// Whether that was an empty wallet.
+    /// Whether that was a lack of credit for a new channel.
     pub is_out_of_credit: bool,
+    /// Credit that it has and cannot use, if that is why it is not ready.
+    pub locked: Option<Locked>,
+    /// Whether its relays say that the network was restarted.
+    pub is_restarted: bool,
     /// Whether it is the relays that have failed it, if it is not ready. Otherwise it is still connecting, or
     /// `trouble` names what else is in the way.
     #[serde(skip)]
     pub have_relays_failed: bool,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
-    /// Its credit, once its wallet has caught up with the ledger.
+    /// The most that it has, once its wallet has caught up with the ledger. Another device may have spent some.
     pub balance: Option<Balance>,
     /// Its paths, the one that a new site would get first.
     pub paths: Vec<PathStatus>,
@@ -36,12 +41,21 @@ pub struct Status {
     pub known_relays: usize,
     /// The relays that it is keeping away from, and why.
     pub avoided: Vec<(RelayId, String)>,
-    /// Connections asked of relays since it started.
+    /// Connections that applications have asked for since it started.
     pub connections: u64,
-    /// Connections that it gave up on.
+    /// Those of them that it gave up on.
     pub failed_connections: u64,
     /// Times that a relay failed or was left.
     pub departures: u64,
+}
+
+/// Credit in channels whose relays cannot be used.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Locked {
+    /// How much.
+    pub amount: Amount,
+    /// When the last of it comes back, if its relays do not close those channels sooner.
+    pub until_ms: Timestamp,
 }
 
 /// One path.

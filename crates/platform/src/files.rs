@@ -51,6 +51,11 @@ impl FileError {
         matches!(&self.problem, Problem::Io(error) if error.kind() == io::ErrorKind::NotFound)
     }
 
+    /// Whether another process has its lock.
+    pub fn is_in_use(&self) -> bool {
+        matches!(self.problem, Problem::InUse)
+    }
+
     /// Whether a file that had to be new is there already.
     pub fn is_taken(&self) -> bool {
         matches!(&self.problem, Problem::Io(error) if error.kind() == io::ErrorKind::AlreadyExists)
@@ -165,31 +170,9 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     Ok(SecretKey::from_seed(seed))
 }
 
-/// The files with this extension that go with a key: one beside it and, if it is a symbolic link, one beside its
-/// target. Others may name the key by that target, but its folder may be read-only, or new at each boot.
-pub fn beside(key_file: &Path, extension: &str) -> Vec<PathBuf> {
-    let own = key_file.with_extension(extension);
-    let resolved = || Some(parent(&own).canonicalize().ok()?.join(own.file_name()?));
-    let target = key_file.is_symlink().then(|| key_file.canonicalize().ok()).flatten();
-    let other = target.map(|target| target.with_extension(extension));
-    let other = other.filter(|other| Some(other) != resolved().as_ref());
-    std::iter::once(own).chain(other).collect()
-}
-
-/// Gives a file that root has made [`beside`] a key to the key's owner, who may not own the folder.
+/// Gives a file that root has made beside a key to the key's owner, who may not own the folder.
 pub fn give_to_owner_of(key_file: &Path, path: &Path) {
     File::open(path).and_then(|file| os::inherit_owner(&file, path, key_file)).ok();
-}
-
-/// [`append`]s to each file that is [`beside`] a key. Only the first must take it, since a link's target may be
-/// where nothing can be written.
-pub fn append_beside(key_file: &Path, extension: &str, content: &[u8]) -> Result<(), FileError> {
-    let mut outcomes = Vec::new();
-    for path in beside(key_file, extension) {
-        outcomes.push(append(&path, content));
-        give_to_owner_of(key_file, &path);
-    }
-    outcomes.swap_remove(0)
 }
 
 /// Writes a key file, in the place of any that is there.
@@ -232,26 +215,6 @@ pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
     }
 }
 
-/// A sign that a process is using a key, so that the one which made it does not move it away.
-#[derive(Debug)]
-pub struct KeyInUse {
-    _file: File,
-}
-
-impl KeyInUse {
-    /// Gives that sign until this is dropped, if the key is there and its file system has locks.
-    pub fn declare(key_file: &Path) -> Option<Self> {
-        let file = File::open(key_file).ok()?;
-        file.try_lock_shared().is_ok().then_some(Self { _file: file })
-    }
-
-    /// Whether some process gives it.
-    pub fn is_declared(key_file: &Path) -> bool {
-        File::open(key_file)
-            .is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
-    }
-}
-
 /// Keeps a second process out of a data folder until this is dropped, or the process dies.
 #[derive(Debug)]
 pub struct FolderLock {
@@ -262,82 +225,18 @@ impl FolderLock {
     /// Makes the folder if need be, and takes it.
     pub fn take(folder: &Path) -> Result<Self, FileError> {
         create_folder(folder)?;
-        let path = folder.join("lock");
-        let file = File::options().write(true).create(true).truncate(false).open(&path);
-        let file = file.map_err(FileError::at(folder))?;
-        os::inherit_owner(&file, &path, folder).map_err(FileError::at(folder))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self { _file: file }),
-            Err(TryLockError::WouldBlock) => Err(FileError::at(folder)(Problem::InUse)),
-            Err(TryLockError::Error(error)) => Err(FileError::at(folder)(error)),
-        }
+        Ok(Self { _file: lock(&folder.join("lock")).map_err(FileError::at(folder))? })
     }
 }
 
-/// A turn at something that processes share. It ends when this is dropped, or the process dies.
-#[derive(Debug)]
-pub struct FileLock {
-    _file: File,
-}
-
-impl FileLock {
-    /// Takes the lock with this name, or returns `None` if another has it.
-    pub fn try_take(path: &Path) -> Result<Option<Self>, FileError> {
-        let file = Self::open(path)?;
-        match file.try_lock() {
-            Ok(()) => Ok(Some(Self { _file: file })),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(FileError::at(path)(error)),
-        }
-    }
-
-    /// Blocks until it has the lock.
-    pub fn take(path: &Path) -> Result<Self, FileError> {
-        let file = Self::open(path)?;
-        file.lock().map_err(FileError::at(path))?;
-        Ok(Self { _file: file })
-    }
-
-    fn open(path: &Path) -> Result<File, FileError> {
-        let file = os::open_private(path, File::options().write(true).create(true).truncate(false));
-        let file = file.map_err(FileError::at(path))?;
-        os::inherit_owner(&file, path, parent(path)).map_err(FileError::at(path))?;
-        Ok(file)
-    }
-}
-
-/// A sign to other processes. It is down once this is dropped or the process dies, and in any copy of its file.
-#[derive(Debug)]
-pub struct Flag {
-    _file: File,
-}
-
-impl Flag {
-    /// Raises the flag with this name. Only one process may try at a time.
-    pub fn raise(path: &Path) -> Result<Self, FileError> {
-        let raise = || {
-            let file = File::options().write(true).create(true).truncate(false).open(path)?;
-            os::inherit_owner(&file, path, parent(path))?;
-            file.lock()?;
-            io::Result::Ok(Self { _file: file })
-        };
-        raise().map_err(FileError::at(path))
-    }
-
-    /// What tells a flag's file from any copy of it, even in an image of the disk. It changes at each boot,
-    /// and only Linux can say.
-    pub fn identity(path: &Path) -> Option<String> {
-        os::identity(path)
-    }
-
-    /// Whether some process has it raised.
-    pub fn is_raised(path: &Path) -> Result<bool, FileError> {
-        match File::open(path).map(|file| file.try_lock_shared()) {
-            Ok(Ok(())) => Ok(false),
-            Ok(Err(TryLockError::WouldBlock)) => Ok(true),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            Ok(Err(TryLockError::Error(error))) | Err(error) => Err(FileError::at(path)(error)),
-        }
+/// Locks the file with this name until it is closed, making it first if need be.
+pub(crate) fn lock(path: &Path) -> Result<File, Problem> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    os::inherit_owner(&file, path, parent(path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Problem::InUse),
+        Err(TryLockError::Error(error)) => Err(error.into()),
     }
 }
 
@@ -346,7 +245,7 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     tollgate_runtime::sync(&os::open_folder_to_sync(parent(path))?)
 }
 
-fn parent(path: &Path) -> &Path {
+pub(crate) fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
@@ -423,7 +322,7 @@ mod tests {
         (0..2).for_each(|_| write(&path("service/relay.toml"), b"").unwrap());
         append(&path("service/history"), b"").unwrap();
         FolderLock::take(&path("service/data/wallet")).unwrap();
-        FileLock::take(&path("service/lock")).unwrap();
+        FolderLock::take(&path("service")).unwrap();
         for name in
             ["service/relay.toml", "service/history", "service/data/wallet/lock", "service/lock"]
         {

@@ -3,6 +3,7 @@
 
 pub mod clock;
 pub mod files;
+pub mod home;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows.rs")]
 mod os;

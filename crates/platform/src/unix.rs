@@ -1,10 +1,14 @@
-//! Private files and signals, on Unix.
+//! Private files, local sockets and signals, on Unix.
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, IsTerminal};
+use std::os::fd::AsRawFd;
+pub use std::os::unix::fs::symlink;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::os::unix::net::SocketAddr;
+use std::path::{Path, PathBuf};
 
+use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub const HOW_TO_HIDE: &str = "run `chmod 600` on it";
@@ -46,11 +50,51 @@ pub fn make_public(file: &File) -> io::Result<()> {
     file.set_permissions(Permissions::from_mode(0o644))
 }
 
-/// What tells a file from a copy of it. An image of the disk differs only in its device or its boot.
-pub fn identity(path: &Path) -> Option<String> {
-    let file = fs::metadata(path).ok()?;
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{} {} {} {:?}", boot.trim(), file.dev(), file.ino(), file.created().ok()))
+pub fn open_key_to_lock(path: &Path) -> Option<File> {
+    File::open(path).ok()
+}
+
+pub struct Listener {
+    socket: UnixListener,
+    path: PathBuf,
+}
+
+impl Listener {
+    /// The caller's lock shows that any socket at this path was left by a process that was killed.
+    pub fn bind(path: &Path) -> io::Result<Self> {
+        fs::remove_file(path).ok();
+        let (address, _folder) = socket_address(path)?;
+        let listener = Self { socket: UnixListener::bind(address)?, path: path.into() };
+        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        Ok(listener)
+    }
+
+    pub async fn accept(&mut self) -> io::Result<UnixStream> {
+        Ok(self.socket.accept().await?.0)
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        fs::remove_file(&self.path).ok();
+    }
+}
+
+pub async fn connect(path: &Path) -> io::Result<UnixStream> {
+    let (address, _folder) = socket_address(path)?;
+    UnixStream::connect(address).await
+}
+
+/// A socket's address holds about 100 bytes. A longer path goes by way of its folder, while that is open.
+fn socket_address(path: &Path) -> io::Result<(PathBuf, Option<File>)> {
+    match path.parent().zip(path.file_name()) {
+        Some((folder, name)) if SocketAddr::from_pathname(path).is_err() => {
+            let folder = File::open(folder)?;
+            let short = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
+            Ok((short.join(name), Some(folder)))
+        }
+        _ => Ok((path.into(), None)),
+    }
 }
 
 pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {

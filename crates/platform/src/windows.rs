@@ -1,4 +1,4 @@
-//! Private files and signals, on Windows.
+//! Private files, named pipes and signals, on Windows.
 //!
 //! A private file has a protected access control list (one that inherits nothing from its folder)
 //! naming only the user and the system.
@@ -6,10 +6,15 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Seek, SeekFrom};
 use std::os::windows::fs::OpenOptionsExt;
+pub use std::os::windows::fs::symlink_file as symlink;
 use std::os::windows::io::AsRawHandle;
 use std::path::Path;
 
+use tokio::net::windows::named_pipe::{
+    ClientOptions, NamedPipeClient, NamedPipeServer, ServerOptions,
+};
 use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close, ctrl_shutdown};
+use tollgate_protocol::Digest;
 use windows_permissions::constants::{AceType, SeObjectType, SecurityInformation};
 use windows_permissions::utilities::current_process_sid;
 use windows_permissions::wrappers::GetNamedSecurityInfo;
@@ -81,9 +86,36 @@ pub fn make_public(_: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Nothing that can be read here tells a file from its copy in an image of the disk.
-pub fn identity(_: &Path) -> Option<String> {
+/// A lock would keep every other process from reading the key.
+pub fn open_key_to_lock(_: &Path) -> Option<File> {
     None
+}
+
+pub struct Listener {
+    name: String,
+    next: NamedPipeServer,
+}
+
+impl Listener {
+    pub fn bind(path: &Path) -> io::Result<Self> {
+        let name = pipe_name(path);
+        Ok(Self { next: ServerOptions::new().first_pipe_instance(true).create(&name)?, name })
+    }
+
+    pub async fn accept(&mut self) -> io::Result<NamedPipeServer> {
+        let connected = self.next.connect().await;
+        let pipe = std::mem::replace(&mut self.next, ServerOptions::new().create(&self.name)?);
+        connected.map(|()| pipe)
+    }
+}
+
+pub async fn connect(path: &Path) -> io::Result<NamedPipeClient> {
+    ClientOptions::new().open(pipe_name(path))
+}
+
+fn pipe_name(path: &Path) -> String {
+    let digest = Digest::of("tollgate/pipe/1", &path.to_string_lossy().to_lowercase());
+    format!(r"\\.\pipe\tollgate-{digest}")
 }
 
 pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {

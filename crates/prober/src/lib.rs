@@ -48,6 +48,6 @@ pub use host::{Host, host_key};
 pub use origin::{Download, Origin};
 pub use plan::{Plan, PlannedProbe, PullKind};
 pub use probe::fills;
-pub use prober::{Prober, start};
+pub use prober::{Prober, start, start_with};
 pub use short_probe::ShortProbe;
 pub use trace::{Trace, pull_window};

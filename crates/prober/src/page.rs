@@ -34,7 +34,6 @@ pub fn routes(prober: Arc<ProberState>) -> Router {
 }
 
 async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
-    prober.commands.heed(&prober.wallet).await;
     let view = view(&prober);
     let status = match (&view.problem, bond(&view)) {
         (Some(_), _) => badge(Tone::Bad, "not measuring"),

@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Action, Amount, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
-use tollgate_wallet::{CommandWatch, Wallet, WalletError};
+use tollgate_wallet::{Wallet, WalletError};
 
 use crate::config::rate;
 use crate::host::address_of;
@@ -29,6 +29,13 @@ pub fn start(
     uplink: Uplink,
     hooks: Hooks,
 ) -> Result<Prober, StartError> {
+    start_with(config, Wallet::open(key, &config.data, uplink)?, hooks)
+}
+
+/// The same, with a wallet that is already open in its data folder.
+pub fn start_with(config: &Config, wallet: Wallet, hooks: Hooks) -> Result<Prober, StartError> {
+    let key = wallet.key().clone();
+    let uplink = wallet.uplink().clone();
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let listener = config.listen.map(tollgate_web::listen).transpose()?;
     let listening = listener.as_ref().map(address_of).transpose()?;
@@ -62,8 +69,6 @@ pub fn start(
         .flat_map(|invitation| &invitation.relays)
         .map(|hop| hop.contact.clone())
         .collect();
-    let commands = CommandWatch::new(&config.key);
-    let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
     let stop = CancellationToken::new();
     let status = Status::default();
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
@@ -72,7 +77,6 @@ pub fn start(
         key,
         uplink,
         wallet,
-        commands,
         disclosed: Default::default(),
         pool,
         first_hops,

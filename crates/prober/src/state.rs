@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{ChannelId, Contact, ProberId, RelayId, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{CommandWatch, Parity, Wallet};
+use tollgate_wallet::{Parity, Wallet};
 
 use crate::Conduct;
 use crate::pool::MeasurerPool;
@@ -19,7 +19,6 @@ pub(crate) struct ProberState {
     pub key: SecretKey,
     pub uplink: Uplink,
     pub wallet: Wallet,
-    pub commands: CommandWatch,
     /// Those of the wallet's channels that need no disclosing: the ledger has acknowledged them in this
     /// run, or they are too old.
     pub disclosed: Mutex<BTreeSet<ChannelId>>,

@@ -7,8 +7,10 @@ use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tollgate_app::output::Output;
+use tollgate_app::owner::{self, Owner};
 use tollgate_app::sweep::sweep_notes;
 use tollgate_platform::files;
+use tollgate_platform::home::Home;
 use tollgate_platform::process;
 use tollgate_prober::{Config, Hooks, Host, HostConfig, MeasurerConfig, host_key};
 use tollgate_protocol::ProberId;
@@ -76,11 +78,12 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let key = files::read_key(&config.key)?;
             let stop = process::stop_signal()?;
             let remember = uplink.remember(&config.data.join("head"), Some(key.clone()));
-            let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
+            let ownership = owner::take_over(&Home::of(&config.key, Some(&config.data))).await?;
+            let (wallet, owner) = Owner::with_wallet(&ownership, key, &config.data, &uplink)?;
+            let prober = tollgate_prober::start_with(&config, wallet.clone(), Hooks::default())?;
             tokio::spawn(remember);
             let page = prober.api().map(|api| format!("http://{api}/"));
             tracing::info!(prober = %prober.id(), page, "the prober is running");
-            let wallet = prober.wallet().clone();
             tokio::select! {
                 () = stop => {}
                 error = wallet.failed() => {
@@ -90,6 +93,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
                 }
             }
             prober.stop().await?;
+            drop(owner);
             sweep_notes(&wallet).await;
             Ok(wallet.stop().await?)
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
-use tollgate_protocol::Amount;
 use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Amount, Refusal};
 use tollgate_uplink::CallError;
 
 /// Why a wallet could not do something. Nothing is lost by any of these.
@@ -37,7 +37,44 @@ pub enum WalletError {
     File(#[from] Arc<FileError>),
 }
 
+/// Why a request was not carried out, or is not known to have been.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum PaymentError {
+    #[error("nothing was sent: {0}")]
+    Unsent(WalletError),
+    #[error("{0}; nothing was changed")]
+    Short(Refusal),
+    #[error("nothing was sent, because {0}")]
+    MayRepeat(String),
+    #[error("nothing was sent, because that id has been used for another payment")]
+    ReusedId,
+    /// It was sent, and may yet run.
+    #[error("{0}")]
+    Unconfirmed(String),
+    #[error(
+        "it was sent, and has expired with no answer; it may have taken effect before that, so check before trying again"
+    )]
+    Forgotten,
+}
+
+impl From<WalletError> for PaymentError {
+    fn from(error: WalletError) -> Self {
+        Self::Unsent(error)
+    }
+}
+
 impl WalletError {
+    /// Whether the ledger gave no answer that can be believed.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self, Self::Ledger(CallError::Unanswered(_) | CallError::Forged))
+    }
+
+    pub(crate) fn is_refusal(&self) -> bool {
+        use CallError::{Refused, Unanswered};
+        matches!(self, Self::Ledger(Refused(_) | Unanswered(RpcError::NotAdmitted(_))))
+    }
+
     /// Whether it says that there is nothing to take from a gift.
     pub fn is_empty_gift(&self) -> bool {
         matches!(self, Self::SpentGift | Self::UnconfirmedGift | Self::SmallGift { .. })

@@ -19,35 +19,43 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod commands;
 mod error;
+mod format7;
 mod gift;
-mod inspect;
+mod history;
 mod invitation;
 mod link;
 mod load_test;
 mod maintenance;
+mod outbox;
 mod park;
 mod pass;
+mod pay;
 mod phrase;
 mod record;
 mod recover;
 mod redeem;
+mod retry;
 mod size;
 mod spend;
 mod state;
+mod statement;
 mod stock;
 mod store;
 mod wallet;
 mod withdraw;
 
-pub use self::commands::CommandWatch;
-pub use self::error::WalletError;
+pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;
 pub use self::invitation::{Introduction, Invitation, Link};
 pub use self::link::BadLink;
+pub use self::outbox::list::{Run, Transfer};
+pub use self::outbox::{Event, Origin, Outcome, RequestId};
 pub use self::pass::Pass;
+pub use self::pay::{Paid, Payment};
 pub use self::phrase::{BadPhrase, key_of, phrase_of};
 pub use self::record::{Balance, ChangeTo, Parity};
+pub use self::retry::{retry, retry_while_advancing};
 pub use self::size::ChannelSize;
+pub use self::statement::{Movement, Statement};
 pub use self::wallet::{ChannelRecord, Wallet};

@@ -7,8 +7,7 @@ use tollgate_protocol::{ByteCount, ChannelTerms, Generation, SecretKey};
 use tollgate_uplink::Uplink;
 
 use crate::Wallet;
-use crate::record::{ChangeTo, Channel, ChannelStage, KeyChain, KeySlot, WalletRecord};
-use crate::store::Store;
+use crate::record::{ChangeTo, Channel, ChannelStage, KeyChain, KeySlot};
 
 /// How such a wallet differs from any other.
 pub(crate) struct LoadTest {
@@ -37,9 +36,8 @@ impl LoadTest {
 impl Wallet {
     /// A wallet for a load test. It saves nothing, and does the upkeep of so many users' wallets.
     pub fn for_load_test(key: SecretKey, uplink: Uplink, users: NonZeroU32) -> Self {
-        let record = WalletRecord::new(uplink.network().genesis_hash(), key.id());
         let load_test = LoadTest { users, ..LoadTest::default() };
-        let wallet = Self::start(key, Store::default(), record, uplink.clone(), uplink, load_test);
+        let wallet = Self::new(key, None, None, uplink.clone(), uplink, load_test).start();
         wallet.assume_new_key();
         wallet
     }

@@ -71,10 +71,7 @@ pub(crate) async fn run(core: Arc<Core>) {
             {
                 tracing::warn!("the wallet cannot be saved, and so cannot open channels: {error}");
             }
-            // A save that fails takes back the wallet's word for its file, and only a round gives it again.
-            if core.state.lock().is_checked && !core.store.is_vouched_for() {
-                core.wake_maintenance.notify_one();
-            }
+            core.save_outbox().await.ok();
         }
     };
     tokio::join!(jobs, saving);
@@ -105,15 +102,11 @@ impl Maintenance<'_> {
         let core = self.core;
         // What is in channels moves with every receipt, and is saved at its own pace.
         let balance = || Balance { channels: Amount::ZERO, ..core.state.lock().record.balance() };
-        let before = balance();
+        let is_checked = || core.state.lock().is_checked;
+        let before = (balance(), is_checked());
         let outcome = self.run_jobs().await;
-        let is_checked = core.state.lock().is_checked;
-        if is_checked && !core.store.is_vouched_for() {
-            core.state.lock().record.checked_in = core.store.own_place();
-        }
-        if balance() != before || is_checked != core.store.is_vouched_for() {
+        if (balance(), is_checked()) != before {
             core.save().await?;
-            core.store.vouch(is_checked);
         }
         outcome
     }
@@ -139,6 +132,11 @@ impl Maintenance<'_> {
             self.reviewed = Instant::now();
             self.review = Instant::now() + EPOCHS_UNASKED * self.epoch;
             carry_on(&mut trouble, core.read_traced_channels().await)?;
+            // A payment that is in doubt says nothing about the notes, so it is no trouble.
+            carry_on(&mut Ok(()), core.settle().await)?;
+        }
+        if !core.state.lock().outbox.abandoned_signers().is_empty() {
+            self.review = self.review.min(self.reviewed + REVIEW_PAUSE);
         }
         let Some(epoch) = core.uplink.latest().map(|checkpoint| checkpoint.epoch) else {
             return trouble;

@@ -2,7 +2,7 @@
 //!
 //! The words encode the key itself, with a checksum. Every note and channel key is derived from it.
 
-use bip39::Mnemonic;
+use bip39::{Language, Mnemonic};
 use tollgate_protocol::SecretKey;
 
 /// The words for a key.
@@ -10,19 +10,65 @@ pub fn phrase_of(key: &SecretKey) -> String {
     Mnemonic::from_entropy(&key.seed()).expect("BIP-39 has a form for 32 bytes").to_string()
 }
 
-/// The key for some words, however they are spaced or capitalised.
-pub fn key_of(phrase: &str) -> Result<SecretKey, BadPhrase> {
-    let count = phrase.split_whitespace().count();
-    if count != WORDS {
-        return Err(BadPhrase::Length(count));
+/// The key for some words, however they are spaced, capitalised, punctuated or numbered. A title or advice may be
+/// on other lines, or before a colon.
+pub fn key_of(text: &str) -> Result<SecretKey, BadPhrase> {
+    let text = text.to_lowercase();
+    let lines = text.split(['\n', '\r', ':']).map(words_in).filter(|words| !words.is_empty());
+    let lines: Vec<_> = lines.collect();
+    let mut found = Err(BadPhrase::Length(lines.iter().map(Vec::len).sum()));
+    let mut fewest_unknown = WORDS / 2;
+    for first in 0..lines.len() {
+        let mut words = Vec::new();
+        for line in &lines[first..] {
+            if words.len() >= WORDS {
+                break;
+            }
+            words.extend(line);
+        }
+        if words.len() != WORDS {
+            continue;
+        }
+        // A sheet that has them in columns is read across.
+        let mut by_number = words.clone();
+        by_number.sort();
+        if by_number.iter().zip(1..).all(|(&(number, _), place)| number == Some(place)) {
+            words = by_number;
+        }
+        let words: Vec<_> = words.into_iter().map(|(_, word)| word).collect();
+        let unknown = words.iter().filter(|it| Language::English.find_word(it).is_none()).count();
+        match (&found, decode(&words.join(" "))) {
+            (Ok(seed), Ok(other)) if *seed != other => return Err(BadPhrase::Several),
+            (Err(_), decoded) if unknown <= fewest_unknown || lines.len() == 1 => {
+                fewest_unknown = unknown;
+                found = decoded;
+            }
+            _ => {}
+        }
     }
-    let words =
-        Mnemonic::parse_normalized(&phrase.to_lowercase()).map_err(|error| match error {
-            bip39::Error::UnknownWord(place) => BadPhrase::UnknownWord(place + 1),
-            _ => BadPhrase::Checksum,
-        })?;
-    let seed = words.to_entropy().try_into().map_err(|_| BadPhrase::Length(count))?;
-    Ok(SecretKey::from_seed(seed))
+    found.map(SecretKey::from_seed)
+}
+
+/// Each word of a line, with the number that stands before it.
+fn words_in(line: &str) -> Vec<(Option<usize>, &str)> {
+    let mut words = Vec::new();
+    let mut number = None;
+    for token in line.split(|character: char| !character.is_alphanumeric()) {
+        let word = token.trim_start_matches(char::is_numeric);
+        number = token[..token.len() - word.len()].parse().ok().or(number);
+        if !word.is_empty() {
+            words.push((number.take(), word));
+        }
+    }
+    words
+}
+
+fn decode(phrase: &str) -> Result<[u8; 32], BadPhrase> {
+    let words = Mnemonic::parse_normalized(phrase).map_err(|error| match error {
+        bip39::Error::UnknownWord(place) => BadPhrase::UnknownWord(place + 1),
+        _ => BadPhrase::Checksum,
+    })?;
+    words.to_entropy().try_into().or(Err(BadPhrase::Length(words.word_count())))
 }
 
 /// Why some words are not a wallet. It never repeats them, since they may nearly be one.
@@ -35,6 +81,8 @@ pub enum BadPhrase {
     UnknownWord(usize),
     #[error("the seed phrase does not add up: a word is wrong, or two are out of order")]
     Checksum,
+    #[error("that has more than one seed phrase; give one at a time")]
+    Several,
 }
 
 const WORDS: usize = 24;
@@ -48,6 +96,27 @@ mod tests {
         let key = SecretKey::generate();
         let copied = format!("  {}\n", phrase_of(&key).to_uppercase().replace(' ', "\n  "));
         assert_eq!(key_of(&copied).unwrap().public(), key.public());
+    }
+
+    #[test]
+    fn a_phrase_is_read_in_the_forms_in_which_people_keep_it() {
+        let key = SecretKey::from_seed([9; 32]);
+        let phrase = phrase_of(&key);
+        let numbered = (1..).zip(phrase.split(' ')).map(|(n, word)| format!("{n}. {word}"));
+        let numbered: Vec<_> = numbered.collect();
+        let columns = (0..12).map(|row| format!("{}\t{}\r", numbered[row], numbered[row + 12]));
+        for kept in [
+            format!("{phrase}\n\nWrite these words on paper. Whoever has them has your credit.\n"),
+            format!("Seed phrase: \u{200e}“{phrase}”"),
+            format!("seed phrase\r\n{}", numbered.join("\r\n")),
+            columns.collect(),
+            phrase.replace(' ', ", "),
+            format!(r#"{{"phrase":"{phrase}"}}"#),
+        ] {
+            assert_eq!(key_of(&kept).map(|it| it.public()), Ok(key.public()), "{kept}");
+        }
+        let two = format!("{phrase}\n{}", phrase_of(&SecretKey::from_seed([7; 32])));
+        assert_eq!(key_of(&two).unwrap_err(), BadPhrase::Several);
     }
 
     #[test]

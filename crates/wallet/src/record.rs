@@ -4,14 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tollgate_protocol::{
-    AccountId, AccountTx, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination,
-    Epoch, Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, Reports, SecretKey,
-    Timestamp,
+    AccountId, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch,
+    Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, Reports, SecretKey, Timestamp,
 };
-
-use crate::gift::Gift;
 
 /// The most notes in one withdrawal.
 pub(crate) const MAX_NOTES: usize = 64;
@@ -37,7 +34,7 @@ pub enum Parity {
 }
 
 /// Where a wallet's money is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
     /// In its account, when it last looked.
     pub account: Amount,
@@ -146,19 +143,6 @@ pub(crate) struct PendingNote {
     pub paid: Option<Denomination>,
 }
 
-/// How far the wallet has got with a gift. None of it is credit until it is in the account.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum GiftStage {
-    /// With the transfer that may have been sent.
-    Taking(Option<AccountTx>),
-    /// When, and how much arrived.
-    Taken(Timestamp, Amount),
-    /// It had nothing to take.
-    Gone,
-    /// It is empty, and the ledger no longer says whether by this wallet's transfer, of this time and amount.
-    Unknown(Timestamp, Amount),
-}
-
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WalletRecord {
     pub owner: (NetworkId, AccountId),
@@ -183,7 +167,6 @@ pub(crate) struct WalletRecord {
     pub passes: BTreeMap<KeySlot, Proof>,
     /// One-time accounts that may hold money, and how much it is thought to be.
     pub one_time_accounts: BTreeMap<KeySlot, (Amount, ChangeTo)>,
-    pub gifts: Vec<(Gift, GiftStage)>,
     /// The last generation in which the record was up to date. For a new record, which may be replacing
     /// a lost one, it is the network's first.
     pub synced: Generation,
@@ -191,9 +174,8 @@ pub(crate) struct WalletRecord {
     pub behind: bool,
     /// The sequences that an unfinished recovery has followed to their ends, and that can grow no more.
     pub searched: BTreeSet<(Generation, KeyChain)>,
-    /// The [place](crate::store::Store::place) of the wallet that bought these notes, once it has exchanged all
-    /// that it started with. No wallet elsewhere will offer them for a channel.
-    pub checked_in: Option<String>,
+    /// When it was last saved by a wallet whose notes and channels the ledger had borne out.
+    pub as_of: Option<Timestamp>,
     pub spending: BTreeMap<Epoch, ByteCount>,
 }
 
@@ -246,7 +228,6 @@ pub(crate) enum ChannelStage {
 impl WalletRecord {
     const EPOCHS_OF_SPENDING: usize = 48;
     const CLOSED_CHANNELS: usize = 256;
-    const GIFTS: usize = 64;
 
     pub fn new(network: NetworkId, account: AccountId) -> Self {
         Self {
@@ -262,11 +243,10 @@ impl WalletRecord {
             channels: BTreeMap::new(),
             passes: BTreeMap::new(),
             one_time_accounts: BTreeMap::new(),
-            gifts: Vec::new(),
             synced: Generation(0),
             behind: false,
             searched: BTreeSet::new(),
-            checked_in: None,
+            as_of: None,
             spending: BTreeMap::new(),
         }
     }
@@ -294,15 +274,6 @@ impl WalletRecord {
             }
         }
         balance
-    }
-
-    pub fn stage_of(&self, gift: Gift) -> Option<GiftStage> {
-        self.gifts.iter().find(|(known, _)| *known == gift).map(|(_, stage)| stage.clone())
-    }
-
-    pub fn set_stage(&mut self, gift: Gift, stage: GiftStage) {
-        self.gifts.retain(|(known, _)| *known != gift);
-        self.gifts.push((gift, stage));
     }
 
     /// Records a one-time account's certified balance. Only the wallet's keys can empty one, so if
@@ -573,9 +544,6 @@ impl WalletRecord {
         }
         while self.spending.len() > Self::EPOCHS_OF_SPENDING {
             self.spending.pop_first();
-        }
-        if self.gifts.len() > Self::GIFTS && !matches!(self.gifts[0].1, GiftStage::Taking(_)) {
-            self.gifts.remove(0);
         }
     }
 

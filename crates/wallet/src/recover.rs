@@ -227,6 +227,7 @@ impl Core {
                 return Ok(());
             }
             state.record.behind = false;
+            state.record.as_of = self.uplink.now();
             state.record.searched.clear();
             state.is_checked = false;
             state.enter(current);

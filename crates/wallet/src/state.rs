@@ -1,6 +1,7 @@
 //! What a wallet's calls and its maintenance task share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,7 +16,9 @@ use tollgate_protocol::{
 use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
+use crate::history::History;
 use crate::load_test::LoadTest;
+use crate::outbox::Outbox;
 use crate::record::{Balance, ChangeTo, KeyChain, KeySlot, WalletRecord};
 use crate::size::ChannelSize;
 use crate::store::Store;
@@ -33,6 +36,8 @@ pub(crate) struct OwnReading {
 }
 
 pub(crate) struct Core {
+    /// Absent from a wallet that is kept in memory alone. It comes first, to let go of the key before the folder.
+    pub history: Option<Arc<History>>,
     pub key: SecretKey,
     pub uplink: Uplink,
     pub account_uplink: Uplink,
@@ -41,6 +46,8 @@ pub(crate) struct Core {
     pub state: Mutex<State>,
     /// Held while notes are fetched for a need, so that many needs make one withdrawal.
     pub account_lock: tokio::sync::Mutex<()>,
+    /// Held from a reading of the account until the answer to what was signed by it.
+    pub nonce_lock: tokio::sync::Mutex<()>,
     pub gift_lock: tokio::sync::Mutex<()>,
     pub recovery_lock: tokio::sync::Mutex<()>,
     /// Held while change is collected or notes exchanged, so that a need does not find the wallet empty.
@@ -54,6 +61,7 @@ pub(crate) struct Core {
 
 pub(crate) struct State {
     pub record: WalletRecord,
+    pub outbox: Outbox,
     /// The newest that is known to have begun.
     pub generation: Option<Generation>,
     /// Pending notes and intents that some call is working on.
@@ -74,7 +82,7 @@ pub(crate) struct State {
     pub overtaken: BTreeSet<KeySlot>,
     /// One-time accounts that this run has begun to empty into the account.
     pub transfers: BTreeSet<KeySlot>,
-    /// How often a command has been said to have used the account since the last reading of it began.
+    /// How many payments have been left with no answer since the last reading of the account began.
     pub unread_payments: u32,
     /// Whether the key was made for this run, and so has no past.
     pub is_new_key: bool,
@@ -193,7 +201,14 @@ impl Drop for Reservation<'_> {
 impl Core {
     /// See [`Store::save`].
     pub async fn save(&self) -> Result<(), WalletError> {
-        self.store.save(|| self.state.lock().record.clone()).await
+        let snapshot = || {
+            let State { record, is_checked, .. } = &mut *self.state.lock();
+            if *is_checked {
+                record.as_of = self.uplink.now();
+            }
+            record.clone()
+        };
+        self.store.save(snapshot).await
     }
 
     pub fn save_later(&self) {

@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tokio::sync::SetOnce;
-use tollgate_platform::files::{self, FileError, Flag, FolderLock, Problem};
+use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{AccountId, Network, NetworkId};
 
 use crate::error::WalletError;
+use crate::format7;
 use crate::record::WalletRecord;
 
 #[derive(Default)]
@@ -18,8 +19,6 @@ pub(crate) struct Store {
     unsaved: AtomicBool,
     /// Absent from a wallet that is kept in memory alone.
     file: Option<Arc<tokio::sync::Mutex<File>>>,
-    folder: Option<PathBuf>,
-    vouched: parking_lot::Mutex<Option<Option<Flag>>>,
     /// The first write that the disk failed.
     failure: SetOnce<Arc<FileError>>,
 }
@@ -28,21 +27,16 @@ struct File {
     path: PathBuf,
     /// The last request that a finished write has covered.
     covered: u64,
-    _running: Flag,
     _lock: FolderLock,
 }
 
 impl Store {
-    const NAME: &str = "wallet";
+    pub const NAME: &str = "wallet";
     /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
     /// Says that the key was given by its phrase. Unlike the request, it stays.
     const RESTORED: &str = "restored";
-    const FORMAT: u32 = 7;
-    /// Flags that tell a command whether a wallet is open, and whether the ledger has borne its record out.
-    /// To test the folder's own lock could make a start fail.
-    const RUNNING: &str = "wallet.running";
-    const VOUCHED: &str = "wallet.checked";
+    const FORMAT: u32 = 8;
 
     pub fn open(
         folder: &Path,
@@ -61,9 +55,7 @@ impl Store {
                 tracing::info!(
                     "the network was restarted; reading the wallet back from the ledger"
                 );
-                // What a network that it goes back from said of its gifts may be false.
-                let gifts = if network.succeeds(old.owner.0) { old.gifts } else { Vec::new() };
-                WalletRecord { behind: true, gifts, ..WalletRecord::new(genesis, account) }
+                WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
             }
             Ok(record) => record.unwrap_or_else(|| WalletRecord::new(genesis, account)),
             Err(error)
@@ -86,50 +78,8 @@ impl Store {
             files::save(&folder.join(Self::NAME), Self::FORMAT, &record).map_err(Arc::new)?;
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }
-        let running = Flag::raise(&folder.join(Self::RUNNING)).map_err(Arc::new)?;
-        record.checked_in.take_if(|place| Some(&*place) != Self::place(folder).as_ref());
-        let file =
-            File { path: folder.join(Self::NAME), covered: 0, _running: running, _lock: lock };
-        Ok((
-            Self {
-                asked: AtomicU64::new(0),
-                unsaved: AtomicBool::new(false),
-                file: Some(Arc::new(file.into())),
-                folder: Some(folder.into()),
-                vouched: Default::default(),
-                failure: SetOnce::new(),
-            },
-            record,
-        ))
-    }
-
-    /// Tells commands whether the ledger has borne the file out.
-    pub fn vouch(&self, is_checked: bool) {
-        let mut vouched = self.vouched.lock();
-        if is_checked != vouched.is_some() {
-            let raise = |folder: &PathBuf| Flag::raise(&folder.join(Self::VOUCHED));
-            *vouched =
-                is_checked.then(|| self.folder.as_ref().map(raise).transpose().ok()).flatten();
-        }
-    }
-
-    pub fn is_vouched_for(&self) -> bool {
-        self.vouched.lock().is_some()
-    }
-
-    /// `None` if no wallet has the folder open, or else whether that wallet vouches for its file.
-    pub fn word_of_user(folder: &Path) -> Result<Option<bool>, Arc<FileError>> {
-        let is_raised = |name| Flag::is_raised(&folder.join(name));
-        Ok(if is_raised(Self::RUNNING)? { Some(is_raised(Self::VOUCHED)?) } else { None })
-    }
-
-    /// What tells a folder from a copy of it, if anything does.
-    pub fn place(folder: &Path) -> Option<String> {
-        Flag::identity(&folder.join(Self::RUNNING))
-    }
-
-    pub fn own_place(&self) -> Option<String> {
-        Self::place(self.folder.as_ref()?)
+        let file = File { path: folder.join(Self::NAME), covered: 0, _lock: lock };
+        Ok((Self { file: Some(Arc::new(file.into())), ..Self::default() }, record))
     }
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
@@ -142,10 +92,6 @@ impl Store {
         folder.join(Self::RESTORED).exists()
     }
 
-    pub fn is_asked_to_restore(folder: &Path) -> bool {
-        folder.join(Self::REQUEST).exists()
-    }
-
     pub fn remove_from(folder: &Path) -> Result<(), FileError> {
         let _lock = FolderLock::take(folder)?;
         let path = folder.join(Self::NAME);
@@ -156,7 +102,13 @@ impl Store {
     }
 
     pub fn read(folder: &Path) -> Result<Option<WalletRecord>, Arc<FileError>> {
-        Ok(files::load(&folder.join(Self::NAME), Self::FORMAT)?)
+        let path = folder.join(Self::NAME);
+        match files::load(&path, Self::FORMAT) {
+            Err(FileError { problem: Problem::Format { found: format7::FORMAT, .. }, .. }) => {
+                Ok(format7::Record::read(&path)?.map(WalletRecord::from))
+            }
+            record => Ok(record?),
+        }
     }
 
     /// Returns once the record, as it is now or later, would survive a power cut. A failure leaves the
@@ -172,20 +124,17 @@ impl Store {
         let covered = self.asked.load(SeqCst);
         self.unsaved.store(false, SeqCst);
         let record = snapshot();
-        let path = file.path.clone();
-        let write = tollgate_runtime::spawn_blocking(move || {
+        let write = move || {
             files::save(&file.path, Store::FORMAT, &record).map(|()| file.covered = covered)
-        });
-        let written = write
-            .await
-            .unwrap_or_else(|lost| Err(FileError::at(&path)(std::io::Error::from(lost))));
-        let Err(error) = written.map_err(Arc::new) else { return Ok(()) };
+        };
+        let Err(error) = on_disk(write).await else { return Ok(()) };
         self.save_later();
-        self.vouch(false);
-        if !error.is_out_of_files() {
+        if let WalletError::File(error) = &error
+            && !error.is_out_of_files()
+        {
             self.failure.set(error.clone()).ok();
         }
-        Err(error.into())
+        Err(error)
     }
 
     pub async fn failed(&self) -> WalletError {
@@ -211,4 +160,12 @@ impl Store {
     pub fn has_unsaved_changes(&self) -> bool {
         self.unsaved.load(SeqCst)
     }
+}
+
+/// Writes on a thread that may block. Dropping the call does not stop the write.
+pub(crate) async fn on_disk(
+    write: impl FnOnce() -> Result<(), FileError> + Send + 'static,
+) -> Result<(), WalletError> {
+    let written = tollgate_runtime::spawn_blocking(write).await.or(Err(WalletError::Stopped))?;
+    Ok(written.map_err(Arc::new)?)
 }

@@ -11,6 +11,8 @@ use serde::Serialize;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_platform::clock;
+use tollgate_platform::home::{Home, Ownership};
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId,
     SecretKey, Timestamp,
@@ -19,15 +21,15 @@ use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::Uplink;
 
 use crate::error::WalletError;
-use crate::gift::Gift;
-use crate::inspect::Inspection;
+use crate::history::History;
 use crate::load_test::LoadTest;
+use crate::outbox::{Outbox, Outcome};
 use crate::pass::Pass;
-use crate::record::{self, Balance, ChangeTo, ChannelStage, GiftStage, Parity};
+use crate::record::{self, Balance, ChangeTo, ChannelStage, Parity};
 use crate::size::ChannelSize;
 use crate::state::{Core, State};
 use crate::store::Store;
-use crate::{maintenance, spend, withdraw};
+use crate::{format7, maintenance, spend, withdraw};
 
 /// One key's money. Clones share it, and its background task ends with the last of them.
 ///
@@ -54,7 +56,7 @@ use crate::{maintenance, spend, withdraw};
 #[derive(Clone)]
 pub struct Wallet {
     pub(crate) core: Arc<Core>,
-    _maintenance: Arc<DropGuard>,
+    maintenance: Option<Arc<DropGuard>>,
 }
 
 /// One of a wallet's channels, as `/v1/channels` shows it.
@@ -78,33 +80,72 @@ impl Wallet {
     /// Opens the wallet of `key`'s account, with its record in `folder`, which it locks. It waits
     /// for nothing but the disk. A record that is missing, old or damaged is rebuilt.
     pub fn open(key: SecretKey, folder: &Path, uplink: Uplink) -> Result<Self, WalletError> {
-        Self::open_with_account_uplink(key, folder, uplink.clone(), uplink)
+        let ownership = Home::within(folder).take().map_err(Arc::new)?;
+        Self::open_as(&ownership, key, folder, uplink.clone(), uplink)
     }
 
-    /// The same, sending all that names the account by `account_uplink`, so that whoever carries the rest
-    /// cannot put the two together.
-    pub fn open_with_account_uplink(
+    /// The same, with its history beside a key file. All that names the account goes by `account_uplink`, so that
+    /// whoever carries the rest cannot put the two together.
+    pub fn open_as(
+        owner: &Ownership,
         key: SecretKey,
         folder: &Path,
         uplink: Uplink,
         account_uplink: Uplink,
     ) -> Result<Self, WalletError> {
-        let (store, record) = Store::open(folder, uplink.network(), key.id())?;
-        Ok(Self::start(key, store, record, uplink, account_uplink, LoadTest::default()))
+        let (history, mut outbox) = read_outbox(owner, &key, Some(folder), uplink.network())?;
+        // The next save of the record drops an old one's gifts, so they are in the history first.
+        let gifts = outbox.unsaved();
+        if !gifts.is_empty() {
+            history.append(&gifts).map_err(Arc::new)?;
+            outbox.handle_saved(&gifts);
+        }
+        let saved = Some(Store::open(folder, uplink.network(), key.id())?);
+        let history = Some((history, outbox));
+        Ok(Self::new(key, saved, history, uplink, account_uplink, LoadTest::default()).start())
     }
 
-    pub(crate) fn start(
+    /// Opens only the account and its history, which is all that a payment needs. It touches no note, does nothing
+    /// by itself, and only reads the `folder` that has the key's record.
+    pub fn open_account(
+        owner: &Ownership,
         key: SecretKey,
-        store: Store,
-        mut record: record::WalletRecord,
+        folder: Option<&Path>,
+        uplink: Uplink,
+    ) -> Result<Self, WalletError> {
+        let history = Some(read_outbox(owner, &key, folder, uplink.network())?);
+        let wallet = Self::new(key, None, history, uplink.clone(), uplink, LoadTest::default());
+        wallet.core.stop.cancel();
+        Ok(wallet)
+    }
+
+    /// Whether it is more than [an account](Self::open_account).
+    pub fn has_notes(&self) -> bool {
+        self.maintenance.is_some()
+    }
+
+    pub(crate) fn start(self) -> Self {
+        let stop = self.core.stop.clone();
+        tokio::spawn(stop.clone().run_until_cancelled_owned(maintenance::run(self.core.clone())));
+        Self { maintenance: Some(Arc::new(stop.drop_guard())), ..self }
+    }
+
+    pub(crate) fn new(
+        key: SecretKey,
+        saved: Option<(Store, record::WalletRecord)>,
+        history: Option<(History, Outbox)>,
         uplink: Uplink,
         account_uplink: Uplink,
         load_test: LoadTest,
     ) -> Self {
+        let empty = || record::WalletRecord::new(uplink.network().genesis_hash(), key.id());
+        let (store, mut record) = saved.unwrap_or_else(|| (Store::default(), empty()));
+        let (history, outbox) = history.unzip();
         record.doubt_notes();
         record.doubt_orders();
         let generation = record.cursors.last_key_value().map(|((generation, _), _)| *generation);
         let core = Arc::new(Core {
+            history: history.map(Arc::new),
             key,
             uplink,
             account_uplink,
@@ -112,6 +153,7 @@ impl Wallet {
             load_test,
             state: Mutex::new(State {
                 record,
+                outbox: outbox.unwrap_or_default(),
                 generation,
                 busy: BTreeSet::new(),
                 expected: BTreeMap::new(),
@@ -130,6 +172,7 @@ impl Wallet {
                 traced_channels: BTreeSet::new(),
             }),
             account_lock: tokio::sync::Mutex::new(()),
+            nonce_lock: tokio::sync::Mutex::new(()),
             gift_lock: tokio::sync::Mutex::new(()),
             recovery_lock: tokio::sync::Mutex::new(()),
             sweep_lock: tokio::sync::Mutex::new(()),
@@ -138,12 +181,10 @@ impl Wallet {
             wake_maintenance: Notify::new(),
             stop: CancellationToken::new(),
         });
-        tokio::spawn(core.stop.clone().run_until_cancelled_owned(maintenance::run(core.clone())));
-        Self { _maintenance: Arc::new(core.stop.clone().drop_guard()), core }
+        Self { core, maintenance: None }
     }
 
-    /// The balance as last saved in a folder, which a running client may be using, with a fresh
-    /// reading of the account.
+    /// The balance as last saved in a folder, with a fresh reading of the account.
     pub fn saved_balance(folder: &Path, account: Amount) -> Result<Balance, WalletError> {
         let Some(mut record) = Store::read(folder)? else {
             return Ok(Balance { account, ..Balance::default() });
@@ -155,34 +196,6 @@ impl Wallet {
     /// The genesis and the account that a folder's record is for, if it can be read.
     pub fn saved_owner(folder: &Path) -> Option<(NetworkId, AccountId)> {
         Some(Store::read(folder).ok()??.owner)
-    }
-
-    /// A folder's balance, unless its record may be old or lost. It changes nothing, so a client may be using
-    /// the folder. It then waits a while for that client to catch up.
-    pub async fn inspect(
-        key: &SecretKey,
-        folder: &Path,
-        uplink: &Uplink,
-    ) -> Result<Option<Balance>, WalletError> {
-        Inspection { key, folder, uplink, is_new_key: false }.balance().await
-    }
-
-    /// Whether the ledger shows that a key which was made lately, and its folder, hold nothing, and that no gift
-    /// is on its way to it.
-    pub async fn is_unused(
-        key: &SecretKey,
-        folder: &Path,
-        uplink: &Uplink,
-    ) -> Result<bool, WalletError> {
-        // This comes first, since a transfer can run after the account is read and then expire.
-        let epoch = uplink.latest().map(|tip| tip.epoch).unwrap_or_default();
-        let mut gifts =
-            Store::read(folder).ok().flatten().into_iter().flat_map(|record| record.gifts);
-        if gifts.any(|(_, stage)| matches!(stage, GiftStage::Taking(Some(sent)) if sent.valid_through >= epoch)) {
-            return Ok(false);
-        }
-        let balance = Inspection { key, folder, uplink, is_new_key: true }.balance().await?;
-        Ok(balance == Some(Balance::default()))
     }
 
     /// Says that the key has just been made, which spares it a search of the generations that are void.
@@ -203,22 +216,6 @@ impl Wallet {
     ) -> Result<Vec<ChannelRecord>, WalletError> {
         let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
         Ok(record.as_ref().map(channels_of).unwrap_or_default())
-    }
-
-    /// When each of the latest gifts arrived, how much, and whether the ledger confirmed it, going by the
-    /// file in this folder.
-    pub fn saved_gifts(
-        folder: &Path,
-        network: &Network,
-    ) -> Result<Vec<(Timestamp, Amount, bool)>, WalletError> {
-        let is_its_past = |genesis| genesis == network.genesis_hash() || network.succeeds(genesis);
-        let record = Store::read(folder)?.filter(|record| is_its_past(record.owner.0));
-        let taken = |(_, stage)| match stage {
-            GiftStage::Taken(time, amount) => Some((time, amount, true)),
-            GiftStage::Unknown(time, amount) => Some((time, amount, false)),
-            GiftStage::Taking(_) | GiftStage::Gone => None,
-        };
-        Ok(record.into_iter().flat_map(|record| record.gifts).filter_map(taken).collect())
     }
 
     /// The relays at which a recovery has found channels that the record lacked. Each is told once.
@@ -339,18 +336,6 @@ impl Wallet {
         ChannelSize::covering(self.network().params().pass_fee.buys())
     }
 
-    /// Moves a gift into the account, withdraws a newcomer's first few [expected](Self::expect) notes, and
-    /// returns what arrived. Taking the same one again does nothing, and returns zero. If the ledger does not
-    /// answer, the wallet goes on trying by itself.
-    pub async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
-        self.core.redeem(gift).await
-    }
-
-    /// Whether this wallet has been asked to [redeem](Self::redeem) a gift before, whatever came of it.
-    pub fn knows(&self, gift: Gift) -> bool {
-        self.core.state.lock().record.stage_of(gift).is_some()
-    }
-
     /// Has the next wallet that is opened in this folder [restore](Self::restore) itself.
     pub fn restore_later(folder: &Path) -> Result<(), WalletError> {
         Ok(Store::ask_for_restoring(folder).map_err(Arc::new)?)
@@ -363,10 +348,15 @@ impl Wallet {
 
     /// Reads everything back from the ledger, as far as the network's beginning.
     pub async fn restore(&self) -> Result<Balance, WalletError> {
-        self.core.state.lock().record.require_full_recovery();
+        self.require_restoring();
         self.core.catch_up().await?;
         let record = &self.core.state.lock().record;
         if record.needs_checking() { Err(WalletError::Contested) } else { Ok(record.balance()) }
+    }
+
+    /// Has the next [catching up](Self::catch_up) do that.
+    pub fn require_restoring(&self) {
+        self.core.state.lock().record.require_full_recovery();
     }
 
     /// Reads it back only if there is a sign that its record is out of date.
@@ -388,17 +378,6 @@ impl Wallet {
     /// Has the account read again before long. However often this is called, it costs little.
     pub fn refresh_later(&self) {
         self.core.refresh_later();
-    }
-
-    /// Says that a command may have just used the account. No balance is [known](Self::known_balance) until the
-    /// account has been read again, which is done at once.
-    pub(crate) fn doubt_account(&self) {
-        self.core.state.lock().unread_payments += 1;
-        self.core.wake_maintenance.notify_one();
-    }
-
-    pub(crate) fn latest_epoch(&self) -> Option<Epoch> {
-        self.core.uplink.latest().map(|checkpoint| checkpoint.epoch)
     }
 
     /// Tells the wallet of each total that a tunnel signs, and then tells `next`.
@@ -455,6 +434,15 @@ impl Wallet {
         self.known_balance().is_some_and(|balance| balance.total() < low)
     }
 
+    /// When all that is in channels will have come back, if their relays never close them.
+    pub fn locked_until(&self) -> Option<Timestamp> {
+        let state = self.core.state.lock();
+        let live =
+            state.record.channels.values().filter(|it| !matches!(it.stage, ChannelStage::Closed));
+        let last = live.map(|channel| channel.terms.expires).max()?;
+        self.uplink().start_of(last.plus(self.network().params().claim_epochs).next())
+    }
+
     /// What was signed in each recent epoch.
     pub fn spending(&self) -> BTreeMap<Epoch, ByteCount> {
         self.core.state.lock().record.spending.clone()
@@ -475,9 +463,19 @@ impl Wallet {
         self.core.key.id()
     }
 
+    /// The key from which all its others follow.
+    pub fn key(&self) -> &SecretKey {
+        &self.core.key
+    }
+
     /// Its way to the ledger.
     pub fn uplink(&self) -> &Uplink {
         &self.core.uplink
+    }
+
+    /// Its way to the ledger for whatever names the account.
+    pub fn account_uplink(&self) -> &Uplink {
+        &self.core.account_uplink
     }
 
     /// The network that it is on.
@@ -504,7 +502,8 @@ impl Wallet {
     /// Ends the background task and saves the newest totals. Without it nothing is lost but time.
     pub async fn stop(&self) -> Result<(), WalletError> {
         self.core.stop.cancel();
-        self.core.save().await
+        self.core.save().await?;
+        self.core.save_outbox().await
     }
 
     /// Stops, and removes the record, so that the folder can serve another key. Whatever this key owns
@@ -513,6 +512,26 @@ impl Wallet {
         self.core.stop.cancel();
         Ok(self.core.store.remove().await.map_err(Arc::new)?)
     }
+}
+
+/// A key's saved outbox, to which are added any gifts of a record in the first release's format.
+fn read_outbox(
+    owner: &Ownership,
+    key: &SecretKey,
+    folder: Option<&Path>,
+    network: &Network,
+) -> Result<(History, Outbox), WalletError> {
+    let history = History { ownership: owner.clone(), network: network.clone(), account: key.id() };
+    let mut outbox = history.read().map_err(Arc::new)?;
+    let old = folder.and_then(|folder| format7::Record::read(&folder.join(Store::NAME)).ok()?);
+    for gift in old.into_iter().flat_map(|old| old.into_gifts(network, key.id(), clock::now())) {
+        // A command may have failed to take the same gift.
+        let known = outbox.get(gift.request);
+        if known.is_none_or(|known| known.id != gift.id && known.outcome != Outcome::Done) {
+            outbox.put(gift);
+        }
+    }
+    Ok((history, outbox))
 }
 
 fn channels_of(record: &record::WalletRecord) -> Vec<ChannelRecord> {

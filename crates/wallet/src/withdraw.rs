@@ -7,12 +7,13 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, Amount, BlindedNote, Checkpoint, Denomination,
-    Epoch, Note, NoteRequest, Query, Refusal, SecretKey, Signed, Transaction, TxResult,
+    AccountId, AccountState, Action, Amount, BlindedNote, Checkpoint, Denomination, Epoch, Note,
+    NoteRequest, Query, Refusal, SecretKey, Transaction, TxResult,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 
 use crate::error::WalletError;
+use crate::outbox::{self, Order};
 use crate::record::{KeyChain, KeySlot, MAX_NOTES, PayingAccount};
 use crate::size::ChannelSize;
 use crate::spend::ATTEMPTS;
@@ -41,11 +42,17 @@ impl Core {
             PayingAccount::OneTime(slot) => self.key_of(slot),
         };
         for _ in 0..ATTEMPTS {
+            let mut turn = None;
+            if payer == PayingAccount::Account {
+                turn = Some(self.nonce_lock.lock().await);
+                guess = guess.and_then(|_| self.recent_reading());
+            }
             let guessed = guess.is_some();
-            let (account, epoch) = match guess.take() {
+            let reading = match guess.take() {
                 Some(guess) => guess,
                 None => self.read_account(key.id()).await?,
             };
+            let account = &reading.0;
             if let PayingAccount::OneTime(slot) = payer {
                 self.take_one_time_balance(slot, account.balance).await?;
             }
@@ -53,7 +60,9 @@ impl Core {
             if sizes.is_empty() {
                 return Ok(account.balance);
             }
-            match self.buy_notes(payer, &key, account.next_nonce, epoch, &sizes).await {
+            let bought = self.buy_notes(payer, &key, &reading, &sizes).await;
+            drop(turn);
+            match bought {
                 Err(WalletError::Ledger(CallError::Refused(refusal))) => {
                     // Another copy of this order may have been first, or another copy of the wallet.
                     self.collect_pending().await?;
@@ -195,7 +204,7 @@ impl Core {
         self.save().await?;
         let transfer = |slot: KeySlot| async move {
             let is_first_try = self.state.lock().transfers.insert(slot);
-            let (moved, left) = self.empty_into_account(&self.key_of(slot), None).await?;
+            let (moved, left) = self.empty_into_account(&self.key_of(slot)).await?;
             if is_first_try && moved == Amount::ZERO {
                 self.state.lock().record.set_one_time_balance(slot, left);
             }
@@ -238,8 +247,7 @@ impl Core {
         &self,
         payer: PayingAccount,
         key: &SecretKey,
-        nonce: u64,
-        epoch: Epoch,
+        reading: &Reading,
         sizes: &[Denomination],
     ) -> Result<Amount, WalletError> {
         let _permit = self.withdrawals.acquire().await;
@@ -248,7 +256,7 @@ impl Core {
         }
         let network = self.uplink.network().id();
         let params = self.uplink.network().params();
-        let generation = params.generation(epoch);
+        let generation = params.generation(reading.1);
         let reservation = {
             let state = &mut *self.state.lock();
             let slots = state.record.allot(generation, payer, sizes.len(), &state.busy);
@@ -267,17 +275,17 @@ impl Core {
         // A relay can pass off an old epoch as the present. The order then expires, where it would
         // otherwise have bought notes that had.
         let next_generation = Epoch((generation.0 + 1).saturating_mul(params.generation_epochs));
-        let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS).min(next_generation);
-        let order = AccountTx { nonce, valid_through, action: Action::Withdraw(requests) };
+        let action = Action::Withdraw(requests);
+        let order = outbox::sign(network, key, reading, action, Some(next_generation));
+        let nonce = order.unverified().nonce;
         let first = reservation.slots[0];
         {
             let State { record, unanswered, .. } = &mut *self.state.lock();
             unanswered.retain(|slot, _| record.blinded_notes.contains_key(slot));
-            unanswered
-                .insert(first, Transaction::Account(Signed::new(network, key, order.clone())));
+            unanswered.insert(first, Transaction::Account(order.clone()));
         }
         let ordered = Instant::now();
-        let outcome = self.order(key, order).await;
+        let outcome = self.order(order).await;
         if matches!(outcome, Ok(_) | Err(CallError::Refused(_))) {
             self.state.lock().unanswered.remove(&first);
         }
@@ -314,12 +322,14 @@ impl Core {
     /// Returns the signer's account afterwards. The record is not told.
     pub(crate) async fn order(
         &self,
-        key: &SecretKey,
-        order: AccountTx,
+        order: Order,
     ) -> Result<(AccountState, Checkpoint), CallError> {
-        let payee = if let Action::Transfer { to, .. } = order.action { to } else { key.id() };
-        let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
-        let answer = self.uplink_of(payee).submit(order).await?;
+        let own = self.key.id();
+        let named = match order.unverified().action {
+            Action::Transfer { to, .. } if to == own => own,
+            _ => order.signer(),
+        };
+        let answer = self.uplink_of(named).submit(Transaction::Account(order)).await?;
         Ok((self.account_in(&answer)?, answer.checkpoint))
     }
 
@@ -343,13 +353,13 @@ impl Core {
     }
 
     /// Takes a reading of the wallet's own account, unless it has had a later one: answers can overtake each
-    /// other. `withdrawal` is the nonce of the order that it answers, whose notes are now counted.
-    fn take_reading(
+    /// other. `answered` is the nonce of the order that it answers, of which any notes are now counted.
+    pub(crate) fn take_reading(
         &self,
         state: &mut State,
         account: &AccountState,
         checkpoint: Checkpoint,
-        withdrawal: Option<u64>,
+        answered: Option<u64>,
     ) {
         let version = (checkpoint.rank(), account.next_nonce, account.balance);
         if let Some(last) = &state.reading {
@@ -359,12 +369,12 @@ impl Core {
             let (_, nonce, balance) = last.version;
             // An emptied account is forgotten in time, and its nonce starts again.
             let was_used = account.next_nonce != nonce || account.balance < balance;
-            if was_used && (withdrawal, account.next_nonce) != (Some(nonce), nonce + 1) {
+            if was_used && (answered, account.next_nonce) != (Some(nonce), nonce + 1) {
                 state.signs += 1;
                 self.wake_maintenance.notify_one();
             }
         }
-        if account.balance != state.record.account || withdrawal.is_some() {
+        if account.balance != state.record.account || answered.is_some() {
             state.overtaken = state.record.incoming().collect();
         }
         state.record.account = account.balance;

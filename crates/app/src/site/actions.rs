@@ -4,23 +4,24 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use axum::Form;
 use axum::extract::State;
 use axum::response::{Html, Redirect};
 use qrcode::{Color, EcLevel, QrCode};
 use serde::Deserialize;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tollgate_client::Client;
 use tollgate_platform::files;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{Balance, Gift, Invitation, Link, WalletError, key_of, phrase_of};
+use tollgate_wallet::{Balance, Invitation, RequestId, WalletError, key_of, phrase_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
 use super::state::{Join, Running, Site};
 use super::visitor::{Owner, Visitor};
+use crate::owner::{Reply, Request};
 use crate::wallet;
 
 type Page = Html<String>;
@@ -83,7 +84,7 @@ pub async fn join(
         // A restore needs only the invitation's relays, and its gift has usually been taken long ago.
         let is_empty_gift =
             |error: &anyhow::Error| error.downcast_ref().is_some_and(WalletError::is_empty_gift);
-        match finish(take(client.clone(), fields.link.clone())).await {
+        match finish(take(site.clone(), fields.link.clone())).await {
             Err(error) if account.is_some() && is_empty_gift(&error) => Ok(()),
             taken => taken,
         }
@@ -99,13 +100,15 @@ pub async fn redeem_form(Owner(visitor): Owner, Running(client): Running) -> Pag
 }
 
 pub async fn redeem(
+    State(site): State<Arc<Site>>,
     Owner(visitor): Owner,
     Running(client): Running,
     Form(fields): Form<Fields>,
 ) -> Page {
-    match finish(take(client.clone(), fields.link.clone())).await {
+    match finish(take(site.clone(), fields.link.clone())).await {
         Ok(()) => {
-            let done = match known_balance(&client).await {
+            // A gift that has just arrived is often being turned into notes.
+            let done = match client.wallet().known_balance_within(Duration::from_secs(3)).await {
                 Some(balance) => visitor.format("redeem-done", &[("amount", &balance.total())]),
                 None => visitor.text("redeem-done-unknown"),
             };
@@ -171,18 +174,8 @@ async fn finish(
     tokio::spawn(work).await?
 }
 
-async fn take(client: Arc<Client>, text: String) -> anyhow::Result<()> {
-    let link: Link = text.parse()?;
-    let mut saved = Ok(());
-    if let Link::Invitation(invitation) = &link {
-        client.introduce(invitation)?;
-        saved = client.save_relays().await;
-    }
-    // The wallet goes on trying a gift that it has been shown, even if the disk is full now.
-    if let Some(gift) = link.gift() {
-        client.wallet().redeem(gift).await?;
-    }
-    Ok(saved?)
+async fn take(site: Arc<Site>, link: String) -> anyhow::Result<()> {
+    site.service.handle(Request::Redeem { link }).await.map(drop)
 }
 
 async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::Result<()> {
@@ -203,12 +196,11 @@ async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::R
         let amount = gigabytes(&typed)?;
         client.wallet().refresh().await?;
         ensure!(amount <= most_to_give(&client, client.wallet().balance()), BadAmount::TooMuch);
-        let key = files::read_key(&site.wallet_key)?;
-        let gift = Gift::new(amount);
-        wallet::fund(gift, client.account_uplink(), &key, &site.wallet_key).await?;
-        invitation.gift = Some(gift);
-        // The gift is made, whether or not the new balance can be read now.
-        let _ = client.wallet().refresh().await;
+        let request = Request::Give { request: RequestId::random(), amount };
+        let Reply::Gift { link, .. } = site.service.handle(request).await? else {
+            bail!(Reply::WRONG)
+        };
+        invitation.gift = Some(link.parse()?);
     }
     *site.invitation.lock() = Some(invitation);
     *last_form = Some(((nonce, typed), Instant::now()));
@@ -217,18 +209,6 @@ async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::R
 
 fn most_to_give(client: &Client, balance: Balance) -> Amount {
     balance.account.saturating_sub(client.wallet().network().params().transfer_fee())
-}
-
-/// Waits a moment for it, since a gift that has just arrived is often being turned into notes.
-async fn known_balance(client: &Client) -> Option<Balance> {
-    let deadline = Instant::now() + Duration::from_secs(3);
-    loop {
-        let balance = client.wallet().known_balance();
-        if balance.is_some() || Instant::now() >= deadline {
-            return balance;
-        }
-        sleep(Duration::from_millis(20)).await;
-    }
 }
 
 /// Reads a number of gigabytes as it is typed on a Latin, Persian, Arabic or Chinese keyboard.
@@ -243,6 +223,12 @@ fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
         if [',', '٫', '．', '。'].contains(&character) { '.' } else { character }
     };
     let number: String = typed.trim().chars().map(latin).collect();
+    // `1,500` is 1.5 in one language, and 1,500 in another.
+    let is_ambiguous =
+        typed.trim().split_once(',').is_some_and(|(_, rest)| rest.chars().count() == 3);
+    if is_ambiguous && !number.starts_with("0.") {
+        return Err(BadAmount::Unreadable);
+    }
     format!("{number}GB").parse().map_err(|_| BadAmount::Unreadable)
 }
 
@@ -332,7 +318,7 @@ mod tests {
         for typed in ["2.5", " 2,5 ", "۲٫۵", "٢.٥", "２．５"] {
             assert_eq!(gigabytes(typed).unwrap(), Amount(2_500_000_000), "{typed}");
         }
-        for typed in ["two", "-1", "0", "2 MB", "1,000.5"] {
+        for typed in ["two", "-1", "0", "2 MB", "1,000.5", "1,500"] {
             assert!(gigabytes(typed).is_err(), "{typed}");
         }
     }

@@ -71,7 +71,7 @@ impl Collector for Metrics {
         let open = channels.iter().filter(|channel| channel.open).count();
         let credit = status.balance.into_iter().flat_map(|balance| {
             [
-                ("credit_bytes", "All of the wallet's credit.", balance.total().0),
+                ("credit_bytes", "The most credit that the wallet has.", balance.total().0),
                 ("prepaid_bytes", "The part of it that is in open channels.", balance.channels.0),
             ]
         });
@@ -86,7 +86,7 @@ impl Collector for Metrics {
         }
         for (name, help, value) in [
             ("signed_bytes", "Bytes paid for.", client.wallet().signed_since_opening().0),
-            ("connections", "Connections asked of relays.", status.connections),
+            ("connections", "Connections that applications have asked for.", status.connections),
             ("failed_connections", "Connections given up on.", status.failed_connections),
             ("departures", "Relays that failed or were left.", status.departures),
         ] {

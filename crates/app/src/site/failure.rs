@@ -1,6 +1,6 @@
 //! Says why an action failed and what to do about it, in the visitor's language.
 
-use tollgate_client::StartError;
+use tollgate_client::{ConnectError, StartError};
 use tollgate_wallet::{BadLink, BadPhrase, WalletError};
 use tollgate_web::page::{self, Markup, Tone};
 
@@ -44,6 +44,7 @@ fn message(error: &anyhow::Error) -> &'static str {
         _ if matches!(error.downcast_ref(), Some(WalletError::UnconfirmedGift)) => {
             "error-gift-unconfirmed"
         }
+        _ if matches!(error.downcast_ref(), Some(ConnectError::Restarted)) => "restarted-advice",
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",
         _ => "error-other",

@@ -3,12 +3,13 @@
 use axum::response::Html;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use tollgate_client::{Client, Health, PathStatus, Status};
+use tollgate_client::{Client, Health, Hops, Locked, PathStatus, Status};
 use tollgate_protocol::{Amount, ByteCount, Epoch, UpgradeNotice, Urgency};
 use tollgate_wallet::{Balance, Wallet};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 
+use super::language::Language;
 use super::visitor::Visitor;
 
 const EPOCHS_SHOWN: u64 = 24;
@@ -36,7 +37,6 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
             fees = fees.saturating_add(params.open_fee);
         }
     }
-    let hops = status.paths.first().map_or(1, |path| path.hops.len() as u64);
     let streams: usize = status.paths.iter().map(|path| path.streams).sum();
     let titled = |title, hint, body| section(&visitor.text(title), &visitor.text(hint), body);
     let prices = [("open", &params.open_fee as _), ("pass", &params.pass_fee as _)];
@@ -46,8 +46,7 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
             Some(credit) => (
                 "credit-left",
                 figure("credit", rounded_down(credit), credit.0),
-                visitor
-                    .format("credit-carries", &[("bytes", &rounded_down(Amount(credit.0 / hops)))]),
+                carries(visitor.language, credit, status.locked, client.hops()),
             ),
             None => ("credit-left", text("…"), visitor.text("credit-unknown")),
         },
@@ -86,20 +85,43 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
     visitor.page(&wallet.network().genesis().name, Some(state), body)
 }
 
+/// How much traffic the credit that can be used pays for. Each relay of a path is paid.
+fn carries(language: &Language, credit: Amount, locked: Option<Locked>, hops: Hops) -> String {
+    let usable = credit.saturating_sub(locked.map_or(Amount::ZERO, |locked| locked.amount));
+    let [most, least] = [1, 2].map(|relays| rounded_down(Amount(usable.0 / relays)));
+    match (locked, hops) {
+        (Some(_), _) => language.format("credit-free", &[("amount", &most)]),
+        (None, Hops::One) => language.format("credit-carries", &[("bytes", &most)]),
+        (None, Hops::Two) => language.format("credit-carries", &[("bytes", &least)]),
+        (None, Hops::Auto) => {
+            language.format("credit-carries-range", &[("most", &most), ("least", &least)])
+        }
+    }
+}
+
+fn local(time: tollgate_protocol::Timestamp) -> jiff::Zoned {
+    Timestamp::from_millisecond(time.0 as i64).unwrap_or_default().to_zoned(TimeZone::system())
+}
+
 fn upgrade(visitor: &Visitor, notice: UpgradeNotice) -> Markup {
     let (tone, what) = match notice.urgency {
         Urgency::Advised => (Tone::Warning, "upgrade-advised"),
         Urgency::Due => (Tone::Bad, "upgrade-due"),
         Urgency::Overdue => (Tone::Bad, "upgrade-overdue"),
     };
-    let deadline_ms = notice.from_ms.unwrap_or_default().0 as i64;
-    let deadline = Timestamp::from_millisecond(deadline_ms).unwrap_or_default();
-    let date = deadline.to_zoned(TimeZone::system()).strftime("%Y-%m-%d");
+    let date = local(notice.from_ms.unwrap_or_default()).strftime("%Y-%m-%d");
     page::notice(tone, visitor.format(what, &[("date", &date)]), visitor.text("upgrade-advice"))
 }
 
 fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
-    let (tone, what, advice) = if !status.ready && status.is_out_of_credit {
+    let (tone, what, advice) = if status.is_restarted {
+        (Tone::Bad, "restarted", "restarted-advice")
+    } else if let Some(Locked { amount, until_ms }) = status.locked {
+        let date = local(until_ms).strftime("%Y-%m-%d %H:%M");
+        let values = [("amount", &rounded_down(amount) as _), ("date", &date as _)];
+        let what = visitor.format("credit-locked", &values);
+        return page::notice(Tone::Bad, what, visitor.text("credit-advice"));
+    } else if !status.ready && status.is_out_of_credit {
         (Tone::Bad, "no-credit", "credit-advice")
     } else if !status.ready && status.have_relays_failed {
         (Tone::Bad, "no-relay", "no-relay-advice")
@@ -217,4 +239,26 @@ fn rounded_down(amount: Amount) -> String {
         return format!("{}.{} MB", amount.0 / 1_000_000, amount.0 / 100_000 % 10);
     }
     format!("{}.{:02} GB", amount.0 / GIGABYTE, amount.0 / 10_000_000 % 100)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_credit_carries_counts_every_relay_that_a_path_may_have_and_nothing_that_is_locked() {
+        let said = |locked, hops| {
+            let text = carries(Language::choose("en"), Amount(2 * GIGABYTE), locked, hops);
+            text.replace(['\u{2068}', '\u{2069}'], "").replace('\u{a0}', " ")
+        };
+        assert_eq!(said(None, Hops::One), "at most; it carries about 2.00 GB");
+        assert_eq!(said(None, Hops::Two), "at most; it carries about 1.00 GB");
+        assert_eq!(
+            said(None, Hops::Auto),
+            "at most; it carries about 2.00 GB through one relay, or 1.00 GB through two"
+        );
+        let locked =
+            Locked { amount: Amount(2 * GIGABYTE - 3_000_000), until_ms: Default::default() };
+        assert_eq!(said(Some(locked), Hops::Auto), "at most; only 3.0 MB of it is free now");
+    }
 }

@@ -9,23 +9,21 @@ mod state;
 mod visitor;
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::extract::{Request, State};
-use axum::middleware::map_request_with_state;
+use axum::extract::State;
 use axum::routing::get;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::{Client, Config};
-use tollgate_platform::files::{self, FileError, FileLock, Problem};
+use tollgate_platform::files;
 use tollgate_runtime::net::TcpListener;
-use tollgate_wallet::CommandWatch;
 
 pub use self::state::Join;
 use self::state::Site;
 use self::visitor::Visitor;
+use crate::owner::Service;
 
 /// The server, until it is dropped.
 pub struct Server {
@@ -34,29 +32,31 @@ pub struct Server {
     /// Until there is something to show. Requests wait in their queues meanwhile.
     listeners: Vec<TcpListener>,
     stop: CancellationToken,
-    _key_lock: Option<FileLock>,
 }
 
 impl Server {
-    pub fn listen(address: SocketAddr, config: &Config) -> anyhow::Result<Self> {
+    pub fn listen(
+        address: SocketAddr,
+        config: &Config,
+        service: Arc<Service>,
+    ) -> anyhow::Result<Self> {
         let listener = tollgate_web::listen(address)?;
         let owners_listener = listen_at_new_origin()?;
         files::create_folder(&config.data)?;
-        let key_lock = lock_page_key(&config.data)?;
         let (sender, joins) = mpsc::channel(1);
         let site = Arc::new(Site {
             address: listener.local_addr()?,
             owners_address: owners_listener.local_addr()?,
             key: page_key(config),
             wallet_key: config.key.clone(),
-            commands: CommandWatch::new(&config.key),
+            service,
             client: OnceLock::new(),
             joins: sender,
             invitation: Default::default(),
             last_invite_form: Default::default(),
         });
         let listeners = vec![listener, owners_listener];
-        Ok(Self { site, joins, listeners, stop: CancellationToken::new(), _key_lock: key_lock })
+        Ok(Self { site, joins, listeners, stop: CancellationToken::new() })
     }
 
     /// Where it was asked to listen.
@@ -77,6 +77,7 @@ impl Server {
 
     /// Shows a client from now on, and takes no more invitations to join.
     pub fn show(&mut self, client: Arc<Client>) {
+        self.site.service.serve_client(&client);
         self.site.client.get_or_init(|| client);
         self.joins.close();
         while self.joins.try_recv().is_ok() {}
@@ -101,14 +102,6 @@ fn routes(site: &Arc<Site>) -> Router {
         Some(client) => home::render(&visitor, client),
         None => actions::join_page(&visitor, "", None),
     };
-    let heed_commands = async |State(site): State<Arc<Site>>, request: Request| {
-        // These show no balance, so an outage must not hold them up.
-        let is_exempt = matches!(request.uri().path(), "/health" | "/proxy.pac");
-        if !is_exempt && let Some(client) = site.client.get() {
-            site.commands.heed(client.wallet()).await;
-        }
-        request
-    };
     Router::new()
         .route("/", get(home).post(actions::join))
         .route("/redeem", get(actions::redeem_form).post(actions::redeem))
@@ -116,7 +109,6 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/backup", get(actions::backup_form).post(actions::backup))
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
-        .layer(map_request_with_state(site.clone(), heed_commands))
 }
 
 /// Listens at one of about 2^38 loopback addresses and ports.
@@ -133,15 +125,6 @@ fn listen_at_new_origin() -> Result<TcpListener, tollgate_web::ListenError> {
         .or_else(|_| tollgate_web::listen((Ipv4Addr::LOCALHOST, 0).into()))
 }
 
-/// Refuses a second start in this folder before it replaces the first one's key. The wallet's lock comes too late
-/// for that. A folder that cannot be written needs no lock.
-fn lock_page_key(data: &Path) -> Result<Option<FileLock>, FileError> {
-    match FileLock::try_take(&data.join("page.lock")) {
-        Ok(None) => Err(FileError::at(data)(Problem::InUse)),
-        taken => Ok(taken.unwrap_or_default()),
-    }
-}
-
 /// Each start has its own, since a tab or a bookmark shows the old one to whoever has the port meanwhile.
 /// The file is only for its owner's scripts, so the page is served even if it cannot be written.
 fn page_key(config: &Config) -> String {
@@ -155,14 +138,21 @@ fn page_key(config: &Config) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::owner::{Owner, take_over};
+
+    async fn start(config: &Config) -> anyhow::Result<Server> {
+        // An earlier one's listener ends here.
+        tokio::task::yield_now().await;
+        let owner = Owner::start(&take_over(&config.home()).await?);
+        Server::listen(([127, 0, 0, 1], 0).into(), config, owner.service())
+    }
 
     #[tokio::test]
     async fn a_key_that_was_overheard_while_the_client_was_off_is_not_its_next_one() {
         let folder = tempfile::tempdir().unwrap();
         let config = Config::default().within(folder.path());
-        let start = || Server::listen(([127, 0, 0, 1], 0).into(), &config).unwrap();
-        let overheard = start().site.key.clone();
-        let key = start().site.key.clone();
+        let overheard = start(&config).await.unwrap().site.key.clone();
+        let key = start(&config).await.unwrap().site.key.clone();
         assert_ne!(key, overheard);
         assert_eq!(files::read_secret(&config.data.join("page.key")).unwrap().trim(), key);
     }
@@ -171,9 +161,8 @@ mod tests {
     async fn a_second_start_in_the_same_folder_leaves_the_first_ones_key() {
         let folder = tempfile::tempdir().unwrap();
         let config = Config::default().within(folder.path());
-        let start = || Server::listen(([127, 0, 0, 1], 0).into(), &config);
-        let running = start().unwrap();
-        start().ok();
+        let running = start(&config).await.unwrap();
+        start(&config).await.ok();
         let saved = files::read_secret(&config.data.join("page.key")).unwrap();
         assert_eq!(saved.trim(), running.site.key);
     }
@@ -183,7 +172,7 @@ mod tests {
     async fn a_key_is_not_sent_to_an_origin_that_another_user_could_have_served() {
         let folder = tempfile::tempdir().unwrap();
         let config = Config::default().within(folder.path());
-        let server = Server::listen(([127, 0, 0, 1], 0).into(), &config).unwrap();
+        let server = start(&config).await.unwrap();
         let is_foreseeable = server.link().starts_with(&format!("http://{}/", server.address()));
         assert!(!is_foreseeable, "a squatter's service worker would see the key");
     }

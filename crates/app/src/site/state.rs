@@ -12,7 +12,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tollgate_client::Client;
 use tollgate_protocol::SecretKey;
-use tollgate_wallet::{CommandWatch, Invitation};
+use tollgate_wallet::Invitation;
+
+use crate::owner::Service;
 
 pub struct Site {
     /// The configured address, which programs and proxy settings use.
@@ -23,8 +25,8 @@ pub struct Site {
     pub key: String,
     /// The file of the wallet's key.
     pub wallet_key: PathBuf,
-    /// What commands do with that key.
-    pub commands: CommandWatch,
+    /// Takes the same requests from the page as from commands.
+    pub service: Arc<Service>,
     /// Set once the client has started.
     pub client: OnceLock<Arc<Client>>,
     pub joins: mpsc::Sender<Join>,

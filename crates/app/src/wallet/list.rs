@@ -1,106 +1,91 @@
 //! A file of transfers, for staking many volunteers or crediting many users at once.
 
-use anyhow::{Context, bail};
-use tollgate_protocol::Amount;
+use anyhow::{Context, bail, ensure};
+use tollgate_wallet::Transfer;
 
-use super::history::{Entry, Event, Outcome};
 use super::recipient::Recipient;
 
-/// One line of the file.
-pub(super) struct Transfer {
-    /// Counted from 1.
-    pub line: usize,
-    pub to: Recipient,
-    pub amount: Amount,
-}
-
-impl Transfer {
-    pub fn event(&self) -> Event {
-        Event::Sent { amount: self.amount, to: self.to.account }
-    }
-}
-
-/// Reads an account and an amount from each line. `#` starts a comment. One bad line fails them all.
-pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Transfer>> {
+/// Reads an account and an amount from each line, as an editor or a spreadsheet saves them. `#` starts a comment.
+/// One bad line fails them all.
+pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
     let mut transfers = Vec::new();
-    for (line, text) in (1..).zip(text.lines()) {
-        let text = text.split('#').next().unwrap_or_default().trim();
-        if text.is_empty() {
+    for (line, text) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
+        let text = text.split('#').next().unwrap_or_default().trim_matches(is_separator);
+        // Every account has a digit, so a heading that has none is no mistyped payment.
+        let is_heading = transfers.is_empty() && !text.contains(char::is_numeric);
+        if text.is_empty() || is_heading {
             continue;
         }
         let read = || {
-            let Some((to, amount)) = text.split_once(char::is_whitespace) else {
-                bail!("expected an account and an amount");
+            let Some((to, amount)) = text.split_once(is_separator) else {
+                bail!("expected an account and an amount; a comment begins with `#`");
             };
-            Ok(Transfer { line, to: Recipient::parse(to)?, amount: amount.trim().parse()? })
+            let to = Recipient::parse(to)?;
+            let amount = amount.trim_start_matches(is_separator);
+            ensure!(
+                !amount.contains([',', ';', '\t', '|']),
+                "`{amount}` is not one amount: write a fraction with a point, as in 1.5GB, leave thousands \
+                 ungrouped, and put `#` before anything that follows"
+            );
+            let amount = amount.parse().with_context(|| format!("`{amount}`"))?;
+            Ok((to, Transfer { line, to: to.account, amount }))
         };
         transfers
             .push(read().with_context(|| format!("nothing was sent, because of line {line}"))?);
     }
+    ensure!(
+        !transfers.is_empty(),
+        "nothing was sent, because no line has an account and an amount"
+    );
     Ok(transfers)
 }
 
-/// Why a list is refused.
-#[derive(Debug, thiserror::Error)]
-#[error("nothing was sent, because {reason}")]
-pub(super) struct Repeated {
-    reason: String,
-    /// The payments that each account for one of the lines that it names.
-    pub payments: Vec<Entry>,
+/// Quotes and the marks that right-to-left editors add count too.
+fn is_separator(character: char) -> bool {
+    character.is_whitespace()
+        || matches!(character, ',' | ';' | '|' | '"' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{feff}')
 }
 
-/// A transfer cannot be taken back, so a list that is run twice, or again after it stopped, is refused.
-pub(super) fn ensure_unsent(transfers: &[Transfer], history: &[Entry]) -> Result<(), Repeated> {
-    // A list may have equal lines, and one payment accounts for only one of them.
-    let mut unsent: Vec<_> = transfers.iter().collect();
-    let mut payments = Vec::new();
-    let mut surplus = Vec::new();
-    let [sent, doubtful] = [Outcome::Done, Outcome::Unknown].map(|outcome| {
-        let mut lines = Vec::new();
-        for entry in history.iter().filter(|entry| entry.outcome == outcome) {
-            if let Some(place) = unsent.iter().position(|line| line.event() == entry.event) {
-                lines.push(unsent.remove(place));
-                payments.push(entry.clone());
-            } else if outcome == Outcome::Done {
-                surplus.push(entry.event);
-            }
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{AccountId, Amount};
+
+    use super::*;
+
+    const PAYEE: AccountId = AccountId([7; 32]);
+
+    fn read(text: &str) -> anyhow::Result<Vec<Transfer>> {
+        let lines = parse(&text.replace('@', &PAYEE.to_bech32m()))?;
+        Ok(lines.into_iter().map(|(_, transfer)| transfer).collect())
+    }
+
+    #[test]
+    fn a_list_is_read_as_editors_and_spreadsheets_save_it() {
+        for text in [
+            "# stakes\n@ 1.5GB\n",
+            "# stakes\r@ 1.5GB\r",
+            "account,amount\r\n@,1.5GB\r\n,\r\n",
+            "sep=;\n\"@\";\"1.5 GB\";;",
+            "\n\u{200e}@\t1.5\u{a0}gb # for a relay",
+        ] {
+            let transfer = Transfer { line: 2, to: PAYEE, amount: Amount(1_500_000_000) };
+            assert_eq!(read(text).unwrap(), [transfer], "{text:?}");
         }
-        lines
-    });
-    if payments.is_empty() {
-        return Ok(());
     }
-    unsent.retain(|line| payments.iter().any(|entry| entry.event == line.event()));
-    let overpaid: Vec<_> = transfers.iter().filter(|it| surplus.contains(&it.event())).collect();
-    // One refusal names them all, since the `--again` that it advises lifts the check for every line.
-    let mut reasons = Vec::new();
-    if !sent.is_empty() {
-        reasons.push(format!(
-            "these lines were already sent in the last day: {}; \
-             remove them, or add --again to pay them twice",
-            numbers(sent)
-        ));
-    }
-    if !doubtful.is_empty() {
-        reasons.push(format!(
-            "these lines may have been paid, and the ledger no longer remembers: {}; \
-             ask their payees, and remove those that were paid, since --again pays them anyway",
-            numbers(doubtful)
-        ));
-    }
-    let mut reason = reasons.join(". Also, ");
-    if !overpaid.is_empty() {
-        reason += ". These have been sent more than once already: ";
-        reason += &numbers(overpaid);
-    }
-    if !unsent.is_empty() {
-        reason += ". These equal lines were not sent, and will need --again, so keep them: ";
-        reason += &numbers(unsent);
-    }
-    Err(Repeated { reason, payments })
-}
 
-fn numbers(mut transfers: Vec<&Transfer>) -> String {
-    transfers.sort_by_key(|transfer| transfer.line);
-    transfers.iter().map(|transfer| transfer.line.to_string()).collect::<Vec<_>>().join(", ")
+    #[test]
+    fn a_list_that_pays_nobody_or_is_unclear_is_refused() {
+        for (text, reason) in [
+            ("", "no line has"),
+            ("# @ 1GB\naccount,amount\n", "no line has"),
+            ("@,1,5GB", "line 1: `1,5GB` is not one amount"),
+            ("@ 1GB\n@,\"1,000MB\"", "line 2: `1,000MB` is not one amount"),
+            ("@ 1GB @ 1GB", "line 1"),
+            ("@ 1GB\nand the rest", "line 2"),
+            ("@ 500", "line 1: `500`"),
+        ] {
+            let told = format!("{:#}", read(text).unwrap_err());
+            assert!(told.contains(reason), "{told}");
+        }
+    }
 }

@@ -2,16 +2,16 @@
 
 use std::io::IsTerminal;
 
-use anyhow::ensure;
-use tollgate_protocol::{AccountId, AccountState, BadAccount};
-use tollgate_uplink::Uplink;
+use anyhow::{Context, bail, ensure};
+use tollgate_protocol::{AccountId, AccountState, BadAccount, Query, Transaction, TxResult};
+use tollgate_uplink::{CallError, Uplink};
+use tollgate_wallet::retry;
 
-use super::retry;
 use crate::output::{Output, error_line};
 
 /// An account as it was typed.
 #[derive(Clone, Copy)]
-pub(super) struct Recipient {
+pub struct Recipient {
     pub account: AccountId,
     is_hex: bool,
 }
@@ -20,25 +20,38 @@ impl Recipient {
     pub fn parse(text: &str) -> Result<Self, BadAccount> {
         Ok(Self { account: AccountId::parse(text)?, is_hex: text.parse::<AccountId>().is_ok() })
     }
+}
 
-    /// Warns of an account that neither a checksum nor the ledger vouches for. A person at a terminal
-    /// is asked whether to go on, and a script is not.
-    pub async fn check(self, uplink: &Uplink, output: Output) -> anyhow::Result<AccountId> {
-        let Self { account, is_hex } = self;
-        let read = || uplink.account(account);
-        if !is_hex || retry("Reading the account", read).await? != AccountState::default() {
-            return Ok(account);
+/// Warns of each account that neither a checksum nor the ledger vouches for. A person at a terminal
+/// is asked whether to go on, and a script is not.
+pub async fn check(
+    recipients: &[Recipient],
+    uplink: &Uplink,
+    output: Output,
+) -> anyhow::Result<()> {
+    let unchecked: Vec<_> = recipients.iter().filter(|it| it.is_hex).map(|it| it.account).collect();
+    let mut is_any_unknown = false;
+    for accounts in unchecked.chunks(Transaction::MAX_ITEMS) {
+        let read = || uplink.submit(Transaction::query(Query::Accounts(accounts.to_vec())));
+        let answer = retry(read).await.context("nothing was sent")?;
+        let TxResult::Accounts(states) = answer.result else { bail!(CallError::Forged) };
+        for (account, _) in
+            accounts.iter().zip(states).filter(|(_, it)| *it == AccountState::default())
+        {
+            is_any_unknown = true;
+            error_line(format_args!(
+                "warning: the ledger has no record of account {account}. Hexadecimal has no checksum, \
+                 and credit sent to a mistyped account is lost. The `tollgate1…` form is safe."
+            ));
         }
-        error_line(format_args!(
-            "warning: the ledger has no record of account {account}. Hexadecimal has no checksum, \
-             and credit sent to a mistyped account is lost. The `tollgate1…` form is safe."
-        ));
-        if !output.json && std::io::stdin().is_terminal() && std::io::stdout().is_terminal() {
-            error_line("Type `yes` to send it anyway.");
-            let mut answer = String::new();
-            std::io::stdin().read_line(&mut answer)?;
-            ensure!(answer.trim() == "yes", "nothing was sent");
-        }
-        Ok(account)
     }
+    let is_attended =
+        !output.json && std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
+    if is_any_unknown && is_attended {
+        error_line("Type `yes` to send anyway.");
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == "yes", "nothing was sent");
+    }
+    Ok(())
 }

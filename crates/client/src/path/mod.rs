@@ -163,7 +163,6 @@ impl Paths {
         state.update_statuses(now);
         let assignment = state.pool.assign(to, tried, now)?;
         let exit = &state.hops[&assignment.path];
-        state.connections += 1;
         Some(Slot {
             tunnel: exit.session.as_ref()?.tunnel().clone(),
             route: Route { way: exit.way.clone(), exit: exit.relay },
@@ -245,6 +244,13 @@ impl Paths {
     pub fn set_ledger_unreachable(&self, is_unreachable: bool) {
         self.state.lock().pool.set_ledger_unreachable(is_unreachable);
         self.wake();
+    }
+
+    /// Counts a connection that an application has asked for, however many paths it takes, and returns its number.
+    pub fn count_connection(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.connections += 1;
+        state.connections - 1
     }
 
     pub fn count_failure(&self) {
@@ -332,6 +338,8 @@ impl Paths {
             ready: state.pool.has_path(None, &[]),
             trouble: trouble.as_ref().map(ToString::to_string),
             is_out_of_credit: trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
+            locked: None,
+            is_restarted: false,
             have_relays_failed,
             upgrade: wallet.uplink().upgrade_notice(),
             balance,

@@ -20,7 +20,7 @@ use super::{Command, FirstHop, Hop, Paths, State, Way};
 use crate::error::ConnectError;
 use crate::relays::FailureReason;
 use crate::relays::access::Access;
-use crate::relays::exit_flags::ExitFlag;
+use crate::relays::dial_log::ExitReservation;
 use crate::relays::roster::Standing;
 use crate::session::Session;
 use crate::tasks::Tasks;
@@ -302,7 +302,7 @@ struct SessionTask {
 impl SessionTask {
     async fn run(&self, contact: &Contact) {
         let Supervisor { treasury, tasks, .. } = &*self.supervisor;
-        let (session, _exit_flags) = match self.until_stopped(self.connect(contact)).await {
+        let (session, _reservation) = match self.until_stopped(self.connect(contact)).await {
             Some(Ok(connected)) => connected,
             Some(Err(error)) => return self.fail(error.into()),
             None => return,
@@ -361,17 +361,20 @@ impl SessionTask {
         self.way.lock().as_ref().map(|first| (first.id, first.session.clone()))
     }
 
-    async fn connect(&self, contact: &Contact) -> Result<(Session, Vec<ExitFlag>), TunnelError> {
+    async fn connect(
+        &self,
+        contact: &Contact,
+    ) -> Result<(Session, Option<ExitReservation>), TunnelError> {
         let Supervisor { access, treasury, options, .. } = &*self.supervisor;
         match self.first_hop() {
             Some((_, first)) => {
-                // If a command has dialled it, the next plan closes this session before it is paid or used.
-                let flags = access.links.reserve_exit(contact.relay).await?;
-                Ok((first.extend(contact, options).await?, flags))
+                // If it has been dialled meanwhile, the next plan closes this session before it is paid or used.
+                let reservation = access.links.reserve_exit(contact.relay);
+                Ok((first.extend(contact, options).await?, reservation))
             }
             None => {
                 let link = access.links.take(contact).await?;
-                Ok((Session::on(&treasury.wallet, link, contact, options).await?, Vec::new()))
+                Ok((Session::on(&treasury.wallet, link, contact, options).await?, None))
             }
         }
     }

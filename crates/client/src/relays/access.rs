@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError, Problem};
+use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{AccountId, Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_session::paths::{EndCause, Hops};
@@ -51,13 +52,15 @@ pub struct Access {
     folder: PathBuf,
     /// Held while the list of relays is written.
     saving: Arc<tokio::sync::Mutex<()>>,
+    /// In a client, the wallet has it.
+    _owner: Option<Ownership>,
 }
 
 /// Who needs the way to the ledger.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Caller {
     Client,
-    /// A client may be running beside it, and learning more.
+    /// It has no sessions, and little time.
     Command,
 }
 
@@ -68,9 +71,10 @@ impl Access {
     const JOINING: &str = "joining";
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
-    /// invitation, in that order. It writes only the log of dials, so it can run beside a client,
-    /// and it spares that client's exits if it has two hops.
+    /// invitation, in that order. It writes only the log of dials, and spares the exits of a client that
+    /// last ran with two hops.
     pub async fn find(
+        owner: &Ownership,
         config: &Config,
         given: Option<(Network, Vec<Endpoint>)>,
         hook: Option<RouteHook>,
@@ -79,12 +83,11 @@ impl Access {
             Err(error) if error.is_missing() => None,
             key => Some(key?.id()),
         };
-        let mut dial_log = DialLog::load(&config.data, &config.key)?;
-        if !Self::has_joined(&config.data) {
-            dial_log.require_copy_beside_key();
-        }
+        let dial_log = DialLog::load(owner, &config.data)?;
         dial_log.set_spares_exits(dial_log.spares_exits() || config.hops == Hops::Two);
-        Self::find_for(Caller::Command, account, dial_log, config, given, hook).await
+        let access =
+            Self::find_for(Caller::Command, account, dial_log, config, given, hook).await?;
+        Ok(Self { _owner: Some(owner.clone()), ..access })
     }
 
     /// `account` is that of a key which may already hold credit.
@@ -158,7 +161,7 @@ impl Access {
             roster: roster.clone(),
             links: links.clone(),
             spares_exits,
-            client_folder: (caller == Caller::Command).then(|| config.data.clone()),
+            caller,
             unanswered: Mutex::default(),
         };
         endpoints.shuffle(&mut tollgate_runtime::rng());
@@ -181,6 +184,7 @@ impl Access {
             hook,
             folder: config.data.clone(),
             saving: Arc::default(),
+            _owner: None,
         };
         access.change_session_routes(|_| ());
         Ok(access)
@@ -268,18 +272,6 @@ impl Access {
         loop {
             self.save().await;
             paths.roster_changed.notified().await;
-        }
-    }
-
-    /// Has the client plan again whenever a command has dialled a new relay, which may be its exit.
-    pub(crate) async fn watch_dials(self: Arc<Self>, paths: Arc<Paths>) {
-        const EVERY: Duration = Duration::from_secs(1);
-        let dial_log = self.roster.lock().dial_log.clone();
-        loop {
-            tokio::time::sleep(EVERY).await;
-            if dial_log.glance() {
-                paths.wake();
-            }
         }
     }
 
@@ -372,8 +364,7 @@ struct FallbackRoute {
     links: LinkCache,
     /// With two hops, a relay that may become the exit must not see the client's address.
     spares_exits: bool,
-    /// In a command, where the client saves what it has since learnt of exits.
-    client_folder: Option<PathBuf>,
+    caller: Caller,
     /// When each relay was last dialled or asked, unless it brought an answer. It may be cut off from the validators.
     unanswered: Mutex<BTreeMap<RelayId, Instant>>,
 }
@@ -383,28 +374,14 @@ impl FallbackRoute {
         self.unanswered.lock().get(&relay).copied()
     }
 
-    /// The client's table as it is now, if this is a command that must spare its exits.
-    async fn clients_table(&self) -> Option<RelayTable> {
-        let folder = self.client_folder.clone().filter(|_| self.spares_exits)?;
-        let saved = tollgate_runtime::spawn_blocking(move || Access::load(&folder)).await;
-        let (_, known) = saved.ok()?.ok()??;
-        Some(RelayTable { known, dial_log: self.roster.lock().dial_log.clone() })
-    }
-
     /// Some relays may be blocked, so others follow without waiting for a failure.
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
         const FIRST_FEW: usize = 3;
-        let newer = self.clients_table().await;
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         let spares_exits = self.spares_exits && relays.len() > 1;
         relays.retain(|relay| {
-            let may_be_exit = self.roster.lock().shows_address_to_an_exit(relay)
-                || newer.as_ref().is_some_and(|table| {
-                    let entry = table.known.relays.get(&relay.contact.relay);
-                    table.shows_address_to_an_exit(relay)
-                        || entry.is_some_and(|entry| table.shows_address_to_an_exit(entry))
-                });
+            let may_be_exit = self.roster.lock().shows_address_to_an_exit(relay);
             let is_banned =
                 relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
             !(relay.is_in_use || is_banned || spares_exits && may_be_exit)
@@ -417,7 +394,7 @@ impl FallbackRoute {
             let unanswered = self.last_unanswered(relay.contact.relay);
             (unanswered, relay.has_failed(), relay.contact.via.is_some())
         });
-        if self.client_folder.is_none() {
+        if self.caller == Caller::Client {
             relays.truncate(FIRST_FEW);
         } else if let Some(place) = relays.iter().position(|it| it.standing == Standing::Working)
             && place >= FIRST_FEW
@@ -431,7 +408,7 @@ impl FallbackRoute {
             tokio::time::sleep(rank * HEAD_START).await;
             // If this call is given up, the next begins with others.
             self.unanswered.lock().insert(contact.relay, Instant::now());
-            let link = if self.client_folder.is_some() {
+            let link = if self.caller == Caller::Command {
                 // A command has no time to wait out one relay after another that is cut off from the validators.
                 self.links.share_if_forwarding(&contact).await
             } else {
@@ -491,7 +468,9 @@ mod tests {
             let key = folder.path().join("wallet.key");
             let config = Config { key, data: folder.path().into(), ..Config::default() };
             let network = Authority::new(Params::for_epoch_ms(1000), Vec::new()).network().clone();
-            let access = Access::find(&config, Some((network, Vec::new())), None).await.unwrap();
+            let owner = config.home().take().unwrap();
+            let access =
+                Access::find(&owner, &config, Some((network, Vec::new())), None).await.unwrap();
             access.save().await;
             let list = folder.path().join(Access::FILE);
             std::fs::remove_file(&list).unwrap();

@@ -62,7 +62,11 @@ pub(super) async fn greet(
         while let Some(answer) = asked.next().await {
             match answer {
                 Ok(greeting) => return Some(greeting),
-                Err(_) if matches!(failure, StartError::ForeignRelays) => {}
+                Err(_)
+                    if matches!(
+                        failure,
+                        StartError::ForeignRelays | StartError::UnprovenRestart
+                    ) => {}
                 Err(error) => failure = error,
             }
         }
@@ -112,8 +116,13 @@ async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Gree
     let (file, tip, key) =
         tokio::join!(ask(Request::Network), ask(Request::Tip), ask(Request::GatewayKey));
     let Response::Network(file) = file? else { return Err(StartError::ForeignRelays) };
-    let network = Network::new(file.genesis).ok().filter(|network| network.genesis_hash() == id);
-    let network = network.ok_or(StartError::ForeignRelays)?;
+    let network = Network::new(file.genesis).or(Err(StartError::ForeignRelays))?;
+    if network.succeeds(id) {
+        return Err(StartError::UnprovenRestart);
+    }
+    if network.genesis_hash() != id {
+        return Err(StartError::ForeignRelays);
+    }
     let tip = match tip {
         Ok(Response::Tip(tip)) => tip.verify(&network).ok().copied(),
         _ => None,

@@ -19,8 +19,7 @@ use tollgate_protocol::{Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_transport::{Denial, RelayConnection, TunnelError};
 
-use super::dial_log::DialLog;
-use super::exit_flags::ExitFlag;
+use super::dial_log::{DialLog, ExitReservation};
 
 /// Makes every first connection to a relay. Clones share their connections.
 #[derive(Clone)]
@@ -99,12 +98,9 @@ impl LinkCache {
         self.dial_log.record(contact).await.map_err(unrecorded)
     }
 
-    /// With two hops, keeps wallet commands from dialling an exit, and learns whom they have dialled meanwhile.
-    pub async fn reserve_exit(&self, exit: RelayId) -> Result<Vec<ExitFlag>, TunnelError> {
-        if !self.dial_log.spares_exits() {
-            return Ok(Vec::new());
-        }
-        self.dial_log.reserve_exit(exit).await.map_err(unrecorded)
+    /// With two hops, keeps an exit from being dialled, if only as another relay's rendezvous.
+    pub fn reserve_exit(&self, exit: RelayId) -> Option<ExitReservation> {
+        self.dial_log.spares_exits().then(|| self.dial_log.reserve_exit(exit))
     }
 
     /// Whether the log has a dial of this relay, from this run or an earlier one.

@@ -6,8 +6,11 @@
 //! network file takes a key to such a genesis, even a new key. The wallet's record then shows that one has.
 
 use std::path::Path;
+use std::time::Duration;
 
+use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{AccountId, Network};
+use tollgate_uplink::Uplink;
 use tollgate_wallet::Wallet;
 
 use crate::error::StartError;
@@ -24,4 +27,16 @@ pub(super) fn check(
         None if invited != network.id() => Err(StartError::UnprovenRestart),
         _ => Ok(()),
     }
+}
+
+/// Whether a relay or a validator says that it is on a genesis which has replaced this one. That is no proof, and
+/// only explains why the ledger does not answer.
+pub async fn hears_of_restart(uplink: &Uplink) -> bool {
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    let served = uplink.ask(&Request::Network, |response| match response {
+        Response::Network(file) => Network::new(file.genesis).ok(),
+        _ => None,
+    });
+    let served = tokio::time::timeout(TIMEOUT, served).await;
+    matches!(served, Ok(Ok(served)) if served.succeeds(uplink.network().genesis_hash()))
 }

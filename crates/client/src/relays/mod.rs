@@ -3,7 +3,6 @@
 pub(crate) mod access;
 pub(crate) mod dial_log;
 pub(crate) mod directory;
-pub(crate) mod exit_flags;
 mod greeting;
 pub(crate) mod links;
 mod longevity;

@@ -351,7 +351,8 @@ mod tests {
 
     fn empty_table() -> RelayTable {
         let folder = tempfile::tempdir().unwrap();
-        let dial_log = DialLog::load(folder.path(), &folder.path().join("wallet.key")).unwrap();
+        let owner = tollgate_platform::home::Home::within(folder.path()).take().unwrap();
+        let dial_log = DialLog::load(&owner, folder.path()).unwrap();
         RelayTable { known: Known::default(), dial_log }
     }
 

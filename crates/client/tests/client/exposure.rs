@@ -2,16 +2,22 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::{self, FolderLock};
-use tollgate_protocol::RelayId;
+use tollgate_platform::home::Home;
+use tollgate_protocol::{Network, RelayId};
 use tollgate_testkit::simulated;
 use tollgate_transport::Target;
 
 use crate::world::{World, until};
+
+/// A command's way to the ledger, while no client is running.
+pub async fn command(config: &Config, network: Option<&Network>) -> Access {
+    let home = if config.key.exists() { config.home() } else { Home::within(&config.data) };
+    let given = network.map(|network| (network.clone(), Vec::new()));
+    Access::find(&home.take().unwrap(), config, given, None).await.unwrap()
+}
 
 /// It is there only in the tests that write it. In the others, a lost folder takes everything with it.
 fn key_file(world: &World) -> PathBuf {
@@ -49,9 +55,10 @@ async fn a_wallet_command_never_dials_the_exit_of_a_client_that_was_started_with
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
     world.fetch(&client, 1000).await.unwrap();
     client.stop().await.unwrap();
+    drop(client);
+    until("its tasks to end", || FolderLock::take(&world.config().data).is_ok()).await;
     let ask = async || {
-        let access = Access::find(&Config { invite: None, ..world.config() }, None, None).await;
-        access.unwrap().uplink().tip().await
+        command(&Config { invite: None, ..world.config() }, None).await.uplink().tip().await
     };
     ask().await.unwrap();
     *world.relays[0].wire.barred.lock() = Some([127, 0, 0, 1].into());
@@ -63,28 +70,8 @@ async fn a_relay_that_a_command_dialled_before_two_hops_were_chosen_is_not_the_e
     let world = World::new(&[false, true, true]).await;
     let config = invited_to(&world, &[1], "data", Hops::Auto);
     std::fs::create_dir(&config.data).unwrap();
-    Access::find(&config, None, None).await.unwrap();
+    command(&config, None).await;
     assert_eq!(exit_with_two_hops(&world, [0, 1, 2], "data").await, world.relays[2].id());
-}
-
-#[simulated]
-async fn a_relay_that_a_command_dialled_beside_a_running_client_is_not_its_exit() {
-    let world = World::new(&[false, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
-    let exit = world.relays[1].id();
-    let is_on_offer = Arc::new(AtomicBool::new(false));
-    let offered = is_on_offer.clone();
-    let weight = move |relay| f64::from(relay != exit || offered.load(Relaxed));
-    let hooks = Hooks { weight: Some(Arc::new(weight)), ..Hooks::default() };
-    let config = invited_to(&world, &[0], "data", Hops::Two);
-    let client = Client::start_with(config, world.key.clone(), None, hooks).await.unwrap();
-    until("the exit to be known", || client.status().known_relays == 2).await;
-
-    Access::find(&invited_to(&world, &[1], "command", Hops::Two), None, None).await.unwrap();
-    is_on_offer.store(true, Relaxed);
-    let error = world.fetch(&client, 1000).await.expect_err("her exit has seen her address");
-    assert!(error.starts_with("no private exit"), "{error}");
-    assert!(client.wallet().channels().iter().all(|channel| channel.relay != exit));
 }
 
 #[simulated]
@@ -114,7 +101,7 @@ async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
 async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
     files::write_key(&key_file(&world), &world.key).unwrap();
-    Access::find(&invited_to(&world, &[0], "old", Hops::Two), None, None).await.unwrap();
+    command(&invited_to(&world, &[0], "old", Hops::Two), None).await;
     assert_a_dial_is_remembered(&world, "old").await;
 }
 
@@ -126,7 +113,7 @@ async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {
 }
 
 async fn assert_a_dial_is_remembered(world: &World, next_folder: &str) {
-    Access::find(&invited_to(world, &[1], "lost", Hops::Two), None, None).await.unwrap();
+    command(&invited_to(world, &[1], "lost", Hops::Two), None).await;
     let exit = exit_with_two_hops(world, [0, 2, 1], next_folder).await;
     assert_eq!(exit, world.relays[2].id(), "it saw the address");
 }
@@ -163,14 +150,14 @@ async fn an_exit_that_was_dialled_while_the_client_was_off_is_not_shown_its_chan
     // With no list of relays, a command greets the one that its invitation names.
     until("its tasks to end", || FolderLock::take(&config.data).is_ok()).await;
     std::fs::remove_file(config.data.join("relays")).unwrap();
-    Access::find(&invited_to(&world, &[1], "data", Hops::Two), None, None).await.unwrap();
+    command(&invited_to(&world, &[1], "data", Hops::Two), None).await;
     world.add_wired(2, true).await;
     let client = world.client(invited_to(&world, &[0, 1, 2], "data", Hops::Two), 0).await;
     let is_open = || client.wallet().channels().iter().any(|it| it.id == used && it.open);
     until("the channel to be given up", || !is_open()).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[simulated]
 async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_client_says_why() {
     let mut world = World::new(&[true]).await;
     world.add_hidden().await;
@@ -183,83 +170,25 @@ async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_c
     assert_eq!(world.exit_of(&client).id(), world.relays[2].id());
 }
 
-#[simulated]
-async fn a_running_command_does_not_dial_a_relay_that_has_since_become_the_exit() {
-    let world = World::new(&[false, true]).await;
-    let greeter = Access::find(&invited_to(&world, &[0], "other", Hops::Two), None, None).await;
-    let network = greeter.unwrap().uplink().network().clone();
-    let config = Config { hops: Hops::Two, ..world.config() };
-    let mut outdated = config.clone();
-    outdated.invite.as_mut().unwrap().relays.iter_mut().for_each(|relay| relay.exit = false);
-    let command = Access::find(&outdated, Some((network, Vec::new())), None).await.unwrap();
-
-    let client = world.client(config, 1).await;
-    world.fetch(&client, 1000).await.unwrap();
-    client.stop().await.unwrap();
-    *world.relays[0].wire.barred.lock() = Some([127, 0, 0, 1].into());
-    assert!(command.uplink().tip().await.is_err(), "only the exit could have answered");
-}
-
-#[simulated]
-async fn a_command_that_knows_nothing_of_a_running_client_does_not_dial_its_exit() {
-    let world = World::new(&[false, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
-    let client = world.client(invited_to(&world, &[0, 1], "data", Hops::Two), 1).await;
-    world.fetch(&client, 1000).await.unwrap();
-
-    let config = invited_to(&world, &[1], "command", Hops::Two);
-    let Err(error) = Access::find(&config, None, None).await else {
-        panic!("her exit has seen her address")
-    };
-    assert!(error.to_string().contains("using it as an exit"), "{error}");
-    world.fetch(&client, 1000).await.unwrap();
-}
-
+/// Nothing can dial without the key's ownership. A hard link stands for a key whose folder is read-only.
 #[cfg(unix)]
 #[simulated]
-async fn a_command_in_another_folder_does_not_dial_the_exit_by_any_name_of_a_read_only_key() {
+async fn no_command_or_second_client_can_dial_beside_a_client_by_any_name_of_its_key() {
     let world = World::new(&[false, true]).await;
     let path = |name| world.folder.path().join(name);
     files::write_key(&path("vault.key"), &world.key).unwrap();
-    // These are in the way even for root, whom no permissions stop.
-    std::fs::create_dir(path("vault.dialled.lock")).unwrap();
-    std::fs::write(path("vault.dialled.exits"), "").unwrap();
     std::os::unix::fs::symlink(path("vault.key"), key_file(&world)).unwrap();
     std::os::unix::fs::symlink(path("vault.key"), path("second.key")).unwrap();
     std::os::unix::fs::symlink(key_file(&world), path("chained.key")).unwrap();
-    let own = invited_to(&world, &[0, 1], "data", Hops::Two);
-    let client = world.client(own.clone(), 1).await;
-    world.fetch(&client, 1000).await.unwrap();
-
-    let refused = async |name| {
-        let config = Config { key: path(name), ..invited_to(&world, &[1], "command", Hops::Auto) };
-        let Err(error) = Access::find(&config, None, None).await else {
-            panic!("her exit has seen her address, by {name}")
-        };
-        assert!(error.to_string().contains("vault.dialled"), "{error}");
-    };
-    tokio::join!(refused("vault.key"), refused("second.key"), refused("chained.key"));
-
-    until("her relays to be saved", || Access::has_joined(&own.data)).await;
-    Access::find(&own, None, None).await.unwrap().uplink().tip().await.unwrap();
-    world.fetch(&client, 1000).await.unwrap();
-}
-
-#[simulated]
-async fn a_client_leaves_an_exit_that_a_command_dials() {
-    let world = World::new(&[false, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
+    std::fs::hard_link(path("vault.key"), path("hard.key")).unwrap();
     let client = world.client(invited_to(&world, &[0, 1], "data", Hops::Two), 1).await;
     world.fetch(&client, 1000).await.unwrap();
 
-    // As if no flag could be written there.
-    std::fs::remove_dir_all(world.folder.path().join("wallet.dialled.exits")).unwrap();
-    Access::find(&invited_to(&world, &[1], "command", Hops::Two), None, None).await.unwrap();
-    let refused = async {
-        while !world.fetch(&client, 1000).await.is_err_and(|it| it.starts_with("no private exit")) {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-    let refused = tokio::time::timeout(Duration::from_secs(60), refused).await;
-    refused.expect("her exit has seen her address");
+    for name in ["wallet.key", "vault.key", "second.key", "chained.key", "hard.key"] {
+        let config = Config { key: path(name), ..invited_to(&world, &[1], "other", Hops::Auto) };
+        assert!(config.home().take().unwrap_err().is_in_use(), "{name}");
+        let error = Client::start(config).await.err().expect("her exit has seen her address");
+        assert!(error.to_string().contains("another Tollgate process"), "{error}");
+    }
+    world.fetch(&client, 1000).await.unwrap();
 }

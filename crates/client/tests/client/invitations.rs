@@ -19,6 +19,7 @@ use tollgate_testkit::simulated;
 use tollgate_uplink::Route;
 use tollgate_wallet::{Gift, Introduction, Invitation, Wallet, WalletError};
 
+use crate::exposure::command;
 use crate::world::{GIFT, World, until};
 
 #[simulated]
@@ -95,7 +96,7 @@ async fn a_wallet_that_is_restored_with_no_credit_starts_with_a_spent_invitation
 }
 
 #[simulated]
-async fn a_join_that_fails_leaves_its_key_to_another_client_that_has_found_it() {
+async fn no_other_client_can_use_a_key_that_a_failing_join_will_set_aside() {
     let world = World::new(&[true]).await;
     let _first = world.client(world.config(), 1).await;
     until("the gift to be taken", || {
@@ -113,9 +114,9 @@ async fn a_join_that_fails_leaves_its_key_to_another_client_that_has_found_it() 
     })
     .await;
     let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
-    let other = Client::start(Config { invite, ..config("other") }).await.unwrap();
+    let other = Client::start(Config { invite, ..config("other") }).await;
+    assert!(matches!(other, Err(StartError::File(error)) if error.is_in_use()));
     assert!(failing.await.is_err());
-    assert_eq!(other.wallet().account(), files::read_key(&key).unwrap().id());
 }
 
 #[simulated]
@@ -181,7 +182,7 @@ async fn a_foreign_invitation_is_named_and_costs_nothing() {
         Client::start_with(config.clone(), world.key.clone(), own, Hooks::default()).await;
     assert!(matches!(started, Err(StartError::ForeignInvitation { .. })));
     assert_eq!(world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance, GIFT);
-    assert!(!config.data.exists());
+    assert!(!Access::has_joined(&config.data) && Wallet::saved_owner(&config.data).is_none());
 }
 
 #[simulated]
@@ -242,7 +243,7 @@ async fn a_user_whose_relays_have_moved_comes_back_by_the_one_contact_that_still
         Introduction { contact, exit: true }
     };
     config.invite.as_mut().unwrap().relays = (0..30).map(dead).collect();
-    let passed_on = Access::find(&config, None, None).await.unwrap().invitation().unwrap();
+    let passed_on = command(&config, None).await.invitation().unwrap();
     assert!(passed_on.relays.iter().any(|relay| relay.contact.is_on_https_port()));
 
     let client = world.client(config, 1).await;
@@ -290,11 +291,11 @@ async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_cre
     assert!(Client::start_with(config.clone(), unused, None, hooks).await.is_err());
     assert!(Access::unfinished_join(&config.data).is_some(), "an outage cost the invitation");
     until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
-    Client::set_unused_key_aside(&config).await.unwrap();
+    Client::set_unused_key_aside(&config.home().take().unwrap(), &config).await.unwrap();
     assert!(!config.key.exists());
 
     files::write_key(&config.key, &world.gift.key()).unwrap();
-    Client::set_unused_key_aside(&config).await.unwrap();
+    Client::set_unused_key_aside(&config.home().take().unwrap(), &config).await.unwrap();
     world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
 }
 
@@ -323,7 +324,7 @@ async fn a_key_is_not_set_aside_while_its_gifts_transfer_may_still_run() {
         _ = Client::start_with(config.clone(), world.key.clone(), None, hooks) => panic!("it ended"),
     };
     until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
-    Client::set_unused_key_aside(&config).await.unwrap();
+    Client::set_unused_key_aside(&config.home().take().unwrap(), &config).await.unwrap();
 
     world.chain.uplink().submit(transfer).await.unwrap();
     assert!(config.key.exists(), "the gift went to a key that was set aside");
@@ -341,7 +342,7 @@ async fn a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger() {
         world.ledger_up.send_replace(false);
         let started = if is_lost {
             std::fs::remove_dir_all(&config.data).unwrap();
-            Client::start_again(config.clone()).await
+            Client::start_again(&config.home().take().unwrap(), config.clone()).await
         } else {
             std::fs::write(config.data.join("wallet"), "junk").unwrap();
             Client::start(config.clone()).await
@@ -371,8 +372,9 @@ async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_blocked() {
     config.invite.as_mut().unwrap().relays.extend(dead_relays(&world, &blocked, 0..7));
     let network = world.chain.network().clone();
     let command = async || {
-        let access = Access::find(&config, Some((network.clone(), Vec::new())), None).await;
-        access.unwrap().uplink().tip().await
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config { data: folder.path().into(), ..config.clone() };
+        command(&config, Some(&network)).await.uplink().tip().await
     };
     futures::future::try_join_all((0..12).map(|_| command())).await.unwrap();
 }
@@ -384,8 +386,9 @@ async fn a_command_reaches_the_ledger_by_the_one_contact_that_is_not_cut_off_fro
     let config = world.config();
     let network = world.chain.network().clone();
     let command = async || {
-        let access = Access::find(&config, Some((network.clone(), Vec::new())), None).await;
-        access.unwrap().uplink().tip().await
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config { data: folder.path().into(), ..config.clone() };
+        command(&config, Some(&network)).await.uplink().tip().await
     };
     futures::future::try_join_all((0..12).map(|_| command())).await.unwrap();
 }
@@ -399,7 +402,9 @@ async fn a_commands_invitation_does_not_name_only_relays_that_the_client_has_fou
     until("every dead relay to be tried", || client.status().avoided.len() == 7).await;
     world.fetch(&client, 1000).await.unwrap();
     client.stop().await.unwrap();
-    let access = Access::find(&config, None, None).await.unwrap();
+    drop(client);
+    until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
+    let access = command(&config, None).await;
     for _ in 0..20 {
         assert_eq!(access.invitation().unwrap().relays[0].contact.relay, world.relays[0].id());
     }
@@ -415,19 +420,10 @@ async fn an_invitation_names_a_relay_that_works_among_many_that_are_untried() {
     config.invite.as_mut().unwrap().relays = dead_relays(&world, &blocked, 0..7);
     // The last place is then taken by the rule for port 443.
     config.invite.as_mut().unwrap().relays[0].contact.address.set_port(443);
-    let always_names_it = async || {
-        let access = Access::find(&config, None, None).await.unwrap();
-        (0..100).all(|_| {
-            let relays = access.invitation().unwrap().relays;
-            assert!(relays[0].exit && relays.iter().any(|it| it.contact.is_on_https_port()));
-            relays.iter().any(|it| it.contact.relay == world.relays[0].id())
-        })
-    };
-    // The client saves a relay's standing a moment after it changes.
-    let saved = async {
-        while !always_names_it().await {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(Duration::from_secs(30), saved).await.expect("a link named only blocked relays");
+    client.introduce(&config.invite.unwrap()).unwrap();
+    for _ in 0..100 {
+        let relays = client.invitation().unwrap().relays;
+        assert!(relays[0].exit && relays.iter().any(|it| it.contact.is_on_https_port()));
+        assert!(relays.iter().any(|it| it.contact.relay == world.relays[0].id()));
+    }
 }

@@ -37,6 +37,8 @@ pub struct Chain {
     pub authority: Authority,
     /// How long each transaction takes to be answered, once it has run.
     pub latency: Mutex<Duration>,
+    /// What the ledger's clock began at.
+    pub start: Mutex<Timestamp>,
     pace: Pace,
     started: Instant,
     state: Mutex<State>,
@@ -103,6 +105,7 @@ impl Chain {
         Arc::new(Self {
             authority,
             latency: Mutex::default(),
+            start: Mutex::new(Timestamp(START.as_millis() as u64)),
             pace,
             started: Instant::now(),
             state,
@@ -219,7 +222,7 @@ impl Chain {
     fn time(&self, state: &State) -> Timestamp {
         let passed =
             if self.pace == Pace::Manual { Duration::ZERO } else { self.started.elapsed() };
-        Timestamp((START + passed).as_millis() as u64).plus_ms(state.skipped_ms)
+        self.start.lock().plus_ms(passed.as_millis() as u64 + state.skipped_ms)
     }
 
     /// Makes a block of the mempool, and then the validators' own transaction.

@@ -242,6 +242,44 @@ fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_node
 }
 
 #[test]
+fn a_user_is_told_of_a_restart_and_to_keep_her_invitation() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let client = net.client();
+    let gift = ["wallet", "gift", "2GB", "--invite", "--config", &client.command[4]];
+    let link = succeed(&gift)["link"].as_str().unwrap().to_owned();
+    let validators = net.all("validator");
+    validators[2..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let stalled = |node: &Node| node.read("/v1/status")["stalled"] == true;
+    wait("the log to stop", || validators[..2].iter().all(stalled).then_some(()));
+    for survivor in &validators[..2] {
+        net.stop(survivor, Signal::KILL);
+        let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(survivor, name));
+        succeed(&["validator", "export", "--config", &settings, "--out", &out]);
+    }
+    let recruits = ["validator-5", "validator-6"].map(|name| recruit(&net, name, &validators[0]));
+    refound(&[&validators[..2], &recruits].concat(), &file(&validators[0], "handover.bin"));
+    validators[..2].iter().for_each(|survivor| net.restart(survivor));
+    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    fs::copy(file(&validators[0], "restart/network.toml"), net.path("network.toml")).unwrap();
+    let relay = net.all("relay").remove(0);
+    net.stop(&relay, Signal::KILL);
+    net.restart(&relay);
+
+    let origin = Origin::start();
+    let api = client.api.trim_start_matches("http://");
+    let status = wait("the client to hear of it", || {
+        origin.try_download(&client, Proxy::Socks, 1000).ok();
+        Some(succeed(&["status", "--api", api])).filter(|status| status["is_restarted"] == true)
+    });
+    assert!(status["trouble"].as_str().unwrap().contains("--network"), "{status}");
+    let folder = net.path("newcomer");
+    let ports = ["--socks", "127.0.0.1:0", "--http", "127.0.0.1:0", "--api", "127.0.0.1:0"];
+    let join = ["client", "--dir", folder.to_str().unwrap(), "--invite", &link];
+    let told = String::from_utf8(tollgate(&[&join[..], &ports].concat()).stderr).unwrap();
+    assert!(told.contains("was restarted") && told.contains("Keep the invitation"), "{told}");
+}
+
+#[test]
 fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_blocks() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     let validators = net.all("validator");

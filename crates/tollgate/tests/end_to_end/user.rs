@@ -469,11 +469,13 @@ fn a_second_click_on_one_form_makes_no_second_gift() {
 
 #[test]
 fn the_pages_forms_state_no_balance_that_the_ledger_has_not_borne_out() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);
     let contacts = text(&wallet(&owner, &["invite"])["link"]);
-    wallet(&owner, &["gift", "1GB"]);
     net.all("validator")[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    net.stop(&net.client(), Signal::KILL);
+    net.restart(&net.client());
+    net.client().read("/v1/channels");
 
     let added = post_link(&net.client(), "/redeem", &contacts);
     assert!(added.contains("Done. Your credit is not known"), "{added}");
@@ -569,30 +571,67 @@ fn a_probers_page_does_not_show_credit_that_a_command_has_paid() {
 }
 
 #[test]
-fn a_running_client_does_not_show_credit_that_a_killed_command_pays_late() {
+fn a_list_pays_each_line_once_while_its_client_is_killed_and_comes_back() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let payee = SecretKey::generate();
+    let key = net.path("payee.key");
+    tollgate_platform::files::write_key(&key, &payee).unwrap();
+    let list = net.path("list.csv");
+    fs::write(&list, format!("{},1MB\r\n", payee.id::<AccountId>().to_bech32m()).repeat(30))
+        .unwrap();
+    let mut paying =
+        Killed(program(&["wallet", "send-list", list.to_str().unwrap()], &owner).spawn().unwrap());
+    let mut paid = BufReader::new(paying.0.stdout.take().unwrap()).lines();
+    paid.nth(4).unwrap().unwrap();
+    net.stop(&net.client(), Signal::KILL);
+    paid.nth(4).unwrap().unwrap();
+    net.restart(&net.client());
+    net.client().read("/v1/status");
+    assert!(paid.count() == 20 && paying.0.wait().unwrap().success());
+    assert_eq!(wallet(&owner, &["balance", "--key", key.to_str().unwrap()])["total"], 30_000_000);
+}
+
+#[test]
+fn a_balance_counts_what_was_just_spent_and_a_stopped_clients_says_how_old_it_is() {
     let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let owner = friend(&net);
-    let shown = || -> u64 {
-        let status = net.client().read("/v1/status");
-        status["balance"].as_object().unwrap().values().map(|part| part.as_u64().unwrap()).sum()
-    };
-    let key = net.client().data.with_file_name("wallet.key");
-    let twin = net.path("twin.key");
-    fs::copy(&key, &twin).unwrap();
-    let payee = AccountId([7; 32]).to_bech32m();
-    let pay = || wallet(&owner, &["send", &payee, "1GB", "--key", twin.to_str().unwrap()]);
-    for _ in 0..3 {
-        // The history gains a command's first line alone. A copy of the key then pays, which adds no other.
-        pay();
-        let lines = fs::read_to_string(twin.with_extension("history")).unwrap();
-        let pending = lines.lines().rfind(|line| line.contains("pending")).unwrap();
-        let history = File::options().create(true).append(true).open(key.with_extension("history"));
-        write!(history.unwrap(), "\n{pending}").unwrap();
-        let before = shown();
-        pay();
-        let after = shown();
-        assert!(before.abs_diff(after + GB) < COSTS, "{before}, and then {after}");
-    }
+    let before = wallet(&owner, &["balance"])["total"].as_u64().unwrap();
+    Origin::start().download(&net.client(), Proxy::Socks, 10_000_000);
+    let running = wallet(&owner, &["balance"]);
+    // The last receipt may be on its way.
+    assert!(running["total"].as_u64().unwrap() < before - 8_000_000, "{running} after {before}");
+    assert!(running["at_most"] == true && running["as_of_ms"].is_null(), "{running}");
+    net.stop(&net.client(), Signal::KILL);
+    let saved = wallet(&owner, &["balance"]);
+    assert!(saved["at_most"] == true && saved["as_of_ms"].is_u64(), "{saved}");
+}
+
+#[test]
+fn credit_that_is_prepaid_at_a_dead_relay_is_not_said_to_have_run_out() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
+    let friend = friend(&net);
+    wait("both relays", || (net.client().get("/v1/status")?["known_relays"] == 2).then_some(()));
+    // It pays for a pass and the smallest channel.
+    let link = &text(&wallet(&friend, &["gift", "7MB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let user = User::start(&net, &phone, &["--invite", link]);
+    let node = Node { data: Path::new(&phone[1]).join("data"), ..user.node.clone() };
+    let used = node.read("/v1/channels")[0]["relay"].take();
+    let relay =
+        net.all("relay").into_iter().find(|it| it.read("/v1/status")["relay"] == used).unwrap();
+    net.stop(&relay, Signal::KILL);
+    let origin = Origin::start();
+    let page = wait("the page to say where the credit is", || {
+        origin.try_download(&node, Proxy::Socks, 1000).ok();
+        Some(request(&node, "GET", "/", "")).filter(|page| page.contains("It comes back by about"))
+    });
+    assert!(!page.contains("has run out") && !page.contains("carries about"), "{page}");
+    let status = node.read("/v1/status");
+    assert!(status["failed_connections"].as_u64() > Some(0), "{status}");
+    assert_eq!(status["failed_connections"], status["connections"]);
+    net.restart(&relay);
+    wait("a download", || origin.try_download(&node, Proxy::Socks, 1000).ok());
 }
 
 #[test]
@@ -789,12 +828,14 @@ fn a_client_with_too_little_credit_to_connect_says_where_its_page_is() {
 }
 
 /// A folder whose key is a link to the devnet's client's, which is moved to `vault/real.key`.
-fn home_with_a_linked_key(net: &Devnet) -> (Home, PathBuf) {
+fn home_with_a_linked_key(net: &mut Devnet) -> (Home, PathBuf) {
     let folder = Path::new(&friend(net)[1]).with_file_name("");
+    net.stop(&net.client(), Signal::TERM);
     let target = net.path("vault/real.key");
     fs::create_dir(net.path("vault")).unwrap();
     fs::rename(folder.join("wallet.key"), &target).unwrap();
     std::os::unix::fs::symlink(&target, folder.join("wallet.key")).unwrap();
+    net.restart(&net.client());
     (friend(net), target)
 }
 
@@ -812,13 +853,16 @@ fn assert_files_go_to_the_keys_owner_in_a_folder_of(user: u32) {
     use std::os::unix::fs::{MetadataExt, chown};
 
     const SERVICE: u32 = 65534;
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
-    let (friend, target) = home_with_a_linked_key(&net);
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let (friend, target) = home_with_a_linked_key(&mut net);
     let link = &text(&wallet(&friend, &["gift", "1GB", "--invite"])["link"]);
+    net.stop(&net.client(), Signal::KILL);
+    // With this link gone, the key's files are beside the key itself.
+    fs::remove_file(net.client().data.with_file_name("wallet.key")).unwrap();
     chown(&target, Some(SERVICE), Some(SERVICE)).expect("this test needs root");
     chown(target.with_file_name(""), Some(user), Some(user)).unwrap();
     wallet(&home(&net, "other"), &["redeem", link, "--key", target.to_str().unwrap()]);
-    for extension in ["history", "lock", "dialled", "dialled.lock"] {
+    for extension in ["history", "key.lock", "dialled"] {
         let owner = fs::metadata(target.with_extension(extension)).unwrap().uid();
         assert_eq!(owner, SERVICE, "{extension}");
     }
@@ -826,8 +870,8 @@ fn assert_files_go_to_the_keys_owner_in_a_folder_of(user: u32) {
 
 #[test]
 fn a_gifts_link_is_where_the_history_says_by_either_name_of_a_linked_key() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
-    let (friend, target) = home_with_a_linked_key(&net);
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let (friend, target) = home_with_a_linked_key(&mut net);
     let by_target = ["--key", target.to_str().unwrap()];
     for (giver, reader) in [(&by_target[..], &[][..]), (&[], &by_target)] {
         let link = text(&wallet(&friend, &[&["gift", "1GB"], giver].concat())["link"]);

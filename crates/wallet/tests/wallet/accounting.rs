@@ -13,12 +13,15 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
+use tollgate_platform::home::Home;
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_testkit::{Chain, Fate};
 use tollgate_transport::Funding;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{ChangeTo, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
+use tollgate_wallet::{
+    Balance, ChangeTo, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of,
+};
 
 pub const EPOCH: Duration = Duration::from_secs(10);
 pub const GENERATION_EPOCHS: u32 = 40;
@@ -72,6 +75,18 @@ impl World {
     pub async fn wallet_in(&self, folder: &Path, uplink: Uplink) -> Wallet {
         sleep(Duration::from_millis(1)).await;
         Wallet::open(self.key.clone(), folder, uplink).unwrap()
+    }
+
+    /// What a command opens when no client is running.
+    pub fn account_in(&self, folder: &Path, uplink: &Uplink) -> Wallet {
+        let owner = Home::within(folder).take().unwrap();
+        Wallet::open_account(&owner, self.key.clone(), Some(folder), uplink.clone()).unwrap()
+    }
+
+    /// What `wallet balance` then gives.
+    pub async fn saved_balance(&self, folder: &Path, uplink: &Uplink) -> Option<Balance> {
+        sleep(Duration::from_millis(1)).await;
+        self.account_in(folder, uplink).statement(folder).await.unwrap().balance
     }
 
     pub async fn open(&self, wallet: &Wallet) -> Result<Funding, WalletError> {
@@ -445,9 +460,9 @@ async fn no_route_carries_both_the_account_and_a_channel() {
     };
     let (uplink, relay_saw) = tapped();
     let (bank, bank_saw) = tapped();
+    let owner = Home::within(world.folder.path()).take().unwrap();
     let wallet =
-        Wallet::open_with_account_uplink(world.key.clone(), world.folder.path(), uplink, bank)
-            .unwrap();
+        Wallet::open_as(&owner, world.key.clone(), world.folder.path(), uplink, bank).unwrap();
     wallet.expect(SIZE, 4);
     wallet.redeem(world.gift).await.unwrap();
     let channel = world.open(&wallet).await.unwrap();

@@ -11,7 +11,8 @@ use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_testkit::Fate;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Gift, Wallet, WalletError};
+use tollgate_wallet::Outcome::{Done, Unknown};
+use tollgate_wallet::{Event, Gift, Movement, Wallet, WalletError};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 
@@ -207,8 +208,8 @@ async fn a_command_gives_no_balance_if_a_generation_becomes_void_while_it_looks_
     let folder = tempfile::tempdir().unwrap();
     sleep_to_last_second_of(&world, 2).await;
     *world.chain.latency.lock() = Duration::from_secs(2);
-    let balance = Wallet::inspect(&world.key, folder.path(), &world.chain.uplink()).await;
-    assert_eq!(balance.unwrap(), None);
+    let balance = world.saved_balance(folder.path(), &world.chain.uplink()).await;
+    assert_eq!(balance, None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -226,9 +227,9 @@ async fn a_gift_that_arrived_just_before_a_long_absence_is_listed_and_not_blamed
     let wallet = world.wallet().await;
     sleep(EPOCH).await;
     assert_eq!(wallet.balance().total(), world.gift.amount());
-    let listed = Wallet::saved_gifts(world.folder.path(), world.chain.network()).unwrap();
+    let listed = wallet.history(&[]);
     assert!(
-        matches!(listed[..], [(_, amount, false)] if amount == world.gift.amount()),
+        matches!(listed[..], [Movement { event: Event::Redeemed { amount }, outcome: Unknown, .. }] if amount == world.gift.amount()),
         "{listed:?}"
     );
     assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::UnconfirmedGift)));
@@ -256,17 +257,26 @@ async fn a_gift_is_said_to_have_arrived_if_it_has_whenever_the_disk_fills() {
         let world = World::new(Amount::ZERO).await;
         // No file can be written while a folder is in the place of its draft.
         let draft = world.folder.path().join("wallet.draft");
-        let blocked = draft.clone();
+        let history = world.folder.path().join("wallet.history");
+        let aside = world.folder.path().join("aside");
+        std::fs::write(&history, "").unwrap();
+        let paths = (draft.clone(), history.clone(), aside.clone());
+        let fill = move || {
+            let (draft, history, aside) = &paths;
+            std::fs::rename(history, aside).unwrap();
+            [draft, history].into_iter().try_for_each(std::fs::create_dir).unwrap();
+        };
+        let fill_later = fill.clone();
         let uplink = world.chain.uplink_with(move |request| {
             if matches!(request, Request::Submit(Transaction::Account(_))) {
-                std::fs::create_dir_all(&blocked).unwrap();
+                fill_later();
             }
             Fate::Answer
         });
         let wallet = world.wallet_in(world.folder.path(), uplink).await;
         sleep(3 * EPOCH).await;
         if !fills_after_transfer {
-            std::fs::create_dir(&draft).unwrap();
+            fill();
         }
         let told = wallet.redeem(world.gift).await;
         sleep(EPOCH).await;
@@ -274,13 +284,14 @@ async fn a_gift_is_said_to_have_arrived_if_it_has_whenever_the_disk_fills() {
         assert_eq!(arrived > Amount::ZERO, fills_after_transfer);
         assert_eq!(*told.as_ref().unwrap_or(&Amount::ZERO), arrived, "{told:?}");
         drop(wallet);
-        std::fs::remove_dir(&draft).unwrap();
+        [&draft, &history].into_iter().try_for_each(std::fs::remove_dir).unwrap();
+        std::fs::rename(aside, history).unwrap();
 
         let wallet = world.wallet().await;
         wallet.redeem(world.gift).await.unwrap();
         assert_eq!(wallet.balance().total(), world.gift.amount());
-        let listed = Wallet::saved_gifts(world.folder.path(), world.chain.network()).unwrap();
-        assert!(matches!(listed[..], [(_, _, true)]), "{listed:?}");
+        let listed = wallet.history(&[]);
+        assert!(matches!(listed[..], [Movement { outcome: Done, .. }]), "{listed:?}");
     }
 }
 
@@ -300,8 +311,8 @@ async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that
     let wallet = open_in_a_halt(old).await;
     assert!(matches!(wallet.redeem(waiting).await, Err(WalletError::Ledger(_))));
     wallet.stop().await.unwrap();
+    let listed = wallet.history(&[]);
     drop(wallet);
-    let listed = Wallet::saved_gifts(folder, old).unwrap();
     assert_eq!(listed.len(), 1);
 
     let predecessor = Predecessor {
@@ -313,14 +324,17 @@ async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that
     };
     let new = Network::new(Genesis { predecessors: vec![predecessor], ..old.genesis().clone() });
     let new = new.unwrap();
-    let before_its_start = Wallet::saved_gifts(folder, &new).unwrap();
     let wallet = open_in_a_halt(&new).await;
+    assert!(wallet.knows(waiting) && wallet.history(&[]) == listed);
     wallet.stop().await.unwrap();
-    assert_eq!(Wallet::saved_gifts(folder, &new).unwrap(), listed);
-    assert!(wallet.knows(waiting) && before_its_start == listed);
     drop(wallet);
 
-    assert!(!open_in_a_halt(old).await.knows(world.gift), "it believes a network that it has left");
+    // As if it was the new genesis that said so.
+    let lines = std::fs::read_to_string(folder.join("wallet.history")).unwrap();
+    let [from, to] = [old, &new].map(|it| format!(r#""genesis":"{}""#, it.genesis_hash()));
+    std::fs::write(folder.join("wallet.history"), lines.replace(&from, &to)).unwrap();
+    let listed = open_in_a_halt(old).await.history(&[]);
+    assert!(listed.iter().all(|it| it.outcome != Done), "it believes a network that it has left");
 }
 
 /// Open: journal/bug-n198-recovery-begins-again.md.

@@ -77,7 +77,8 @@ fn points_of(transaction: &Transaction) -> Vec<BlindedMessage> {
 async fn open_through(world: &World, carrier: &Arc<Snoop>, bank: &Arc<Snoop>) -> Wallet {
     sleep(Duration::from_millis(1)).await;
     let folder = world.folder.path();
-    let wallet = Wallet::open_with_account_uplink(
+    let wallet = Wallet::open_as(
+        &tollgate_platform::home::Home::within(world.folder.path()).take().unwrap(),
         world.key.clone(),
         folder,
         carrier.uplink(),

@@ -148,11 +148,11 @@ async fn watch(world: &World, wallet: &Wallet) {
     }
 }
 
-/// Checks what `wallet balance` gives for a folder.
-async fn inspect(world: &World, dice: &Dice, folder: &TempDir, start: (Amount, Amount)) {
-    let uplink = uplink(world, dice, 0);
-    if let Some(balance) = Wallet::inspect(&world.key, folder.path(), &uplink).await.unwrap() {
-        check(world, start, balance, "a command");
+/// Checks that the wallet has at most what `wallet balance` gives for a folder that is not in use.
+async fn inspect(world: &World, dice: &Dice, folder: &TempDir) {
+    if let Some(balance) = world.saved_balance(folder.path(), &uplink(world, dice, 0)).await {
+        let (now, _) = holdings(world);
+        assert!(balance.total() >= now, "a command gave {balance:?}, where there is {}", now.0);
     }
 }
 
@@ -189,7 +189,10 @@ async fn run(world: &World, dice: &Dice, folder: &TempDir) {
     let start = holdings(world);
     let run_commands = async {
         loop {
-            inspect(world, dice, folder, start).await;
+            let said = wallet.statement(folder.path()).await;
+            if let Some(balance) = said.ok().and_then(|said| said.balance) {
+                check(world, start, balance, "a command");
+            }
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -238,7 +241,7 @@ async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
             // What was sent just before a kill has its block.
             sleep(Duration::from_secs(1)).await;
             for folder in folders.iter().chain([&backup]) {
-                inspect(&world, &dice, folder, holdings(&world)).await;
+                inspect(&world, &dice, folder).await;
             }
         }
     }

@@ -1,20 +1,23 @@
 //! Commands that are killed, suspended, unanswered or run at once, each at a chosen moment.
 
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tollgate_ledger::{Block, Ledger};
-use tollgate_protocol::rpc::{self, Reply, Request, Response};
-use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{Allocation, Params};
-use tollgate_uplink::Route;
-use tollgate_wallet::Gift;
+use tokio::time::{sleep, timeout};
+use tollgate_platform::clock;
+use tollgate_protocol::rpc::{self, Response, RpcError};
+use tollgate_protocol::*;
+use tollgate_testkit::{Chain, Pace};
+use tollgate_uplink::{Route, Uplink};
+use tollgate_wallet::{ChannelSize, Gift, Movement, Origin, RequestId, Transfer, Wallet};
 
-use super::*;
-use crate::wallet::fund;
+use super::{Caller, Home, LedgerAccess, Owner, Reply, Report, Request, files, take_over};
 
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const FRIEND: AccountId = AccountId([1; 32]);
 const OTHER: AccountId = AccountId([2; 32]);
 const AMOUNT: Amount = Amount(5 << 20);
@@ -32,65 +35,52 @@ enum Fate {
 }
 
 struct World {
-    authority: Authority,
+    chain: Arc<Chain>,
     key: SecretKey,
     folder: tempfile::TempDir,
     fate: Mutex<Fate>,
-    /// With its height and time.
-    ledger: Mutex<(Ledger, u64, Timestamp)>,
     /// A validator's copy of every account transaction.
     kept: Mutex<Vec<Transaction>>,
 }
 
 impl World {
     fn new() -> Arc<Self> {
-        let key = SecretKey::generate();
-        let funds = vec![Allocation { account: key.id(), amount: FUNDS }];
-        let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), funds);
-        let ledger = Mutex::new((Ledger::new(authority.network()), 0, clock::now()));
-        let folder = tempfile::tempdir().unwrap();
-        let fate = Mutex::new(Fate::Answered);
-        Arc::new(Self { authority, key, folder, fate, ledger, kept: Mutex::default() })
+        Self::at(clock::now())
     }
 
-    fn run(&self, transaction: Transaction, after_ms: u64) -> Response {
-        let network = self.authority.network();
-        let (ledger, height, time) = &mut *self.ledger.lock();
-        *height += 1;
-        *time = time.plus_ms(after_ms);
-        let mut executed = ledger.execute(&Block {
-            height: *height,
-            time: *time,
-            proposer: network.genesis().validators[0],
-            committee: 1,
-            backlog: false,
-            transactions: &Transaction::check_all(network, vec![transaction]),
-        });
-        Response::Proof(self.authority.prove(executed.outcomes.remove(0), executed.checkpoint))
+    fn at(ledgers_time: Timestamp) -> Arc<Self> {
+        let key = SecretKey::generate();
+        let funds = vec![Allocation { account: key.id(), amount: FUNDS }];
+        let chain = Chain::new(
+            testing::Authority::new(Params::for_epoch_ms(EPOCH_MS), funds),
+            Pace::Manual,
+        );
+        *chain.start.lock() = ledgers_time;
+        chain.run_until(|_| true);
+        let folder = tempfile::tempdir().unwrap();
+        files::write_key(&folder.path().join("wallet.key"), &key).unwrap();
+        let fate = Mutex::new(Fate::Answered);
+        Arc::new(Self { chain, key, folder, fate, kept: Mutex::default() })
     }
 
     /// Runs the ledger until it has forgotten every transaction so far.
     fn outlive_transactions(&self) {
-        let epoch = || self.ledger.lock().0.checkpoint().unwrap().epoch;
-        let forgotten = epoch().plus(AccountTx::LIFE_EPOCHS + 3);
-        while epoch() < forgotten {
-            assert!(self.ledger.lock().1 < 1000, "epochs do not pass");
-            self.run(Transaction::query(Query::Accounts(vec![FRIEND])), EPOCH_MS / 20);
-        }
+        let forgotten = self.checkpoint().epoch.plus(AccountTx::LIFE_EPOCHS + 3);
+        self.chain.run_until(|checkpoint| checkpoint.epoch >= forgotten);
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
+        self.chain.ledger(|ledger| ledger.checkpoint()).unwrap()
     }
 
     fn replay(&self) {
         for transaction in self.kept.lock().iter() {
-            self.run(transaction.clone(), 1);
+            self.chain.submit(transaction.clone());
         }
     }
 
     fn balance(&self, account: AccountId) -> Amount {
-        self.ledger.lock().0.account(account).balance
-    }
-
-    fn network(&self) -> NetworkId {
-        self.authority.network().id()
+        self.chain.ledger(|ledger| ledger.account(account)).balance
     }
 
     fn key_file(&self) -> PathBuf {
@@ -99,7 +89,29 @@ impl World {
 
     fn uplink(self: &Arc<Self>, fate: Fate) -> Uplink {
         *self.fate.lock() = fate;
-        Uplink::new(self.authority.network().clone(), vec![self.clone()])
+        Uplink::new(self.chain.network().clone(), vec![self.clone()])
+    }
+
+    /// A command with this key, which is in a file of this name.
+    fn command_as(self: &Arc<Self>, fate: Fate, name: &str, key: &SecretKey) -> Arc<Caller> {
+        let home = Home::of(&self.folder.path().join(name), None);
+        Caller::new(home, key.clone(), None, LedgerAccess::Given(self.uplink(fate))).unwrap()
+    }
+
+    /// Runs a command, and returns its reply with what it reported.
+    async fn command(
+        self: &Arc<Self>,
+        fate: Fate,
+        request: Request,
+    ) -> anyhow::Result<(Reply, Vec<Report>)> {
+        run(self.command_as(fate, "wallet.key", &self.key), request).await
+    }
+
+    /// Starts what a client or a prober would.
+    async fn start_owner(self: &Arc<Self>, fate: Fate) -> (Wallet, Owner) {
+        let ownership = take_over(&Home::of(&self.key_file(), None)).await.unwrap();
+        let data = self.folder.path().join("data");
+        Owner::with_wallet(&ownership, self.key.clone(), &data, &self.uplink(fate)).unwrap()
     }
 
     async fn send(
@@ -108,10 +120,27 @@ impl World {
         to: AccountId,
         amount: Amount,
     ) -> anyhow::Result<()> {
-        let uplink = self.uplink(fate);
-        let mut orders = Orders::take_turn(&uplink, &self.key_file()).await?;
-        let event = Event::Sent { amount, to };
-        orders.submit(&self.key, Action::Transfer { to, amount }, event).await.map(drop)
+        self.command(fate, transfer(to, amount)).await.map(drop)
+    }
+
+    /// What the command says has arrived.
+    async fn redeem(self: &Arc<Self>, fate: Fate, gift: Gift) -> anyhow::Result<Option<Amount>> {
+        Ok(match self.command(fate, Request::Redeem { link: gift.to_string() }).await?.1[..] {
+            [Report::Redeemed(amount)] => Some(amount),
+            _ => None,
+        })
+    }
+
+    /// Gives every line of the history this date.
+    fn redate(&self, time: Timestamp) {
+        let path = self.key_file().with_extension("history");
+        let mut lines = String::new();
+        for line in std::fs::read_to_string(&path).unwrap().trim().lines() {
+            let mut line: serde_json::Value = line.parse().unwrap();
+            line["time_ms"] = time.0.into();
+            lines += &format!("\n{line}");
+        }
+        std::fs::write(path, lines).unwrap();
     }
 
     /// Kills a command that has sent its transaction, and is waiting for the answer.
@@ -120,48 +149,76 @@ impl World {
         assert!(!self.kept.lock().is_empty());
     }
 
-    /// What `send-list` would say of a line for that payment.
+    /// Runs a list that has a line for that payment.
     async fn check_list(self: &Arc<Self>) -> anyhow::Result<()> {
-        self.check_equal_lines(1).await
+        self.send_list(&[FRIEND], false).await
     }
 
-    async fn check_equal_lines(self: &Arc<Self>, count: usize) -> anyhow::Result<()> {
-        let uplink = self.uplink(Fate::Answered);
-        let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(count))?;
-        Orders::take_turn(&uplink, &self.key_file()).await?.begin_list(&lines, false).await
-    }
-
-    /// What `send-list` does with a line for each of these.
     async fn send_list(self: &Arc<Self>, payees: &[AccountId], again: bool) -> anyhow::Result<()> {
-        let uplink = self.uplink(Fate::Answered);
-        let lines: Vec<_> = payees.iter().map(|to| format!("{to} {}B", AMOUNT.0)).collect();
-        let lines = list::parse(&lines.join("\n"))?;
-        let mut orders = Orders::take_turn(&uplink, &self.key_file()).await?;
-        orders.begin_list(&lines, again).await?;
-        for line in lines {
-            let payment = Action::Transfer { to: line.to.account, amount: line.amount };
-            orders.submit(&self.key, payment, line.event()).await?;
-        }
-        Ok(())
+        self.command(Fate::Answered, list(payees, again)).await.map(drop)
     }
 
-    /// What `wallet history` does first.
-    async fn look_at_history(self: &Arc<Self>) {
-        let uplink = self.uplink(Fate::Answered);
-        Orders::take_turn(&uplink, &self.key_file()).await.unwrap().settle().await.unwrap();
+    /// Kills a list once so many of its lines have run, before the answer to the last.
+    async fn kill_a_list(self: &Arc<Self>, payees: &[AccountId], again: bool, after: usize) {
+        let sent = self.kept.lock().len() + after;
+        tokio::select! {
+            ended = self.send_list(payees, again) => panic!("{ended:?}"),
+            () = self.until_sent(sent) => {}
+        }
     }
+
+    async fn until_sent(&self, count: usize) {
+        while self.kept.lock().len() < count {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    async fn look_at_history(self: &Arc<Self>) -> Vec<Movement> {
+        let (reply, _) =
+            self.command(Fate::Answered, Request::History { data: None }).await.unwrap();
+        let Reply::History { movements, .. } = reply else { panic!() };
+        movements
+    }
+}
+
+async fn run(caller: Arc<Caller>, request: Request) -> anyhow::Result<(Reply, Vec<Report>)> {
+    let mut reports = Vec::new();
+    let show = |report| {
+        reports.push(report);
+        Ok(())
+    };
+    let reply = caller.ask_and_show(request, show).await;
+    caller.finish().await;
+    Ok((reply?, reports))
+}
+
+fn days_ago(days: u64) -> Timestamp {
+    Timestamp(clock::now().0 - days * DAY_MS)
+}
+
+fn transfer(to: AccountId, amount: Amount) -> Request {
+    Request::Send { request: RequestId::random(), to, amount, origin: Origin::Command }
+}
+
+fn list(payees: &[AccountId], again: bool) -> Request {
+    let lines = (1..).zip(payees).map(|(line, &to)| Transfer { line, to, amount: AMOUNT });
+    Request::SendList { lines: lines.collect(), again, run: None }
 }
 
 #[async_trait]
 impl Route for World {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let Ok(Request::Submit(transaction)) = rpc::decode_request(&request) else { panic!() };
+        let Ok(rpc::Request::Submit(transaction)) = rpc::decode_request(&request) else {
+            let tip = Response::Tip(self.chain.authority.certify(self.checkpoint()));
+            return Ok(rpc::encode(&rpc::Reply::Ok(tip)).into());
+        };
         let mut fate = Fate::Answered;
         if matches!(transaction, Transaction::Account(_)) {
             self.kept.lock().push(transaction.clone());
             fate = *self.fate.lock();
         }
-        let response = (fate != Fate::RequestLost).then(|| self.run(transaction, 1));
+        let response =
+            (fate != Fate::RequestLost).then(|| Response::Proof(self.chain.submit(transaction)));
         if fate == Fate::Suspended {
             self.outlive_transactions();
             *self.fate.lock() = Fate::Answered;
@@ -169,7 +226,7 @@ impl Route for World {
         // So two commands at once would both read the nonce before either had used it.
         sleep(Duration::from_millis(100)).await;
         let response = response.filter(|_| fate == Fate::Answered).ok_or(RpcError::Unreachable)?;
-        Ok(rpc::encode(&Reply::Ok(response)).into())
+        Ok(rpc::encode(&rpc::Reply::Ok(response)).into())
     }
 }
 
@@ -197,7 +254,7 @@ async fn a_line_that_runs_after_it_was_named_as_unsent_is_not_paid_again() {
         let world = World::new();
         world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
         world.kill_a_send(Fate::RequestLost).await;
-        let told = world.check_equal_lines(2).await.unwrap_err().to_string();
+        let told = world.send_list(&[FRIEND; 2], false).await.unwrap_err().to_string();
         assert!(told.ends_with("so keep them: 2"), "{told}");
         world.replay();
         world.look_at_history().await;
@@ -269,9 +326,7 @@ async fn a_list_asks_about_a_doubtful_line_before_it_pays_any_other() {
 async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
     let world = World::new();
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
-    let lines = list::parse(&format!("{FRIEND} {}B\n", AMOUNT.0).repeat(2)).unwrap();
-    let history = history::last_day(&world.key_file(), world.network(), clock::now()).unwrap();
-    let told = list::ensure_unsent(&lines, &history).unwrap_err().to_string();
+    let told = world.send_list(&[FRIEND; 2], false).await.unwrap_err().to_string();
     assert!(told.contains("last day: 1;") && told.ends_with("so keep them: 2"), "{told}");
 }
 
@@ -336,9 +391,7 @@ async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
             world.look_at_history().await;
         }
         if !is_forgotten {
-            let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
-            let time_ms = Timestamp(entry.time_ms.0 - 2 * history::DAY_MS);
-            history::append(&world.key_file(), &Entry { time_ms, ..entry }).unwrap();
+            world.redate(days_ago(2));
         }
         let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
         assert!(told.contains("run this again"), "{told}");
@@ -353,18 +406,10 @@ async fn a_gift_that_a_killed_command_took_is_not_called_spent_after_another_com
     let world = World::new();
     let gift = Gift::new(AMOUNT);
     world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
-    let take = async {
-        let uplink = world.uplink(Fate::AnswerLost);
-        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await?;
-        let payment = Action::Transfer { to: world.key.id(), amount: AMOUNT };
-        orders.submit(&gift.key(), payment, Event::Redeemed { amount: AMOUNT }).await
-    };
-    timeout(Duration::from_secs(5), take).await.unwrap_err();
+    timeout(Duration::from_secs(5), world.redeem(Fate::AnswerLost, gift)).await.unwrap_err();
     world.check_list().await.unwrap();
     for taken in [Some(AMOUNT), None] {
-        let uplink = world.uplink(Fate::Answered);
-        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
-        assert_eq!(orders.taken_from(gift.account()).await.unwrap(), taken);
+        assert_eq!(world.redeem(Fate::Answered, gift).await.unwrap(), taken);
     }
 }
 
@@ -373,18 +418,10 @@ async fn a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another() {
     let world = World::new();
     let gift = Gift::new(AMOUNT);
     world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
-    let take = async {
-        let uplink = world.uplink(Fate::AnswerLost);
-        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await?;
-        let payment = Action::Transfer { to: world.key.id(), amount: AMOUNT };
-        orders.submit(&gift.key(), payment, Event::Redeemed { amount: AMOUNT }).await
-    };
-    timeout(Duration::from_secs(5), take).await.unwrap_err();
+    timeout(Duration::from_secs(5), world.redeem(Fate::AnswerLost, gift)).await.unwrap_err();
     world.outlive_transactions();
-    let uplink = world.uplink(Fate::Answered);
-    let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
-    let error = orders.taken_from(gift.account()).await.unwrap_err();
-    assert!(matches!(error.downcast_ref(), Some(WalletError::UnconfirmedGift)), "{error}");
+    let told = world.redeem(Fate::Answered, gift).await.unwrap_err().to_string();
+    assert!(told.contains("cut off while taking it"), "{told}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -392,22 +429,14 @@ async fn a_gift_that_a_killed_command_never_took_is_taken_at_the_next_try() {
     let world = World::new();
     let gift = Gift::new(AMOUNT);
     world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
-    let take = async |fate| {
-        let uplink = world.uplink(fate);
-        let mut orders = Orders::take_turn(&uplink, &world.key_file()).await?;
-        let payment = Action::Transfer { to: world.key.id(), amount: AMOUNT };
-        orders.submit(&gift.key(), payment, Event::Redeemed { amount: AMOUNT }).await
-    };
+    let take = |fate| world.redeem(fate, gift);
     timeout(Duration::from_secs(5), take(Fate::RequestLost)).await.unwrap_err();
     world.outlive_transactions();
     let before = world.balance(world.key.id());
     take(Fate::Answered).await.unwrap();
     world.replay();
     assert_eq!(world.balance(world.key.id()), before + AMOUNT);
-
-    let uplink = world.uplink(Fate::Answered);
-    let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
-    assert_eq!(orders.taken_from(gift.account()).await.unwrap(), None);
+    assert_eq!(take(Fate::Answered).await.unwrap(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -433,12 +462,8 @@ async fn as_many_sends_succeed_as_are_paid_though_the_end_of_one_cannot_be_recor
 #[tokio::test(start_paused = true)]
 async fn equal_sends_from_two_copies_of_a_key_are_both_paid() {
     let world = World::new();
-    let send = async |name| {
-        let uplink = world.uplink(Fate::Answered);
-        let mut orders = Orders::take_turn(&uplink, &world.folder.path().join(name)).await?;
-        let payment = Action::Transfer { to: FRIEND, amount: AMOUNT };
-        orders.submit(&world.key, payment, Event::Sent { amount: AMOUNT, to: FRIEND }).await
-    };
+    let send =
+        |name| run(world.command_as(Fate::Answered, name, &world.key), transfer(FRIEND, AMOUNT));
     tokio::try_join!(send("one.key"), send("other.key")).unwrap();
     assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
 }
@@ -458,10 +483,10 @@ async fn a_refused_transfer_that_a_validator_runs_later_is_not_paid_again() {
     let world = World::new();
     // Taking all of it needs a fee, once it has come by a free transfer.
     let gift = SecretKey::generate();
-    let uplink = world.uplink(Fate::Answered);
     let pay = async |from: &SecretKey, to, amount| {
-        let mut orders = Orders::take_turn(&uplink, &world.folder.path().join("other.key")).await?;
-        orders.submit(from, Action::Transfer { to, amount }, Event::Sent { amount, to }).await
+        run(world.command_as(Fate::Answered, "other.key", from), transfer(to, amount))
+            .await
+            .map(drop)
     };
     let payer = SecretKey::generate();
     pay(&world.key, gift.id(), AMOUNT).await.unwrap();
@@ -493,42 +518,160 @@ async fn two_equal_sends_at_once_are_both_paid() {
 #[tokio::test(start_paused = true)]
 async fn a_gift_whose_answer_is_lost_has_its_link_in_the_error() {
     let world = World::new();
-    let gift = Gift::new(AMOUNT);
-    let error = fund(gift, &world.uplink(Fate::AnswerLost), &world.key, &world.key_file()).await;
-    let told = format!("{:#}", error.unwrap_err());
-    assert_eq!(world.balance(gift.account()), AMOUNT);
-    assert_eq!(told.parse(), Ok(gift));
+    let request = Request::Give { request: RequestId::random(), amount: AMOUNT };
+    let told = world.command(Fate::AnswerLost, request).await.err().unwrap().to_string();
+    assert_eq!(world.balance(told.parse::<Gift>().unwrap().account()), AMOUNT);
     assert!(told.contains("wallet.gifts"), "{told}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_sent_that_could_not_be_recorded() {
     let world = World::new();
-    let uplink = world.uplink(Fate::Answered);
-    let mut orders = Orders::take_turn(&uplink, &world.key_file()).await.unwrap();
-    std::fs::create_dir(world.key_file().with_extension("history")).unwrap();
-    let payment = Action::Transfer { to: FRIEND, amount: AMOUNT };
-    orders.submit(&world.key, payment, Event::Other).await.unwrap_err();
-    assert!(world.kept.lock().is_empty());
+    let _owner = world.start_owner(Fate::Answered).await;
+    let file = world.key_file().with_extension("history");
+    std::fs::create_dir(&file).unwrap();
+    let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
+    assert!(world.kept.lock().is_empty() && told.starts_with("nothing was sent"), "{told}");
+    std::fs::remove_dir(file).unwrap();
+    assert_eq!(world.look_at_history().await, []);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_list_is_refused_though_it_was_first_sent_while_the_machines_clock_was_days_behind() {
-    let world = World::new();
-    let ahead = clock::now().plus_ms(2 * history::DAY_MS);
-    world.ledger.lock().2 = ahead;
+    let ahead = clock::now().plus_ms(2 * DAY_MS);
+    let world = World::at(ahead);
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
-    let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
+    let entry = world.look_at_history().await[0];
     assert!(entry.time_ms >= ahead, "it will seem two days old once the clock is set");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_list_is_refused_though_the_machines_clock_has_jumped_days_ahead() {
-    let world = World::new();
-    let behind = Timestamp(clock::now().0 - 2 * history::DAY_MS);
-    world.ledger.lock().2 = behind;
+    let behind = days_ago(2);
+    let world = World::at(behind);
     world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
-    let entry = history::read(&world.key_file(), world.network()).unwrap().pop().unwrap();
-    history::append(&world.key_file(), &Entry { time_ms: behind, ..entry }).unwrap();
+    world.redate(behind);
     world.check_list().await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_was_said_to_have_changed_nothing_never_runs() {
+    let world = World::new();
+    let told = world.send(Fate::Answered, FRIEND, FUNDS + AMOUNT).await.unwrap_err().to_string();
+    assert!(told.ends_with("nothing was changed") && world.kept.lock().is_empty(), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_with_an_id_is_made_once_however_often_and_late_it_is_asked_for() {
+    let world = World::new();
+    let pay = async |fate, id, amount| {
+        let request = RequestId::named(id);
+        world
+            .command(fate, Request::Send { request, to: FRIEND, amount, origin: Origin::KeepsId })
+            .await
+            .map(drop)
+    };
+    pay(Fate::RequestLost, "order 17", AMOUNT).await.unwrap_err();
+    // This takes its nonce, so it is signed again.
+    world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+    pay(Fate::AnswerLost, "order 17", AMOUNT).await.unwrap_err();
+    for _ in 0..2 {
+        pay(Fate::Answered, "order 17", AMOUNT).await.unwrap();
+        world.replay();
+        world.outlive_transactions();
+    }
+    let told = pay(Fate::Answered, "order 17", AMOUNT + AMOUNT).await.unwrap_err().to_string();
+    assert!(told.contains("used for another payment"), "{told}");
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+    pay(Fate::Answered, "order 18", AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_is_killed_at_any_line_is_finished_by_the_same_command() {
+    let payees = [FRIEND, OTHER, FRIEND];
+    for after in 1..=3 {
+        let world = World::new();
+        for (again, runs) in [(false, 1), (true, 2)] {
+            world.kill_a_list(&payees, again, after).await;
+            world.send_list(&payees, again).await.unwrap();
+            world.send_list(&payees, false).await.unwrap_err();
+            world.replay();
+            assert_eq!([OTHER, FRIEND].map(|it| world.balance(it).0 / AMOUNT.0), [runs, 2 * runs]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_was_killed_days_ago_names_its_paid_lines_and_pays_none_twice() {
+    let world = World::new();
+    world.kill_a_list(&[FRIEND, OTHER, FRIEND], false, 2).await;
+    world.look_at_history().await;
+    world.redate(days_ago(3));
+    let told = world.send_list(&[FRIEND, OTHER, FRIEND], false).await.unwrap_err().to_string();
+    assert!(told.contains("was cut short: 1, 2;"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lists_at_once_do_not_both_pay_a_line_that_they_share() {
+    let world = World::new();
+    let (one, other) =
+        tokio::join!(world.send_list(&[OTHER, FRIEND], false), world.send_list(&[FRIEND], false));
+    assert!(one.is_ok() != other.is_ok(), "{one:?} {other:?}");
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commands_whose_owner_is_killed_at_any_moment_each_pay_once() {
+    for life_ms in (0..600).step_by(25) {
+        let world = World::new();
+        let owner = world.start_owner(Fate::Answered).await;
+        let kill = async {
+            sleep(Duration::from_millis(life_ms)).await;
+            drop(owner);
+            Ok(())
+        };
+        let send = || world.send(Fate::Answered, FRIEND, AMOUNT);
+        tokio::try_join!(kill, send(), send(), send(), world.send_list(&[OTHER; 2], true)).unwrap();
+        world.replay();
+        assert_eq!([FRIEND, OTHER].map(|it| world.balance(it).0 / AMOUNT.0), [3, 2], "{life_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_list_holds_up_neither_a_payment_nor_a_clients_start_and_its_withdrawals() {
+    let world = World::new();
+    let others = async {
+        world.until_sent(2).await;
+        world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+        let (wallet, owner) = world.start_owner(Fate::Answered).await;
+        world.until_sent(12).await;
+        wallet.expect(ChannelSize::FIRST, 1);
+        while wallet.balance().notes == Amount::ZERO {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(world.balance(OTHER).0 < 30 * AMOUNT.0);
+        assert!(take_over(&Home::of(&world.key_file(), None)).await.unwrap_err().is_in_use());
+        owner
+    };
+    let (listed, _owner) =
+        tokio::join!(world.command(Fate::Answered, list(&[OTHER; 60], false)), others);
+    assert_eq!((listed.unwrap().1.len(), world.balance(OTHER).0), (60, 60 * AMOUNT.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_does_nothing_for_a_caller_who_lacks_its_key() {
+    let world = World::new();
+    let _owner = world.start_owner(Fate::Answered).await;
+    let stranger = world.command_as(Fate::Answered, "wallet.key", &SecretKey::generate());
+    let told = run(stranger, transfer(FRIEND, AMOUNT)).await.err().unwrap().to_string();
+    assert!(told.contains("is not the key") && world.kept.lock().is_empty(), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_gives_up_on_an_owner_that_is_suspended() {
+    let world = World::new();
+    let _deaf = Home::of(&world.key_file(), None).take().unwrap().listen().unwrap();
+    let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
+    assert!(told.contains("does not answer"), "{told}");
 }

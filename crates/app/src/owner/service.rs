@@ -1,0 +1,323 @@
+//! What an owner does for each request, whether it comes from a command or from the page.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use tokio::sync::{Mutex, SetOnce};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tollgate_client::{Access, Client, ConnectError, hears_of_restart};
+use tollgate_platform::files::{self, FileError};
+use tollgate_platform::home::Ownership;
+use tollgate_protocol::rpc::{self, Response, RpcError};
+use tollgate_protocol::{AccountId, Amount, NetworkId, SecretKey, codec};
+use tollgate_uplink::{CallError, Uplink};
+use tollgate_wallet::{
+    Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet, WalletError, retry,
+    retry_while_advancing,
+};
+
+use super::wire::{Reply, Report, Reporter, Request};
+
+/// What an owner answers with.
+pub struct Holdings {
+    /// The wallet, or only its account.
+    pub wallet: Wallet,
+    /// The relays that it knows.
+    pub relays: Relays,
+}
+
+/// Where an owner has its relays.
+pub enum Relays {
+    /// In a running client.
+    Client(Arc<Client>),
+    /// As a client saved them.
+    Saved(Box<Access>),
+    /// It knows none.
+    None,
+}
+
+pub(crate) struct Service {
+    ownership: Ownership,
+    is_command: bool,
+    pub stopped: CancellationToken,
+    holdings: SetOnce<Holdings>,
+    /// Held while a list is paid, so that a line which two lists share is seen to have been paid.
+    listing: Mutex<()>,
+}
+
+impl Service {
+    pub fn new(ownership: Ownership, is_command: bool, stopped: CancellationToken) -> Self {
+        Self { ownership, is_command, stopped, holdings: SetOnce::new(), listing: Mutex::new(()) }
+    }
+
+    pub fn serve(&self, holdings: Holdings) {
+        self.holdings.set(holdings).ok();
+    }
+
+    pub fn serve_client(&self, client: &Arc<Client>) {
+        self.serve(Holdings {
+            wallet: client.wallet().clone(),
+            relays: Relays::Client(client.clone()),
+        });
+    }
+
+    /// What a caller must have. Until there is a wallet, the file may still appear or be replaced.
+    pub fn key(&self) -> Result<SecretKey, FileError> {
+        match self.holdings.get() {
+            Some(holdings) => Ok(holdings.wallet.key().clone()),
+            None => files::read_key(self.ownership.home().key()),
+        }
+    }
+
+    pub async fn stop(&self) {
+        self.stopped.cancel();
+        if let Some(holdings) = self.holdings.get() {
+            // Whatever is not saved here is learnt again from the ledger.
+            holdings.wallet.stop().await.ok();
+        }
+    }
+
+    /// For the page, which is shown the reply alone.
+    pub async fn handle(&self, request: Request) -> anyhow::Result<Reply> {
+        self.handle_for(None, request, None).await
+    }
+
+    pub async fn handle_for(
+        &self,
+        genesis: Option<NetworkId>,
+        request: Request,
+        reporter: Option<&Reporter<'_>>,
+    ) -> anyhow::Result<Reply> {
+        /// How long a client that is starting gets to open its wallet.
+        const START_TIMEOUT: Duration = Duration::from_secs(30);
+        match &request {
+            Request::StepDown => {
+                ensure!(self.is_command, "it is in use");
+                self.stopped.cancel();
+                return Ok(Reply::Done);
+            }
+            Request::Restore { .. } if self.is_command => {
+                bail!("the client has just stopped; run this again")
+            }
+            Request::Restore { data } if !self.holdings.initialized() => {
+                Wallet::restore_later(data.as_ref())?;
+                return Ok(Reply::Later);
+            }
+            _ => {}
+        }
+        let holdings = timeout(START_TIMEOUT, self.holdings.wait()).await.ok().context(
+            "the client that is using this wallet has not joined a network yet; let it, or stop it",
+        )?;
+        let own = holdings.wallet.network().genesis_hash();
+        if let Some(other) = genesis.filter(|genesis| *genesis != own) {
+            ensure!(
+                self.is_command,
+                "this wallet is in use on network {own:.12}, and the network file is for {other:.12}; \
+                 stop its client or prober first"
+            );
+            return Ok(Reply::Busy);
+        }
+        match self.carry_out(holdings, request, reporter).await {
+            Err(error)
+                if is_unanswered(&error) && hears_of_restart(holdings.wallet.uplink()).await =>
+            {
+                Err(error.context(ConnectError::Restarted))
+            }
+            reply => reply,
+        }
+    }
+
+    async fn carry_out(
+        &self,
+        Holdings { wallet, relays }: &Holdings,
+        request: Request,
+        reporter: Option<&Reporter<'_>>,
+    ) -> anyhow::Result<Reply> {
+        /// As long as another list may wait out a rate limit.
+        const LIST_TIMEOUT: Duration = Duration::from_secs(600);
+        Ok(match request {
+            Request::StepDown => Reply::Done,
+            Request::Genesis => Reply::Encoded(codec::encode(wallet.network().genesis())),
+            Request::Ledger(request) => {
+                let request = rpc::decode_request(&request)?;
+                Reply::Encoded(rpc::encode(&forward(wallet.account_uplink(), &request).await))
+            }
+            Request::Balance { data } => {
+                Reply::Statement(retry(|| wallet.statement(data.as_ref())).await?)
+            }
+            Request::History { data } => history(wallet, data.as_deref().map(Path::new)).await?,
+            Request::Send { request, to, amount, origin } => {
+                send(wallet, request, Transfer { line: 1, to, amount }, origin, reporter).await?;
+                Reply::Done
+            }
+            Request::SendList { lines, again, run } => {
+                let turn = timeout(LIST_TIMEOUT, self.listing.lock()).await;
+                let _turn = turn.ok().context("another list is being paid; nothing was sent")?;
+                let run = wallet.plan_list(&lines, again, run).await?;
+                ensure_funds(wallet.account_uplink(), wallet.account(), run.unpaid).await?;
+                report(reporter, Report::Begun { run: run.number }).await;
+                for (line, request) in lines.into_iter().zip(run.requests) {
+                    send(wallet, request, line, Origin::List, reporter).await.with_context(|| {
+                        format!(
+                            "stopped at line {}; every line before it was sent, and the same command goes on from there",
+                            line.line
+                        )
+                    })?;
+                }
+                Reply::Done
+            }
+            Request::Give { request, amount } => {
+                let link = wallet.payment(request).give(amount).await?.to_string();
+                Reply::Gift { link, copies: gift_files(wallet) }
+            }
+            Request::Act { request, action } => {
+                let action = codec::decode(&action, action.len())?;
+                Reply::Account(wallet.payment(request).act(action).await?)
+            }
+            Request::Invite => {
+                let invitation = match relays {
+                    Relays::Client(client) => client.invitation(),
+                    Relays::Saved(access) => access.invitation(),
+                    Relays::None => None,
+                };
+                Reply::Invitation(invitation.context(
+                    "an invitation names relays, and this machine knows none; \
+                     run `tollgate client` once first, or make a gift without --invite",
+                )?)
+            }
+            Request::Redeem { link } => redeem(wallet, relays, link.parse()?, reporter).await?,
+            Request::Restore { .. } => {
+                wallet.require_restoring();
+                search(wallet).await?;
+                Reply::Done
+            }
+        })
+    }
+}
+
+/// Has a wallet that is to restore itself do so now. Each try goes on from what the last one found.
+pub(crate) async fn search(wallet: &Wallet) -> anyhow::Result<()> {
+    let searched = retry_while_advancing(|| wallet.catch_up(), || wallet.recovery_progress()).await;
+    wallet.save().await?;
+    match searched {
+        Err(error @ WalletError::Ledger(_)) => {
+            bail!("the search was cut off; run this again to go on with it: {error}")
+        }
+        searched => Ok(searched?),
+    }
+}
+
+/// Fails unless an account covers all of these transfers.
+pub(crate) async fn ensure_funds(
+    uplink: &Uplink,
+    account: AccountId,
+    transfers: impl IntoIterator<Item = Amount>,
+) -> anyhow::Result<()> {
+    let fee = uplink.network().params().transfer_fee();
+    let costs = transfers.into_iter().map(|amount| amount.saturating_add(fee));
+    let needed = costs.fold(Amount::ZERO, Amount::saturating_add);
+    let balance = retry(|| uplink.account(account)).await?.balance;
+    ensure!(
+        needed <= balance,
+        "that takes {needed} with fees, and the account has {balance}; nothing was sent"
+    );
+    Ok(())
+}
+
+async fn send(
+    wallet: &Wallet,
+    request: RequestId,
+    transfer: Transfer,
+    origin: Origin,
+    reporter: Option<&Reporter<'_>>,
+) -> anyhow::Result<()> {
+    let payment = wallet.payment(request);
+    let Paid { account, is_repeat } = payment.send(transfer.to, transfer.amount, origin).await?;
+    report(reporter, Report::Sent { transfer, balance: account.balance, is_repeat }).await;
+    payment.acknowledge().await.context(
+        "it was sent, but that could not be recorded, so the next equal payment will be taken for \
+         its repeat, and pay nothing",
+    )
+}
+
+async fn redeem(
+    wallet: &Wallet,
+    relays: &Relays,
+    link: Link,
+    reporter: Option<&Reporter<'_>>,
+) -> anyhow::Result<Reply> {
+    let mut saved = Ok(());
+    if let (Link::Invitation(invitation), Relays::Client(client)) = (&link, relays) {
+        client.introduce(invitation)?;
+        saved = client.save_relays().await;
+    }
+    // The wallet goes on trying a gift that it has been shown, even if the disk is full now.
+    if let Some(gift) = link.gift() {
+        let payment = wallet.payment(RequestId::of_gift(gift.account()));
+        let amount = retry(|| payment.redeem(gift)).await?;
+        if amount > Amount::ZERO {
+            report(reporter, Report::Redeemed(amount)).await;
+            payment.acknowledge().await.ok();
+        }
+    }
+    saved.context("the invitation's relays were not saved")?;
+    Ok(Reply::Done)
+}
+
+async fn history(wallet: &Wallet, data: Option<&Path>) -> anyhow::Result<Reply> {
+    retry(|| wallet.account_uplink().tip()).await?;
+    let mut remarks = Vec::new();
+    if let Err(error) = retry(|| wallet.settle()).await {
+        remarks.push(format!("This may not be up to date: {error}."));
+    }
+    let channels = match data {
+        Some(_) if wallet.has_notes() => wallet.channels(),
+        Some(data) => Wallet::saved_channels(data, wallet.network()).unwrap_or_else(|error| {
+            remarks.push(format!("Channels are not listed: {error}."));
+            Vec::new()
+        }),
+        None => Vec::new(),
+    };
+    let movements = wallet.history(&channels);
+    if movements.iter().any(|movement| matches!(movement.event, Event::Gave { .. })) {
+        remarks.push(format!("Every gift's link is in {}.", gift_files(wallet)));
+    }
+    Ok(Reply::History { movements, remarks })
+}
+
+/// The caller checks the answer too. A false proof is passed over here, where there are other routes to try.
+async fn forward(uplink: &Uplink, request: &rpc::Request) -> rpc::Reply {
+    let is_genuine = |response: &Response| match (request.transaction(), response) {
+        (Some(sent), Response::Proof(proof)) => {
+            proof.verify(uplink.network()).is_ok_and(|(it, _)| it.transaction == sent.digest())
+        }
+        (sent, _) => sent.is_none(),
+    };
+    // Each validator signs only the prefix that it sees for itself, so they are all asked at once.
+    let is_for_all = *request == rpc::Request::IpPrefix;
+    let uplink = if is_for_all { uplink.with_hedge_delay(Duration::ZERO) } else { uplink.clone() };
+    match uplink.ask(request, |response| Some(response).filter(is_genuine)).await {
+        Err(CallError::Unanswered(error)) => Err(error),
+        answer => answer.or(Err(RpcError::Unreachable)),
+    }
+}
+
+async fn report(reporter: Option<&Reporter<'_>>, report: Report) {
+    if let Some(reporter) = reporter {
+        reporter.report(report).await;
+    }
+}
+
+fn gift_files(wallet: &Wallet) -> String {
+    Vec::from_iter(wallet.gift_files().iter().map(|path| path.display().to_string())).join(" or ")
+}
+
+fn is_unanswered(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(PaymentError::Unsent(error)) => error.is_unanswered(),
+        _ => error.downcast_ref().is_some_and(WalletError::is_unanswered),
+    }
+}

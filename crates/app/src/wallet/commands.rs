@@ -1,0 +1,397 @@
+//! Each command: what it asks of the key's [owner](crate::owner), and what it prints.
+
+use std::io::{IsTerminal, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use tollgate_client::{Access, Config};
+use tollgate_platform::home::Home;
+use tollgate_platform::{files, text};
+use tollgate_protocol::{
+    AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId, codec,
+};
+use tollgate_uplink::Uplink;
+use tollgate_wallet::{
+    Balance, Invitation, Origin, RequestId, Transfer, Wallet, WalletError, key_of, retry,
+};
+
+use super::recipient::{self, Recipient};
+use super::{RoleName, Stake, balance, history, install_key, list, read_key};
+use crate::output::{Output, error_line, spinner};
+use crate::owner::{self, Caller, LedgerAccess, Owner, Reply, Report, Request, ensure_funds};
+
+/// Whose files a command uses.
+pub struct Files {
+    pub key: PathBuf,
+    /// The client's or the prober's folder, whose record has the key's notes and channels.
+    pub data: Option<PathBuf>,
+    pub is_prober: bool,
+    /// The client's configuration. Its key may be another.
+    pub client: Config,
+    /// A network file that was named for this key alone.
+    pub network: Option<PathBuf>,
+}
+
+/// A key, and the ways to its owner and to the ledger.
+pub struct Session {
+    files: Files,
+    key: SecretKey,
+    owner: Arc<Caller>,
+    /// The owner of the client's relays.
+    client: Arc<Caller>,
+    uplink: Uplink,
+    output: Output,
+}
+
+impl Files {
+    fn is_clients_key(&self) -> bool {
+        self.key.canonicalize().ok() == self.client.key.canonicalize().ok()
+    }
+
+    fn home(&self) -> Home {
+        let clients_data = self.is_clients_key().then_some(&self.client.data);
+        Home::of(&self.key, self.data.as_ref().or(clients_data).map(PathBuf::as_path))
+    }
+}
+
+impl Session {
+    pub async fn open(files: Files, output: Output) -> anyhow::Result<Self> {
+        let _progress = spinner("Opening the wallet");
+        let key = read_key(&files.key)?;
+        let call = |access| Caller::new(files.home(), key.clone(), files.data.clone(), access);
+        let config = &files.client;
+        let (owner, client);
+        if files.is_clients_key() || files.network.is_none() && !config.key.exists() {
+            let config = Config { key: files.key.clone(), ..config.clone() };
+            owner = call(LedgerAccess::Client(config.into()))?;
+            client = Some(owner.clone());
+        } else {
+            // Only a client's own key dials its relays, since any of them may be its exit.
+            let of_client = || {
+                let home = Home::of(&config.key, Some(&config.data));
+                let access = LedgerAccess::Client(config.clone().into());
+                Caller::new(home, files::read_key(&config.key)?, Some(config.data.clone()), access)
+            };
+            let uplink;
+            (client, uplink) = match &files.network {
+                Some(path) => {
+                    let (network, found) =
+                        tollgate_uplink::find_validators(path, config.source).await?;
+                    (of_client().ok(), Uplink::direct(network, &found, config.source))
+                }
+                None => {
+                    let client = of_client()?;
+                    (Some(client.clone()), client.uplink().await?)
+                }
+            };
+            owner = call(LedgerAccess::Given(uplink))?;
+        }
+        let client = client.unwrap_or_else(|| owner.clone());
+        Ok(Self { uplink: owner.uplink().await?, files, key, owner, client, output })
+    }
+
+    pub async fn finish(self) {
+        self.owner.finish().await;
+        self.client.finish().await;
+    }
+
+    pub async fn balance(&self) -> anyhow::Result<()> {
+        let Some(data) = &self.files.data else {
+            let account = self.account().await?;
+            return balance::show_account(self.key.id(), account, &self.uplink, self.output);
+        };
+        let request = Request::Balance { data: data.into() };
+        let reply = self.ask("Reading the balance", request).await?;
+        let Reply::Statement(statement) = reply else { bail!(Reply::WRONG) };
+        self.learn_dates_of(&statement.account).await;
+        balance::show(self.key.id(), statement, &self.uplink, self.output)
+    }
+
+    pub async fn history(&self) -> anyhow::Result<()> {
+        let data = self.files.data.as_ref().filter(|_| !self.files.is_prober).map(Into::into);
+        let reply = self.ask("Reading the history", Request::History { data }).await?;
+        let Reply::History { movements, remarks } = reply else { bail!(Reply::WRONG) };
+        history::show(&movements, remarks, self.output)
+    }
+
+    pub async fn send(
+        &self,
+        to: Recipient,
+        amount: Amount,
+        id: Option<&str>,
+    ) -> anyhow::Result<()> {
+        recipient::check(&[to], &self.uplink, self.output).await?;
+        let (request, origin) = match id {
+            Some(id) => (RequestId::named(id), Origin::KeepsId),
+            None => (RequestId::random(), Origin::Command),
+        };
+        self.pay(Request::Send { request, to: to.account, amount, origin }).await.map(drop)
+    }
+
+    /// It sends nothing unless every line is sound and the account covers them all.
+    pub async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
+        let (recipients, lines): (Vec<_>, _) = list::parse(&text::read(file)?)?.into_iter().unzip();
+        recipient::check(&recipients, &self.uplink, self.output).await?;
+        self.pay(Request::SendList { lines, again, run: None }).await.map(drop)
+    }
+
+    pub async fn gift(&self, amount: Amount, invite: bool, count: u32) -> anyhow::Result<()> {
+        if count > 1 {
+            ensure_funds(&self.uplink, self.key.id(), (0..count).map(|_| amount)).await?;
+        }
+        for made in 1..=count {
+            let invitation = if invite { Some(self.invitation().await?) } else { None };
+            let request = Request::Give { request: RequestId::random(), amount };
+            let Reply::Gift { mut link, copies } = self.ask(WAITING, request).await? else {
+                bail!(Reply::WRONG)
+            };
+            if let Some(invitation) = invitation {
+                link = Invitation { gift: Some(link.parse()?), ..invitation }.to_string();
+            }
+            let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
+            shown.with_context(|| format!("the gifts made so far are in {copies}"))?;
+            if made == count && !self.output.json {
+                // Standard output has the links alone, so that it can be saved as a list.
+                error_line(format_args!(
+                    "\nWhoever opens a link first gets {amount}. Copies are in {copies}."
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn invitation(&self) -> anyhow::Result<Invitation> {
+        let Reply::Invitation(invitation) = self.client.ask(Request::Invite).await? else {
+            bail!(Reply::WRONG)
+        };
+        Ok(invitation)
+    }
+
+    pub async fn redeem(&self, link: String) -> anyhow::Result<()> {
+        ensure!(self.pay(Request::Redeem { link }).await?, WalletError::SpentGift);
+        Ok(())
+    }
+
+    pub async fn stake(&self, role: Stake) -> anyhow::Result<()> {
+        let params = self.uplink.network().params();
+        let action = match role {
+            Stake::Relay { bond, claim_mbps } => {
+                let _progress = spinner("Finding this machine's address");
+                let prefix = retry(|| self.uplink.prefix(None)).await?;
+                let stake = bond.stake.unwrap_or(params.relay_stake);
+                Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: prefix.tag() }
+            }
+            Stake::Prober { bond, link_mbps } => Action::Prober {
+                stake: bond.stake.unwrap_or(params.prober_stake),
+                link: Rate::mbps(link_mbps),
+            },
+            Stake::Validator { bond, peers, api } => {
+                let endpoint = Endpoint { id: self.key.id(), peers, api };
+                if !self.output.json {
+                    error_line(format_args!(
+                        "To admit a newcomer, over two thirds of the committee must each run:\n  \
+                         tollgate wallet approve validator {}",
+                        endpoint.id
+                    ));
+                }
+                let account = self.account().await?;
+                let own = account
+                    .bonds
+                    .iter()
+                    .find(|own| own.role == Role::Validator && own.returns.is_none());
+                let least = own.map_or(params.validator_stake, |own| own.stake);
+                Action::Validator { stake: bond.stake.unwrap_or(least), endpoint }
+            }
+        };
+        self.show_bonds(&self.act(action).await?).await
+    }
+
+    pub async fn collect(&self) -> anyhow::Result<()> {
+        let float = match &self.files.data {
+            Some(data) if self.files.is_prober => self.collect_float(data).await?,
+            _ => None,
+        };
+        let mut account = self.account().await?;
+        let has_earned = account.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
+        ensure!(has_earned || float.is_some(), "this account has no prober's pay to collect");
+        if has_earned {
+            account = self.act(Action::Collect).await?;
+        }
+        let mut text = format!("Collected. The account has {}.", account.balance);
+        let locked = float.map_or(Amount::ZERO, |float| float.total() - float.account);
+        if locked > Amount::ZERO {
+            text += &format!(" Another {locked} is not free yet; run this again in a few days.");
+        }
+        self.output.show(&account, text)
+    }
+
+    pub async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
+        let role = match role {
+            RoleName::Relay => Role::Relay,
+            RoleName::Prober => Role::Prober,
+            RoleName::Validator => Role::Validator,
+        };
+        self.show_bonds(&self.act(Action::Unbond(role)).await?).await
+    }
+
+    pub async fn vote(
+        &self,
+        action: Action,
+        verb: &str,
+        validator: ValidatorId,
+    ) -> anyhow::Result<()> {
+        self.act(action).await?;
+        let text = format!(
+            "Voted to {verb} validator {validator:.12}. Any validator's /v1/validators has the count."
+        );
+        self.output.show(&json!({ "validator": validator, "vote": verb }), text)
+    }
+
+    /// Moves what a prober has in notes and closed channels to its account, unless it is running.
+    async fn collect_float(&self, data: &Path) -> anyhow::Result<Option<Balance>> {
+        const TIMEOUT: Duration = Duration::from_secs(300);
+        self.owner.finish().await;
+        let ownership = match owner::take_over(&self.files.home()).await {
+            Err(error) if error.is_in_use() => return Ok(None),
+            ownership => ownership?,
+        };
+        let (wallet, _owner) =
+            Owner::with_wallet(&ownership, self.key.clone(), data, &self.uplink)?;
+        let _progress = spinner("Collecting notes and change");
+        let collect = async {
+            while wallet.known_balance_within(TIMEOUT).await.is_none() {}
+            wallet.sweep_to_own_account().await
+        };
+        let collected = tokio::time::timeout(TIMEOUT, collect).await;
+        wallet.stop().await?;
+        let collected = collected.context("the ledger did not answer");
+        collected.and_then(|swept| Ok(swept?)).context("run this again")?;
+        Ok(Some(wallet.balance()))
+    }
+
+    /// Prints each payment as it is made, and says whether there was any.
+    async fn pay(&self, request: Request) -> anyhow::Result<bool> {
+        let progress = spinner(WAITING);
+        let mut is_any = false;
+        let show = |report| {
+            is_any = true;
+            progress.suspend(|| show_payment(report, self.output))
+        };
+        self.owner.ask_and_show(request, show).await?;
+        Ok(is_any)
+    }
+
+    /// Anything but a payment.
+    async fn act(&self, action: Action) -> anyhow::Result<AccountState> {
+        let request = Request::Act { request: RequestId::random(), action: codec::encode(&action) };
+        let Reply::Account(account) = self.ask(WAITING, request).await? else {
+            bail!(Reply::WRONG)
+        };
+        Ok(account)
+    }
+
+    async fn ask(&self, doing: &'static str, request: Request) -> anyhow::Result<Reply> {
+        let _progress = spinner(doing);
+        self.owner.ask(request).await
+    }
+
+    async fn account(&self) -> Result<AccountState, WalletError> {
+        let _progress = spinner("Reading the account");
+        retry(|| self.uplink.account(self.key.id())).await
+    }
+
+    async fn show_bonds(&self, account: &AccountState) -> anyhow::Result<()> {
+        self.learn_dates_of(account).await;
+        let lines: Vec<_> = balance::describe_bonds(account, &self.uplink).collect();
+        self.output.show(account, lines.join("\n"))
+    }
+
+    /// It takes a checkpoint to say when a bond returns.
+    async fn learn_dates_of(&self, account: &AccountState) {
+        if account.bonds.iter().any(|bond| bond.returns.is_some()) {
+            retry(|| self.uplink.tip()).await.ok();
+        }
+    }
+}
+
+const WAITING: &str = "Waiting for the ledger";
+
+pub async fn restore(files: Files, output: Output) -> anyhow::Result<()> {
+    let key = read_phrase()?;
+    install_key(&key, &files.key)?;
+    let id: AccountId = key.id();
+    let leave_to_client = || {
+        let advice = "A client finds its notes and channels when it next starts.";
+        let text = format!("Restored account {}.\n{advice}", id.to_bech32m());
+        output.show(&json!({ "account": id }), text)
+    };
+    let Some(data) = files.data.clone() else { return leave_to_client() };
+    let config = Config { key: files.key.clone(), data: data.clone(), ..files.client.clone() };
+    let progress = spinner("Looking for notes, channels and change");
+    match owner::take_over(&files.home()).await {
+        Err(error) if error.is_in_use() => {
+            let running =
+                Caller::new(files.home(), key, None, LedgerAccess::Client(config.into()))?;
+            if let Reply::Later = running.ask(Request::Restore { data: data.into() }).await? {
+                drop(progress);
+                return leave_to_client();
+            }
+        }
+        ownership => {
+            let ownership = ownership?;
+            Wallet::restore_later(&data)?;
+            if config.network.is_none() && config.invite.is_none() {
+                drop(progress);
+                return leave_to_client();
+            }
+            let access = Access::find(&ownership, &config, None, None).await?;
+            let (wallet, _owner) = Owner::with_wallet(&ownership, key, &data, access.uplink())?;
+            owner::search(&wallet).await?;
+            // The client may not be started for a long time.
+            crate::sweep::sweep_notes(&wallet).await;
+            wallet.stop().await?;
+        }
+    }
+    drop(progress);
+    let session = Session::open(files, output).await?;
+    let shown = session.balance().await;
+    session.finish().await;
+    shown
+}
+
+fn read_phrase() -> anyhow::Result<SecretKey> {
+    /// Many times a phrase with a page of notes around it.
+    const MAX_BYTES: usize = 1 << 16;
+    if std::io::stdin().is_terminal() {
+        error_line("Type the 24 words, then press Enter and Ctrl-D.");
+    }
+    let mut bytes = Vec::new();
+    std::io::stdin().take(MAX_BYTES as u64).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() < MAX_BYTES, "that is far too long for a seed phrase");
+    Ok(key_of(&text::decode(&bytes)?)?)
+}
+
+fn show_payment(report: Report, output: Output) -> anyhow::Result<()> {
+    match report {
+        Report::Begun { .. } => Ok(()),
+        Report::Sent { transfer: Transfer { to, amount, .. }, balance, is_repeat } => {
+            let payment = format!("{amount} to {}", to.to_bech32m());
+            let text = if is_repeat {
+                format!(
+                    "Sent {payment} once: an earlier command had begun it. The account has {balance} left."
+                )
+            } else {
+                format!("Sent {payment}. After any fee, the account has {balance} left.")
+            };
+            let value =
+                json!({ "to": to, "amount": amount, "balance": balance, "is_repeat": is_repeat });
+            output.show(&value, text).context("it was sent")
+        }
+        Report::Redeemed(amount) => {
+            output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
+        }
+    }
+}

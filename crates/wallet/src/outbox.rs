@@ -1,0 +1,384 @@
+//! What has been asked of an account, what was signed for it, and how that ended. It does no I/O and has no clock.
+//!
+//! 1. A transaction is [saved](Outbox::unsaved) before it is sent. It is pending until the ledger certifies that it
+//!    ran, or that another took its nonce. A refusal does not end it, since anyone who kept it can send it again.
+//! 2. A request is signed for again only once its last transaction can never run. So it runs at most once, however
+//!    often it is made.
+//! 3. Every new transaction takes the account's next nonce. Of it and those that have not run, at most one ever does.
+//! 4. A command that is killed takes its request's id with it. Its payment stays *unreported*, and answers the next
+//!    equal request that has no id of its user's choosing.
+
+pub(crate) mod list;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    AccountId, AccountTx, Action, Amount, ByteCount, Digest, Epoch, NetworkId, Refusal, RelayId,
+    SecretKey, Signed, Timestamp,
+};
+use tollgate_uplink::CallError;
+
+use crate::error::PaymentError;
+use crate::gift::Gift;
+use crate::state::Reading;
+
+/// How long a payment that is asked for again may be taken for a repeat.
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+pub(crate) type Order = Signed<AccountTx>;
+
+/// Names something that is to be done once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub(crate) Digest);
+
+impl RequestId {
+    /// One that has never been used.
+    pub fn random() -> Self {
+        Self(Digest(tollgate_runtime::random()))
+    }
+
+    /// The one that a user has given this name.
+    pub fn named(name: &str) -> Self {
+        Self::of("name", &name)
+    }
+
+    /// That of taking the gift in this account.
+    pub fn of_gift(account: AccountId) -> Self {
+        Self::of("gift", &account)
+    }
+
+    pub(crate) fn of(kind: &str, value: &impl BorshSerialize) -> Self {
+        Self(Digest::of("tollgate/request/1", &(kind, value)))
+    }
+}
+
+/// Something that moved credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Event {
+    Sent {
+        amount: Amount,
+        to: AccountId,
+    },
+    Gave {
+        amount: Amount,
+    },
+    Redeemed {
+        amount: Amount,
+    },
+    Channel {
+        relay: RelayId,
+        signed_bytes: ByteCount,
+        fee: Amount,
+    },
+    /// A stake or a vote, which does no harm if it runs twice.
+    Other,
+}
+
+/// What is known of a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It may have run, or may yet, and the ledger can still say which.
+    Pending,
+    /// It ran.
+    #[default]
+    Done,
+    /// It never ran, and never can.
+    NotDone,
+    /// It has expired, and the ledger no longer remembers whether it ran.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Entry {
+    pub id: Digest,
+    /// Rises with each change.
+    pub version: u32,
+    pub request: RequestId,
+    /// When its outcome was learnt.
+    pub time: Timestamp,
+    pub event: Event,
+    pub outcome: Outcome,
+    pub order: Option<Order>,
+    /// The gift that it takes.
+    pub gift: Option<Gift>,
+    /// Whether no user has yet been told how it ended.
+    pub is_unreported: bool,
+    /// Whether a list's refusal has named it. It then answers no list's line, and a single payment asks first.
+    pub is_named: bool,
+}
+
+/// Who asks for a transfer, which decides what unreported payments may answer it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Someone who will give the same id if they ask again.
+    KeepsId,
+    /// A command whose id dies with it.
+    Command,
+    /// A line of a list.
+    List,
+}
+
+/// What to do next for a request.
+pub(crate) enum Step {
+    Sign,
+    Send(Digest, Box<Order>),
+    Report,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    entries: BTreeMap<Digest, Entry>,
+    /// Each request's entry: the only one of them that ran or may run, if any.
+    requests: BTreeMap<RequestId, Digest>,
+    /// The entries that are pending or unreported.
+    open: BTreeSet<Digest>,
+    unsaved: BTreeSet<Digest>,
+    /// A request is here once for each caller who is waiting for it.
+    awaited: Vec<RequestId>,
+}
+
+/// Signs an account's next transaction, which may run until `last` at the latest. No other code chooses a nonce.
+pub(crate) fn sign(
+    network: NetworkId,
+    key: &SecretKey,
+    (account, epoch): &Reading,
+    action: Action,
+    last: Option<Epoch>,
+) -> Order {
+    let longest = epoch.plus(AccountTx::LIFE_EPOCHS);
+    let valid_through = last.map_or(longest, |last| last.min(longest));
+    Signed::new(network, key, AccountTx { nonce: account.next_nonce, valid_through, action })
+}
+
+impl Entry {
+    pub fn new(id: Digest, request: RequestId, time: Timestamp, event: Event) -> Self {
+        Self {
+            id,
+            version: 0,
+            request,
+            time,
+            event,
+            outcome: Outcome::Pending,
+            order: None,
+            gift: None,
+            is_unreported: false,
+            is_named: false,
+        }
+    }
+
+    /// A gift that has yet to be taken.
+    pub fn of_gift(gift: Gift, time: Timestamp) -> Self {
+        let request = RequestId::of_gift(gift.account());
+        let event = Event::Redeemed { amount: gift.amount() };
+        Self { gift: Some(gift), ..Self::new(request.0, request, time, event) }
+    }
+
+    /// Its transaction, if that can still run.
+    pub fn live_order(&self, epoch: Epoch) -> Option<&Order> {
+        let order = self.order.as_ref().filter(|_| self.outcome == Outcome::Pending)?;
+        (order.unverified().valid_through >= epoch).then_some(order)
+    }
+
+    /// What to ask the user, if an equal request is as likely to mean a second payment as a repeat.
+    fn doubt(&self, now: Timestamp) -> Option<String> {
+        match self.outcome {
+            Outcome::Unknown => Some(
+                "an earlier command may have paid the same, and the ledger no longer remembers; \
+                 ask the payee, and run this again to pay anyway"
+                    .into(),
+            ),
+            Outcome::Done if now.ms_since(self.time) > DAY_MS || self.is_named => Some(format!(
+                "a command that was cut short paid the same on {}; run this again to pay a second time",
+                self.time.utc()
+            )),
+            _ => None,
+        }
+    }
+}
+
+impl Outbox {
+    /// From the newest version of each saved entry.
+    pub fn new(saved: impl IntoIterator<Item = Entry>) -> Self {
+        let mut outbox = Self::default();
+        saved.into_iter().for_each(|entry| outbox.index(entry));
+        outbox
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    pub fn get(&self, request: RequestId) -> Option<&Entry> {
+        self.entries.get(self.requests.get(&request)?)
+    }
+
+    /// Adds an entry, or a new version of one.
+    pub fn put(&mut self, entry: Entry) {
+        let old = self.entries.get(&entry.id);
+        if old != Some(&entry) {
+            let version = old.map_or(0, |old| old.version) + 1;
+            self.unsaved.insert(entry.id);
+            self.index(Entry { version, ..entry });
+        }
+    }
+
+    pub fn change(&mut self, id: Digest, change: impl FnOnce(&mut Entry)) {
+        if let Some(mut entry) = self.entries.get(&id).cloned() {
+            change(&mut entry);
+            self.put(entry);
+        }
+    }
+
+    /// What must be on disk before anything is sent.
+    pub fn unsaved(&self) -> Vec<Entry> {
+        self.unsaved.iter().map(|id| self.entries[id].clone()).collect()
+    }
+
+    pub fn handle_saved(&mut self, saved: &[Entry]) {
+        for entry in saved.iter().filter(|entry| self.entries[&entry.id].version == entry.version) {
+            self.unsaved.remove(&entry.id);
+        }
+    }
+
+    /// Notes a caller who waits for a request, and says whether it is the only one.
+    pub fn add_waiter(&mut self, request: RequestId) -> bool {
+        let is_first = !self.awaited.contains(&request);
+        self.awaited.push(request);
+        is_first
+    }
+
+    pub fn remove_waiter(&mut self, request: RequestId) {
+        if let Some(place) = self.awaited.iter().position(|other| *other == request) {
+            self.awaited.swap_remove(place);
+        }
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = &Entry> {
+        self.open.iter().map(|id| &self.entries[id]).filter(|it| it.outcome == Outcome::Pending)
+    }
+
+    /// The accounts that have signed a pending transaction for which nobody waits. Gifts are not among them,
+    /// since the wallet goes on taking those.
+    pub fn abandoned_signers(&self) -> BTreeSet<AccountId> {
+        let abandoned = self.pending().filter(|it| it.gift.is_none() && !self.is_awaited(it));
+        abandoned.filter_map(|entry| Some(entry.order.as_ref()?.signer())).collect()
+    }
+
+    /// The pending transactions that a reading shows can no longer run. To send one only asks whether it did.
+    pub fn decided(&self, signer: AccountId, (account, epoch): &Reading) -> Vec<(Digest, Order)> {
+        let is_decided = |order: &Order| {
+            let &AccountTx { nonce, valid_through, .. } = order.unverified();
+            signer == order.signer() && (account.next_nonce > nonce || *epoch > valid_through)
+        };
+        let payments = self.pending().filter(|entry| entry.gift.is_none());
+        payments.filter_map(|it| Some((it.id, it.order.clone().filter(is_decided)?))).collect()
+    }
+
+    /// Takes the ledger's answer to an entry's transaction. The ledger is known to have reached `epoch`.
+    pub fn handle_answer(
+        &mut self,
+        id: Digest,
+        failure: Option<&CallError>,
+        epoch: Epoch,
+        now: Timestamp,
+    ) -> Outcome {
+        self.change(id, |entry| {
+            let Some(order) = entry.order.as_ref().map(Signed::unverified) else { return };
+            entry.outcome = match failure {
+                None if entry.outcome != Outcome::Done => Outcome::Done,
+                _ if entry.outcome != Outcome::Pending => return,
+                // The ledger remembers a transaction that ran until it expires, and checks the expiry first.
+                Some(&CallError::Refused(Refusal::WrongNonce { expected }))
+                    if expected > order.nonce =>
+                {
+                    Outcome::NotDone
+                }
+                Some(CallError::Refused(Refusal::TxExpired)) => Outcome::Unknown,
+                // Validators turn away whatever comes from an account that they have forgotten.
+                Some(CallError::Unanswered(RpcError::NotAdmitted(_)))
+                    if epoch > order.valid_through =>
+                {
+                    Outcome::Unknown
+                }
+                _ => return,
+            };
+            entry.time = now;
+        });
+        self.entries[&id].outcome
+    }
+
+    /// What a request needs, once every [decided](Self::decided) transaction has had its answer.
+    pub fn handle_request(
+        &mut self,
+        request: RequestId,
+        action: &Action,
+        event: Event,
+        origin: Origin,
+        now: Timestamp,
+    ) -> Result<Step, PaymentError> {
+        let is_equal = |entry: &Entry| {
+            entry.event == event && entry.order.iter().any(|it| it.unverified().action == *action)
+        };
+        if self.get(request).is_none_or(|entry| entry.outcome == Outcome::NotDone) {
+            let answers = |entry: &&Entry| match origin {
+                Origin::KeepsId => event == Event::Other,
+                Origin::Command => entry.is_unreported,
+                Origin::List => entry.is_unreported && !entry.is_named,
+            };
+            let Some(earlier) = self.abandoned().filter(answers).find(|entry| is_equal(entry))
+            else {
+                return Ok(Step::Sign);
+            };
+            if let Some(doubt) = earlier.doubt(now) {
+                self.change(earlier.id, |entry| entry.is_unreported = false);
+                return Err(PaymentError::MayRepeat(doubt));
+            }
+            self.change(earlier.id, |entry| entry.request = request);
+        }
+        let entry = self.get(request).filter(|it| is_equal(it)).ok_or(PaymentError::ReusedId)?;
+        match (entry.outcome, &entry.order) {
+            (Outcome::Pending, Some(order)) => Ok(Step::Send(entry.id, order.clone().into())),
+            (Outcome::Done, _) => Ok(Step::Report),
+            _ => Err(PaymentError::Forgotten),
+        }
+    }
+
+    /// The entries that are pending or unreported, and whose callers have gone.
+    fn abandoned(&self) -> impl Iterator<Item = &Entry> {
+        self.open.iter().map(|id| &self.entries[id]).filter(|entry| !self.is_awaited(entry))
+    }
+
+    fn is_awaited(&self, entry: &Entry) -> bool {
+        self.awaited.contains(&entry.request)
+    }
+
+    fn index(&mut self, entry: Entry) {
+        let id = entry.id;
+        if let Some(old) = self.entries.get(&id)
+            && self.requests.get(&old.request) == Some(&id)
+        {
+            self.requests.remove(&old.request);
+        }
+        let weight = |entry: &Entry| match entry.outcome {
+            Outcome::NotDone => 0,
+            Outcome::Unknown => 1,
+            Outcome::Pending => 2,
+            Outcome::Done => 3,
+        };
+        if self.get(entry.request).is_none_or(|other| weight(other) <= weight(&entry)) {
+            self.requests.insert(entry.request, id);
+        }
+        match entry.outcome {
+            Outcome::Pending => self.open.insert(id),
+            Outcome::Done | Outcome::Unknown if entry.is_unreported => self.open.insert(id),
+            _ => self.open.remove(&id),
+        };
+        self.entries.insert(id, entry);
+    }
+}

@@ -1,0 +1,167 @@
+//! Lists of transfers. Each line's request id follows from the whole list, how often it has been run, and the line's
+//! place. So a run that was cut short is finished by giving the same list again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::{AccountId, Amount, Timestamp};
+
+use super::{DAY_MS, Entry, Event, Outbox, Outcome, RequestId};
+use crate::error::PaymentError;
+
+/// One line of a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Its number in the file.
+    pub line: usize,
+    /// Who is paid.
+    pub to: AccountId,
+    /// How much.
+    pub amount: Amount,
+}
+
+/// One run of a list.
+#[derive(Debug)]
+pub struct Run {
+    /// How many runs of the same list came before it.
+    pub number: u32,
+    /// One for each line.
+    pub requests: Vec<RequestId>,
+    /// The amounts of the lines that have not been paid.
+    pub unpaid: Vec<Amount>,
+}
+
+impl Outbox {
+    /// The run that pays these lines: `begun` if one is given, or else the last if it is unfinished, or a new one.
+    /// A transfer cannot be taken back, so lines that were paid lately are refused unless they are wanted `again`.
+    pub fn handle_list(
+        &mut self,
+        lines: &[Transfer],
+        again: bool,
+        begun: Option<u32>,
+        now: Timestamp,
+    ) -> Result<Run, PaymentError> {
+        let payments: Vec<_> = lines.iter().map(|line| (line.to, line.amount)).collect();
+        let list = RequestId::of("list", &payments).0;
+        let request = |run: u32, place: usize| RequestId::of("line", &(list, run, place as u64));
+        let requests = |run| Vec::from_iter((0..lines.len()).map(|place| request(run, place)));
+        let runs = (0..).take_while(|run| self.get(request(*run, 0)).is_some()).count() as u32;
+        let is_recent = |entry: &Entry| now.ms_since(entry.time) <= DAY_MS;
+
+        let last = runs.checked_sub(1).map(requests).unwrap_or_default();
+        let of_last = || last.iter().filter_map(|request| self.get(*request));
+        let is_over = |entry: &&Entry| entry.outcome == Outcome::Done && !entry.is_unreported;
+        let is_unfinished = of_last().filter(is_over).count() < last.len();
+        let can_go_on = is_unfinished
+            && of_last().any(is_recent)
+            && of_last().all(|entry| entry.outcome != Outcome::Unknown && !entry.is_named);
+        let number = begun.unwrap_or(runs - u32::from(can_go_on));
+        let requests = requests(number);
+        let is_paid = |request| self.get(request).is_some_and(|it| it.outcome == Outcome::Done);
+        let unpaid = lines.iter().zip(&requests).filter(|(_, request)| !is_paid(**request));
+        let unpaid: Vec<_> = unpaid.map(|(line, _)| *line).collect();
+
+        let own = BTreeSet::from_iter(&requests);
+        let cut_short = BTreeSet::from_iter(last.iter().filter(|_| is_unfinished));
+        let earlier =
+            || self.entries().filter(|it| is_recent(it) || cut_short.contains(&it.request));
+        let others = || earlier().filter(|entry| !own.contains(&entry.request));
+        if !again && !Matches::of(&unpaid, others()).payments.is_empty() {
+            let matches = Matches::of(lines, earlier());
+            let is_all_recent = matches.payments.iter().all(|entry| is_recent(entry));
+            let reason = matches.reason(is_all_recent);
+            let named =
+                matches.payments.iter().filter(|it| it.is_unreported && !self.is_awaited(it));
+            for id in Vec::from_iter(named.map(|entry| entry.id)) {
+                self.change(id, |entry| entry.is_named = true);
+            }
+            return Err(PaymentError::MayRepeat(reason));
+        }
+        // A question about one line comes before any other is paid.
+        let abandoned = self.abandoned().filter(|it| !it.is_named && !own.contains(&it.request));
+        let doubtful = Vec::from_iter(abandoned).into_iter().find_map(|entry| {
+            let is_equal =
+                |it: &&Transfer| entry.event == Event::Sent { amount: it.amount, to: it.to };
+            Some((entry.id, entry.doubt(now)?, unpaid.iter().find(is_equal)?.line))
+        });
+        if let Some((id, doubt, line)) = doubtful {
+            self.change(id, |entry| entry.is_named = true);
+            return Err(PaymentError::MayRepeat(format!("of line {line}: {doubt}")));
+        }
+        Ok(Run { number, requests, unpaid: unpaid.iter().map(|line| line.amount).collect() })
+    }
+}
+
+/// The lines of a list that earlier payments account for. A list may have equal lines, and one payment accounts for
+/// only one of them.
+#[derive(Default)]
+struct Matches<'a> {
+    payments: Vec<&'a Entry>,
+    sent: BTreeSet<usize>,
+    doubtful: BTreeSet<usize>,
+    overpaid: BTreeSet<usize>,
+    /// Those that are equal to one of the above, and were not paid.
+    unsent: BTreeSet<usize>,
+}
+
+impl<'a> Matches<'a> {
+    fn of(lines: &[Transfer], entries: impl Iterator<Item = &'a Entry>) -> Self {
+        let mut equals = BTreeMap::<_, (VecDeque<_>, Vec<&Entry>)>::new();
+        for line in lines {
+            equals.entry((line.to, line.amount)).or_default().0.push_back(line.line);
+        }
+        for entry in entries.filter(|it| matches!(it.outcome, Outcome::Done | Outcome::Unknown)) {
+            if let Event::Sent { amount, to } = entry.event {
+                equals.entry((to, amount)).and_modify(|(_, payments)| payments.push(entry));
+            }
+        }
+        let mut matches = Self::default();
+        for (mut lines, mut payments) in equals.into_values().filter(|(_, paid)| !paid.is_empty()) {
+            payments.sort_by_key(|entry| (entry.outcome != Outcome::Done, entry.is_unreported));
+            if payments.get(lines.len()).is_some_and(|entry| entry.outcome == Outcome::Done) {
+                matches.overpaid.extend(&lines);
+            }
+            for entry in payments {
+                let Some(line) = lines.pop_front() else { break };
+                match entry.outcome {
+                    Outcome::Done => matches.sent.insert(line),
+                    _ => matches.doubtful.insert(line),
+                };
+                matches.payments.push(entry);
+            }
+            matches.unsent.extend(lines);
+        }
+        matches
+    }
+
+    /// It names them all, since the `--again` that it advises lifts the check for every line.
+    fn reason(&self, is_all_recent: bool) -> String {
+        let numbers =
+            |lines: &BTreeSet<usize>| Vec::from_iter(lines.iter().map(usize::to_string)).join(", ");
+        let when = if is_all_recent { "in the last day" } else { "before this list was cut short" };
+        let mut reasons = Vec::new();
+        if !self.sent.is_empty() {
+            reasons.push(format!(
+                "these lines were already sent {when}: {}; remove them, or add --again to pay them twice",
+                numbers(&self.sent)
+            ));
+        }
+        if !self.doubtful.is_empty() {
+            reasons.push(format!(
+                "these lines may have been paid, and the ledger no longer remembers: {}; \
+                 ask their payees, and remove those that were paid, since --again pays them anyway",
+                numbers(&self.doubtful)
+            ));
+        }
+        let mut reason = reasons.join(". Also, ");
+        if !self.overpaid.is_empty() {
+            reason += ". These have been sent more than once already: ";
+            reason += &numbers(&self.overpaid);
+        }
+        if !self.unsent.is_empty() {
+            reason += ". These equal lines were not sent, and will need --again, so keep them: ";
+            reason += &numbers(&self.unsent);
+        }
+        reason
+    }
+}

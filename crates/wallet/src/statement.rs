@@ -1,0 +1,142 @@
+//! What a user is shown of a wallet: its balance and its history.
+//!
+//! To ask the ledger about notes or channels beside the account would tell validators whose they are. So only the
+//! account is read afresh, and the rest is an upper bound: another device of the same key may have spent some.
+
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tollgate_platform::files::Problem;
+use tollgate_protocol::{AccountState, Timestamp};
+use tollgate_uplink::CallError;
+
+use crate::error::WalletError;
+use crate::outbox::{Event, Outcome};
+use crate::record::{Balance, WalletRecord};
+use crate::store::Store;
+use crate::wallet::{ChannelRecord, Wallet};
+use crate::withdraw::GAP_LIMIT;
+
+/// A balance whose account has just been read. The wallet has at most the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The account, with its bonds.
+    pub account: AccountState,
+    /// Absent if the wallet may have notes or channels that its record lacks.
+    pub balance: Option<Balance>,
+    /// Whether the notes and channels are from a file, and not from a wallet that is running.
+    pub is_saved: bool,
+    /// When that file was last known to be right, if it says.
+    pub as_of: Option<Timestamp>,
+}
+
+/// A line of `wallet history`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Movement {
+    /// When.
+    pub time_ms: Timestamp,
+    /// What.
+    #[serde(flatten)]
+    pub event: Event,
+    /// Whether it ran.
+    pub outcome: Outcome,
+}
+
+impl Wallet {
+    /// The wallet's balance. For one that [has only its account](Self::open_account), the rest is as saved in `folder`.
+    pub async fn statement(&self, folder: &Path) -> Result<Statement, WalletError> {
+        /// How long a running wallet gets to catch up, or to finish what it is moving.
+        const TIMEOUT: Duration = Duration::from_secs(30);
+        let (account, _) = self.core.read_account(self.account()).await?;
+        if self.has_notes() {
+            let balance = self.known_balance_within(TIMEOUT).await;
+            return Ok(Statement { account, balance, is_saved: false, as_of: None });
+        }
+        let record = self.saved_record(folder).await?;
+        let balance =
+            record.as_ref().map(|it| Balance { account: account.balance, ..it.balance() });
+        Ok(Statement { account, balance, is_saved: true, as_of: record.and_then(|it| it.as_of) })
+    }
+
+    /// Waits up to this long for the balance to be [known](Self::known_balance).
+    pub async fn known_balance_within(&self, timeout: Duration) -> Option<Balance> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let balance = self.known_balance();
+            if balance.is_some() || Instant::now() >= deadline {
+                return balance;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// Whether the ledger shows that a key which was made lately, and its folder, hold nothing, and that no gift
+    /// is on its way to it.
+    pub async fn is_unused(&self, folder: &Path) -> Result<bool, WalletError> {
+        self.assume_new_key();
+        // This comes first, since a transfer can run after the account is read and then expire.
+        let (_, epoch) = self.core.read_account(self.account()).await?;
+        if self.core.state.lock().outbox.pending().any(|it| it.live_order(epoch).is_some()) {
+            return Ok(false);
+        }
+        let Statement { account, balance, .. } = self.statement(folder).await?;
+        Ok(account == AccountState::default() && balance == Some(Balance::default()))
+    }
+
+    /// What has been sent, given and redeemed here, and paid on these channels, oldest first. The uplink must have
+    /// seen a checkpoint, to date the channels by.
+    pub fn history(&self, channels: &[ChannelRecord]) -> Vec<Movement> {
+        let params = self.network().params();
+        let mut history = Vec::new();
+        for entry in self.core.state.lock().outbox.entries() {
+            // A gift that waits for the ledger may turn out to be empty.
+            let is_unsent = entry.outcome == Outcome::Pending && entry.order.is_none();
+            if entry.event != Event::Other && entry.outcome != Outcome::NotDone && !is_unsent {
+                history.push(Movement {
+                    time_ms: entry.time,
+                    event: entry.event,
+                    outcome: entry.outcome,
+                });
+            }
+        }
+        for &ChannelRecord { relay, signed_bytes, expires, .. } in channels {
+            history.push(Movement {
+                time_ms: self.uplink().start_of(params.opening(expires)).unwrap_or_default(),
+                event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
+                outcome: Outcome::Done,
+            });
+        }
+        history.sort_by_key(|movement| movement.time_ms);
+        history
+    }
+
+    /// A folder's record, unless the account may have paid for notes that it lacks.
+    async fn saved_record(&self, folder: &Path) -> Result<Option<WalletRecord>, WalletError> {
+        let new = WalletRecord::new(self.network().genesis_hash(), self.account());
+        let record = match Store::read(folder) {
+            Err(error) if matches!(error.problem, Problem::Damaged | Problem::Format { .. }) => {
+                return Ok(None);
+            }
+            Ok(Some(record)) if record.owner != new.owner || record.needs_checking() => {
+                return Ok(None);
+            }
+            saved => saved?.unwrap_or(new),
+        };
+        let params = self.network().params();
+        let generation = || {
+            let latest = self.uplink().latest().ok_or(CallError::Forged);
+            latest.map(|checkpoint| params.generation(checkpoint.epoch))
+        };
+        let next = self.core.blinded_notes(&record.next_slots(generation()?, params));
+        for next in next.chunks(GAP_LIMIT) {
+            if self.core.account_uplink.are_paid_for(next).await?.contains(&true) {
+                return Ok(None);
+            }
+        }
+        // This comes after the questions, since the ledger may have forgotten a generation just before them.
+        let has_missed_void = record.has_missed_void(generation()?, params);
+        Ok((!has_missed_void || self.core.state.lock().is_new_key).then_some(record))
+    }
+}
