@@ -93,6 +93,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
+| [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
 | [fewer-notes](fewer-notes.md) | How does change come back as three notes and not eleven, and what does that reveal? |
 | [newcomers](newcomers.md) | How large a crowd can the mint serve? |
@@ -364,7 +365,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
 | [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
 | [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | **Partly fixed** |
-| [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | **Partly fixed** |
+| [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
 | [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
 | [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
 | [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
@@ -403,7 +404,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N190](bug-n190-failure-not-saved-at-a-stop.md) | A stop can save a relay that has just failed as untried | Fixed |
 | [N191](bug-n191-draw-of-a-lost-epoch.md) | Probers waited for a lost epoch's draw, and never disclosed its probes | Fixed |
 | [N192](bug-n192-restore-begins-again.md) | `wallet restore` ends at one lost connection, and its next run begins again | Fixed |
-| [N193](bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | **Partly fixed** |
+| [N193](bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | Fixed |
 | [N194](bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
 | [N195](bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
 | [N196](bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
@@ -417,7 +418,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N204](bug-n204-a-signal-ends-a-client-in-silence.md) | A signal ends a client without a word | Fixed |
 | [N205](bug-n205-void-search-begins-again.md) | The search of void generations begins again after each kill or outage | Fixed |
 | [N206](bug-n206-page-blames-relays.md) | The page says "No relay is answering" when one is | Fixed |
-| [N207](bug-n207-command-reads-an-old-file.md) | Beside a running client, `wallet balance` counts credit that has been spent | **Partly fixed** |
+| [N207](bug-n207-command-reads-an-old-file.md) | Beside a running client, `wallet balance` counts credit that has been spent | Fixed |
 | [N208](bug-n208-invitation-not-saved.md) | A kill forgets an invitation that the page has confirmed | Fixed |
 | [N209](bug-n209-link-before-a-wide-comma.md) | A whole link is called damaged in an ordinary Chinese message | Fixed |
 | [N210](bug-n210-two-clicks-two-gifts.md) | Without scripts, a double click pays for two gifts and shows one | Fixed |

@@ -1,6 +1,8 @@
 # N207: Beside a running client, `wallet balance` counts credit that has been spent
 
-**Partly fixed.** Beside a running client, `wallet balance` can be too high by that client's last 20 s of traffic; its page is right, and no credit is lost.
+**Fixed** by [one owner for each key](one-owner.md). The command now asks the running client, so it gives the page's figure, on a full disk too (`a_command_counts_what_a_running_wallet_has_just_signed_even_if_it_cannot_save`).
+
+The rest tells how it stood before. Beside a running client, `wallet balance` can be too high by that client's last 20 s of traffic; its page is right, and no credit is lost.
 
 - **Found by** a tester of the client.
 - **How it showed.** With the disk full, the command said 993.7 MB for the 90 s that it was watched, while the page said 836.4 MB. With room on the disk it was 40 MB too high just after a download, and right 45 s later.

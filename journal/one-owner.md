@@ -1,0 +1,41 @@
+# One owner for each key
+
+## The problem
+
+A wallet command was a second wallet and a second dialler. It talked to a running client through files: two flags for the wallet's record, a flag for each exit, up to three logs of dials that everyone merged, and a history whose length the client watched.
+A review of e217baac traced 50 of 292 bugs to that, 13 of them found at the fix of another. Three were open: [N207](bug-n207-command-reads-an-old-file.md), [N193](bug-n193-a-running-copy-counts-spent-credit.md) and [N165](bug-n165-dial-log-and-a-linked-key.md).
+Account transactions were signed in three places in the wallet and its commands, and a gift was redeemed by two separate routines.
+
+## The choice
+
+- `Ownership` (`platform/src/home.rs`) is the lock as a type. A wallet and a log of dials cannot be opened without one.
+- Its holder serves requests (`app/src/owner`). A command that finds no holder becomes one, and sends its own requests through the same framing.
+- `Outbox` (`wallet/src/outbox.rs`) maps a request's id to signed bytes and an outcome. It has no I/O and no clock, and gives its driver what must be saved before a send, so that it can become part of a state machine for the whole wallet.
+
+Ids are what make the socket simple. A command whose connection breaks does not need to know how far the owner got: it sends the same request to the next one. So an owner may exit or step down at any moment.
+
+## The options
+
+Those that lost were reasoned, and not built.
+
+| Question | Lost | Why | Chosen |
+| --- | --- | --- | --- |
+| Where is the outbox? | In the wallet's record, as the review proposed | `data` may be wiped or restored, after which a list would be paid twice. A treasury's key has no record. And the record is rewritten whole, which for 100,000 gifts is quadratic. | `wallet.history`, appended to. The old lines are read as they are, so they need no migration. |
+| What is locked? | The folder | Founders keep many keys in one folder, and use them at once | A file named for the key, and on Unix the key's own file, which is all that two folders with a read-only key share |
+| How many logs of dials? | One | It would undo [P8](bug-p8-forgotten-dials.md) or leave a garbled log with no spare | Two, with one writer, and so no merging at a write |
+| A command with no client | Starts the whole wallet | A `send` would unpark and exchange every note, and a `balance` on a backup would take a running client's | Opens only the account |
+| A stopped client's balance | Asks about each note and channel, as before | It needed the boot id and an inode number to tell a copy ([N111](bug-n111-copy-shows-live-notes.md)), and gave nothing after a reboot | The saved figure and its date. One question still shows whether the account has bought notes since, which is all that could make the figure too low. |
+| Who may call? | The peer's user id | It does not cover `sudo` well, and any user can take a pipe's name on Windows | Each side proves that it has the key |
+| Lists | Ids alone, with no look at the last day | A list with one line added has a new digest, and would pay all the others again | Ids to go on, and the last day's payments to refuse |
+
+## Wrong guesses
+
+- **That ids would replace all guessing of repeats.** A `send` that is killed takes its random id with it, and its user types the same line again. So an unreported payment still answers the next equal request. `--id` is the exact way.
+- **That taking over such a payment could be kept in memory.** Two live commands with equal payments lose their owner. The second becomes the owner, takes the first's payment for a dead command's, and both would report one transfer. So taking over moves the entry to the new id on disk, and the first then pays anew. `commands_whose_owner_is_killed_at_any_moment_each_pay_once` covers it.
+- **That the code would shrink by 900 lines.** FIGURES
+
+## What is left
+
+- A relay has no wallet, and signs its own registration, which is safe to repeat. If it takes a command's nonce, the outbox signs again.
+- The named pipe has not been run.
+- The history is read whole by each owner, and is never compacted.
