@@ -60,7 +60,7 @@ impl Client {
     /// If there is no key yet it makes one. A join that fails before any credit can have come leaves
     /// none in its place, so that a seed phrase can still be given.
     pub async fn start(config: Config) -> Result<Self, StartError> {
-        Self::start_as(&config.home().take()?, config).await
+        Self::start_as(&config.home().take_soon().await?, config).await
     }
 
     /// The same, for a process that already owns the [key's files](Config::home).
@@ -94,7 +94,7 @@ impl Client {
         hooks: Hooks,
     ) -> Result<Self, StartError> {
         let home = if config.key.exists() { config.home() } else { Home::within(&config.data) };
-        Self::launch(&home.take()?, config, Some(key), network, hooks, false).await
+        Self::launch(&home.take_soon().await?, config, Some(key), network, hooks, false).await
     }
 
     /// Sets aside the key that a failed join left, so that a seed phrase can be given. It does nothing if

@@ -7,8 +7,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, sleep};
 
 use crate::files::{self, FileError, Problem};
 use crate::os;
@@ -33,6 +35,7 @@ pub struct WeakOwnership(Weak<Held>);
 struct Held {
     home: Home,
     name: PathBuf,
+    is_writable: bool,
     _locks: Vec<File>,
     /// Windows lets only one thread have a private file open.
     writing: Mutex<()>,
@@ -97,13 +100,29 @@ impl Home {
             files::give_to_owner_of(&self.key, &path);
             self.point_to(name).ok();
         }
+        let is_writable = name.is_some();
         let name = name.unwrap_or(&self.key).clone();
         Ok(Ownership(Arc::new(Held {
             home: self.clone(),
             name,
+            is_writable,
             _locks: locks,
             writing: Mutex::new(()),
         })))
+    }
+
+    /// The same, but it gives an owner that has just stopped a moment to finish its last write.
+    pub async fn take_soon(&self) -> Result<Ownership, FileError> {
+        const TIMEOUT: Duration = Duration::from_secs(2);
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            match self.take() {
+                Err(error) if error.is_in_use() && Instant::now() < deadline => {
+                    sleep(TIMEOUT / 100).await
+                }
+                taken => return taken,
+            }
+        }
     }
 
     /// Connects to the owner, if one is listening.
@@ -145,6 +164,13 @@ impl Ownership {
     /// What is owned.
     pub fn home(&self) -> &Home {
         &self.0.home
+    }
+
+    /// Whether its files would be found by every name of the key, from any folder.
+    pub fn is_found_by_key(&self) -> bool {
+        let Ok(target) = self.0.home.key.canonicalize() else { return true };
+        let own = in_real_folder(&self.0.name);
+        self.0.is_writable && Home::of(&target, None).names.contains(&own)
     }
 
     /// The file with this extension that is written.

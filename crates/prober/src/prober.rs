@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Action, Amount, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
-use tollgate_wallet::{Wallet, WalletError};
+use tollgate_wallet::{PaymentError, RequestId, Wallet, WalletError};
 
 use crate::config::rate;
 use crate::host::address_of;
@@ -29,13 +29,21 @@ pub fn start(
     uplink: Uplink,
     hooks: Hooks,
 ) -> Result<Prober, StartError> {
-    start_with(config, Wallet::open(key, &config.data, uplink)?, hooks)
+    launch(config, key.clone(), uplink.clone(), hooks, || Wallet::open(key, &config.data, uplink))
 }
 
 /// The same, with a wallet that is already open in its data folder.
 pub fn start_with(config: &Config, wallet: Wallet, hooks: Hooks) -> Result<Prober, StartError> {
-    let key = wallet.key().clone();
-    let uplink = wallet.uplink().clone();
+    launch(config, wallet.key().clone(), wallet.uplink().clone(), hooks, || Ok(wallet))
+}
+
+fn launch(
+    config: &Config,
+    key: SecretKey,
+    uplink: Uplink,
+    hooks: Hooks,
+    open_wallet: impl FnOnce() -> Result<Wallet, WalletError>,
+) -> Result<Prober, StartError> {
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let listener = config.listen.map(tollgate_web::listen).transpose()?;
     let listening = listener.as_ref().map(address_of).transpose()?;
@@ -69,6 +77,7 @@ pub fn start_with(config: &Config, wallet: Wallet, hooks: Hooks) -> Result<Probe
         .flat_map(|invitation| &invitation.relays)
         .map(|hop| hop.contact.clone())
         .collect();
+    let wallet = open_wallet()?;
     let stop = CancellationToken::new();
     let status = Status::default();
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
@@ -134,6 +143,8 @@ enum BondError {
     NoStake { needed: Amount, available: Amount },
     #[error("The prober cannot bond its stake yet: {0}. It keeps trying.")]
     Ledger(#[from] CallError),
+    #[error("The prober cannot bond its stake yet: {0}. It keeps trying.")]
+    Payment(#[from] PaymentError),
 }
 
 struct Plain;
@@ -213,7 +224,7 @@ impl ProberState {
                 return Err(BondError::NoStake { needed: stake, available });
             }
             let action = Action::Prober { stake, link: self.pool.link() };
-            self.uplink.submit(self.uplink.sign_order(&self.key, action).await?).await?;
+            self.wallet.payment(RequestId::random()).act(action).await?;
         }
         Ok(())
     }

@@ -83,7 +83,10 @@ impl Access {
             Err(error) if error.is_missing() => None,
             key => Some(key?.id()),
         };
-        let dial_log = DialLog::load(owner, &config.data)?;
+        let mut dial_log = DialLog::load(owner, &config.data)?;
+        if !Self::has_joined(&config.data) && !owner.is_found_by_key() {
+            dial_log.forbid_dials();
+        }
         dial_log.set_spares_exits(dial_log.spares_exits() || config.hops == Hops::Two);
         let access =
             Self::find_for(Caller::Command, account, dial_log, config, given, hook).await?;

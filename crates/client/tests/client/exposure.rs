@@ -16,7 +16,7 @@ use crate::world::{World, until};
 pub async fn command(config: &Config, network: Option<&Network>) -> Access {
     let home = if config.key.exists() { config.home() } else { Home::within(&config.data) };
     let given = network.map(|network| (network.clone(), Vec::new()));
-    Access::find(&home.take().unwrap(), config, given, None).await.unwrap()
+    Access::find(&home.take_soon().await.unwrap(), config, given, None).await.unwrap()
 }
 
 /// It is there only in the tests that write it. In the others, a lost folder takes everything with it.
@@ -191,4 +191,19 @@ async fn no_command_or_second_client_can_dial_beside_a_client_by_any_name_of_its
         assert!(error.to_string().contains("another Tollgate process"), "{error}");
     }
     world.fetch(&client, 1000).await.unwrap();
+}
+
+#[cfg(unix)]
+#[simulated]
+async fn a_command_in_another_folder_dials_nothing_that_a_stopped_client_would_not_learn_of() {
+    let world = World::new(&[false, true]).await;
+    let path = |name| world.folder.path().join(name);
+    files::write_key(&path("vault.key"), &world.key).unwrap();
+    // This is in the way even for root, whom no permissions stop.
+    std::fs::create_dir(path("vault.key.home")).unwrap();
+    std::os::unix::fs::symlink(path("vault.key"), key_file(&world)).unwrap();
+    let config = invited_to(&world, &[1], "command", Hops::Auto);
+    let found = Access::find(&config.home().take().unwrap(), &config, None, None).await;
+    let error = found.err().expect("her exit has seen her address");
+    assert!(error.to_string().contains("no relay is dialled"), "{error}");
 }

@@ -291,11 +291,11 @@ async fn a_key_whose_gift_got_no_answer_makes_way_for_a_phrase_unless_it_has_cre
     assert!(Client::start_with(config.clone(), unused, None, hooks).await.is_err());
     assert!(Access::unfinished_join(&config.data).is_some(), "an outage cost the invitation");
     until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
-    Client::set_unused_key_aside(&config.home().take().unwrap(), &config).await.unwrap();
+    Client::set_unused_key_aside(&config.home().take_soon().await.unwrap(), &config).await.unwrap();
     assert!(!config.key.exists());
 
     files::write_key(&config.key, &world.gift.key()).unwrap();
-    Client::set_unused_key_aside(&config.home().take().unwrap(), &config).await.unwrap();
+    Client::set_unused_key_aside(&config.home().take_soon().await.unwrap(), &config).await.unwrap();
     world.fetch(&Client::start(config).await.unwrap(), 1000).await.unwrap();
 }
 
@@ -324,7 +324,7 @@ async fn a_key_is_not_set_aside_while_its_gifts_transfer_may_still_run() {
         _ = Client::start_with(config.clone(), world.key.clone(), None, hooks) => panic!("it ended"),
     };
     until("the folder's lock", || FolderLock::take(&config.data).is_ok()).await;
-    Client::set_unused_key_aside(&config.home().take().unwrap(), &config).await.unwrap();
+    Client::set_unused_key_aside(&config.home().take_soon().await.unwrap(), &config).await.unwrap();
 
     world.chain.uplink().submit(transfer).await.unwrap();
     assert!(config.key.exists(), "the gift went to a key that was set aside");
@@ -342,7 +342,7 @@ async fn a_client_whose_record_is_damaged_or_lost_starts_without_the_ledger() {
         world.ledger_up.send_replace(false);
         let started = if is_lost {
             std::fs::remove_dir_all(&config.data).unwrap();
-            Client::start_again(&config.home().take().unwrap(), config.clone()).await
+            Client::start_again(&config.home().take_soon().await.unwrap(), config.clone()).await
         } else {
             std::fs::write(config.data.join("wallet"), "junk").unwrap();
             Client::start(config.clone()).await
