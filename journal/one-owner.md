@@ -32,7 +32,12 @@ Those that lost were reasoned, and not built.
 
 - **That ids would replace all guessing of repeats.** A `send` that is killed takes its random id with it, and its user types the same line again. So an unreported payment still answers the next equal request. `--id` is the exact way.
 - **That taking over such a payment could be kept in memory.** Two live commands with equal payments lose their owner. The second becomes the owner, takes the first's payment for a dead command's, and both would report one transfer. So taking over moves the entry to the new id on disk, and the first then pays anew. `commands_whose_owner_is_killed_at_any_moment_each_pay_once` covers it.
-- **That the code would shrink by 900 lines.** FIGURES
+- **That the code would shrink by 900 lines.** It grew by about 1,600, not counting tests. The socket and its two ends are about 1,000 lines, the reader of the old record 100, and every rule about repeats that users rely on had to stay.
+
+## How it was checked
+
+With real programs on a devnet, for 75 s: a client was killed or stopped 21 times, beside three loops of equal `send`s, a loop of `gift --count 3`, and loops of `send --id` and `send-list` that were themselves killed at random and run again.
+110 sends succeeded and 110 arrived. So did 18 of 18 payments with ids, 25 of 25 lines and 42 of 42 gifts, and no command failed.
 
 ## What is left
 

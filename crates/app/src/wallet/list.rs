@@ -20,7 +20,7 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
             let Some((to, amount)) = text.split_once(is_separator) else {
                 bail!("expected an account and an amount; a comment begins with `#`");
             };
-            let to = Recipient::parse(to)?;
+            let to = Recipient::parse(to).context("the account comes first")?;
             let amount = amount.trim_start_matches(is_separator);
             ensure!(
                 !amount.contains([',', ';', '\t', '|']),

@@ -157,7 +157,7 @@ async fn an_exit_that_was_dialled_while_the_client_was_off_is_not_shown_its_chan
     until("the channel to be given up", || !is_open()).await;
 }
 
-#[simulated]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_client_says_why() {
     let mut world = World::new(&[true]).await;
     world.add_hidden().await;

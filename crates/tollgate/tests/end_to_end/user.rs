@@ -618,8 +618,7 @@ fn credit_that_is_prepaid_at_a_dead_relay_is_not_said_to_have_run_out() {
     let user = User::start(&net, &phone, &["--invite", link]);
     let node = Node { data: Path::new(&phone[1]).join("data"), ..user.node.clone() };
     let used = node.read("/v1/channels")[0]["relay"].take();
-    let relay =
-        net.all("relay").into_iter().find(|it| it.read("/v1/status")["relay"] == used).unwrap();
+    let relay = net.all("relay").into_iter().find(|it| used == it.id).unwrap();
     net.stop(&relay, Signal::KILL);
     let origin = Origin::start();
     let page = wait("the page to say where the credit is", || {
