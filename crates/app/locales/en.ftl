@@ -41,6 +41,7 @@ credit-left = Credit left
 credit-unknown = not known until the network has answered
 credit-carries = at most; it carries about { $bytes }
 credit-carries-range = at most; it carries about { $most } through one relay, or { $least } through two
+credit-too-little = too little to open a channel
 credit-free = at most; only { $amount } of it is free now
 spent = Spent lately
 spent-fees = and { $fees } in fees for new channels

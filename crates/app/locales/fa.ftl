@@ -37,6 +37,7 @@ credit-left = اعتبار باقی‌مانده
 credit-unknown = تا شبکه پاسخ ندهد معلوم نیست
 credit-carries = حداکثر؛ برای حدود { $bytes } کافی است
 credit-carries-range = حداکثر؛ با یک رله برای حدود { $most } و با دو رله برای حدود { $least } کافی است
+credit-too-little = برای باز کردن کانال کافی نیست
 credit-free = حداکثر؛ اکنون فقط { $amount } از آن آزاد است
 spent = مصرف اخیر
 spent-fees = و { $fees } کارمزد کانال‌های تازه

@@ -37,6 +37,7 @@ credit-left = Остаток
 credit-unknown = неизвестен, пока сеть не ответит
 credit-carries = не более; хватит примерно на { $bytes }
 credit-carries-range = не более; хватит примерно на { $most } через один ретранслятор или на { $least } через два
+credit-too-little = слишком мало, чтобы открыть канал
 credit-free = не более; сейчас из них свободно только { $amount }
 spent = Потрачено недавно
 spent-fees = и { $fees } сборов за новые каналы

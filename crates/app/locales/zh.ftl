@@ -37,6 +37,7 @@ credit-left = 剩余额度
 credit-unknown = 网络响应后才能确定
 credit-carries = 为上限；约可传输 { $bytes }
 credit-carries-range = 为上限；经一个中继约可传输 { $most }，经两个中继约可传输 { $least }
+credit-too-little = 不足以开通通道
 credit-free = 为上限；目前只有 { $amount } 可用
 spent = 近期用量
 spent-fees = 另有新通道手续费 { $fees }

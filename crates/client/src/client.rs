@@ -248,7 +248,7 @@ impl Client {
 
     /// Waits until there is a path, for as long as a connection would.
     pub async fn ready(&self) -> Result<(), ConnectError> {
-        self.dialer.ready().await
+        self.dialer.wait_for_path().await
     }
 
     /// Where it listens.

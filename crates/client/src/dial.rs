@@ -93,8 +93,16 @@ struct Failure {
 
 impl Dialer {
     /// Waits until some path can take a connection.
-    pub async fn ready(&self) -> Result<(), ConnectError> {
+    pub async fn wait_for_path(&self) -> Result<(), ConnectError> {
         self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await
+    }
+
+    /// The same for an application, whose connection fails if none does.
+    pub async fn ready(&self) -> Result<(), ConnectError> {
+        self.wait_for_path().await.inspect_err(|_| {
+            self.paths.count_connection();
+            self.paths.count_failure();
+        })
     }
 
     /// Opens a connection, and waits until a relay has reached the destination.

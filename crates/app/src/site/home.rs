@@ -46,7 +46,11 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
             Some(credit) => (
                 "credit-left",
                 figure("credit", rounded_down(credit), credit.0),
-                carries(visitor.language, credit, status.locked, client.hops()),
+                if status.is_out_of_credit && !status.ready && status.locked.is_none() {
+                    visitor.text("credit-too-little")
+                } else {
+                    carries(visitor.language, credit, status.locked, client.hops())
+                },
             ),
             None => ("credit-left", text("…"), visitor.text("credit-unknown")),
         },
