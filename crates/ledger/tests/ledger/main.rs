@@ -12,6 +12,7 @@ mod prober_pay;
 mod probes;
 mod random;
 mod snapshots;
+mod totals;
 mod upgrades;
 mod validators;
 mod world;

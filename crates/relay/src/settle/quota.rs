@@ -1,4 +1,7 @@
 //! Makes a monthly quota last until the held pay has been paid, since a relay that rests gets no score.
+//!
+//! While it is *paying off*, a relay tells clients that it is draining, so those with another relay move there.
+//! It still serves probes, and slowly serves users who stay.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use crate::schedule::Limits;
 
 const TICK: Duration = Duration::from_secs(1);
 
-/// Slows users down whenever the rest of the quota is needed to stay measured until the relay is paid.
+/// Has the relay pay off whenever the rest of the quota is needed to stay measured until the relay is paid.
 pub(crate) async fn pace(quota: ByteCount, relay: Arc<Sources>) {
     loop {
         relay.earnings.count_carried();
@@ -25,7 +28,8 @@ pub(crate) async fn pace(quota: ByteCount, relay: Arc<Sources>) {
             unpaid.saturating_sub(row.map_or(ByteCount::ZERO, |row| row.spare_cap_bytes));
         let rate = row.and_then(|row| row.capacity_bps).unwrap_or(*relay.claim.borrow());
         relay.scheduler.change_limits(|limits| {
-            let is_short = is_short(quota.saturating_sub(used), uncovered, limits.limit);
+            let was_short = limits.paying_off.is_some();
+            let is_short = is_short(quota.saturating_sub(used), uncovered, limits.limit, was_short);
             limits.paying_off = is_short.then_some(rate);
         });
         sleep(TICK).await;
@@ -34,9 +38,11 @@ pub(crate) async fn pace(quota: ByteCount, relay: Arc<Sources>) {
 
 /// Whether only just enough is `left` to pay off what no cap has covered. Slowed users and probes take
 /// under 1/6 as much as is paid off meanwhile. The rest of 1/4 is slack, as are 2 ticks at the `limit`.
-fn is_short(left: ByteCount, uncovered: ByteCount, limit: Rate) -> bool {
+/// If it `was_short`, it waits for twice as much, so that users are not called back and sent away in each epoch.
+fn is_short(left: ByteCount, uncovered: ByteCount, limit: Rate, was_short: bool) -> bool {
     let left = left.saturating_sub(limit.over_ms(2 * TICK.as_millis() as u64));
-    left.0 <= 2 * (uncovered.0 / Limits::PAYING_OFF_DIVISOR)
+    let needed = 2 * (uncovered.0 / Limits::PAYING_OFF_DIVISOR);
+    left.0 <= if was_short { 2 * needed } else { needed }
 }
 
 #[cfg(test)]
@@ -47,39 +53,44 @@ mod tests {
     use crate::Config;
 
     /// A month, by the second, of a relay whose users take all that they can. It returns the percentages of
-    /// the quota that are paid, left held, and carried before users are first slowed.
-    fn month(quota_gb: u64, claim_mbps: f64) -> [u64; 3] {
+    /// the quota that are paid, left held, and carried at full speed.
+    fn month(quota_gb: u64, claim_mbps: f64, have_other_relays: bool) -> [u64; 3] {
         let config = Config { monthly_quota_gb: Some(quota_gb), claim_mbps, ..Config::default() };
         let quota = config.quota().unwrap().0;
         let cap = config.claim_within_quota(&Params::for_epoch_ms(600_000)).over_ms(1_000).0;
-        let (mut used, mut held, mut paid, mut at_full_speed) = (0, 0, 0, None);
+        let (mut used, mut held, mut paid, mut at_full_speed) = (0, 0, 0, 0);
+        let mut was_short = false;
         while used < quota {
             let mut carried = config.limit().over_ms(1_000).0;
-            if is_short(ByteCount(quota - used), ByteCount(held), config.limit()) {
-                at_full_speed.get_or_insert(used);
+            was_short =
+                is_short(ByteCount(quota - used), ByteCount(held), config.limit(), was_short);
+            if !was_short {
+                at_full_speed += carried;
+            } else if have_other_relays {
+                carried = 0;
+            } else {
                 carried = cap / Limits::PAYING_OFF_DIVISOR;
             }
             used += carried + cap / 100;
             paid += cap.min(held + carried);
             held = (held + carried).saturating_sub(cap);
         }
-        [paid, held, at_full_speed.unwrap_or(used)].map(|bytes| bytes * 100 / quota)
+        [paid, held, at_full_speed].map(|bytes| bytes * 100 / quota)
     }
 
     #[test]
     fn however_fast_the_link_a_quota_lasts_until_it_has_been_paid() {
         for (quota_gb, claim_mbps) in [(2, 400.0), (100, 1000.0), (500, 50.0), (5000, 50.0)] {
-            let [paid, held, at_full_speed] = month(quota_gb, claim_mbps);
+            let [paid, held, at_full_speed] = month(quota_gb, claim_mbps, false);
             assert!(paid >= 98 && held == 0, "{paid}% of {quota_gb} GB is paid, and {held}% held");
             assert!(at_full_speed >= 75);
         }
     }
 
-    // An open bug: journal/bug-n142-quota-is-never-paid.md.
     #[test]
-    #[should_panic(expected = "users are slowed after")]
     fn users_get_the_full_speed_for_all_of_a_quota_that_probes_leave() {
-        let [_, _, at_full_speed] = month(100, 1000.0);
-        assert!(at_full_speed >= 90, "users are slowed after {at_full_speed}% of the quota");
+        let [paid, held, at_full_speed] = month(100, 1000.0, true);
+        assert!(paid >= 98 && held == 0, "{paid}% is paid, and {held}% held");
+        assert!(at_full_speed >= 98, "users are slowed after {at_full_speed}% of the quota");
     }
 }

@@ -503,6 +503,18 @@ fn an_exit_is_moved_off_a_first_hop_that_is_stopping() {
 }
 
 #[test]
+fn a_draining_relay_that_still_serves_is_kept_by_a_user_who_has_no_other() {
+    let mut world = busy(Hops::One, &[exit(2.0)], 0);
+    world.relays[0].is_draining = true;
+    for _ in 0..10 {
+        world.download("news.example", MB / 10);
+        world.run(20 * SECOND);
+    }
+    assert!(world.closings.is_empty(), "{:?}", world.closings);
+    assert!(world.routes.len() >= 10);
+}
+
+#[test]
 fn a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on() {
     let mut world = busy(Hops::One, &[exit(20.0); 4], 0);
     world.download("video.example", MB);
