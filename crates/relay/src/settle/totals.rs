@@ -3,6 +3,8 @@
 //! It reads them at each start, since its disk may be old or empty, and whenever it has missed a row. It serves
 //! meanwhile. The ledger knows only what was signed for, so the rest of a lost count stays lost.
 
+use std::time::Duration;
+
 use tokio::sync::Notify;
 use tollgate_protocol::{ByteCount, RelayRecord, Timestamp};
 use tollgate_uplink::Backoff;
@@ -11,10 +13,14 @@ use super::ledger_time;
 use super::payouts::Payouts;
 use crate::hours::month_start;
 
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+/// Each read goes through the log, and a whole network of relays may be trying.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
 impl Payouts {
     pub(super) async fn follow_totals(&self, missed_row: &Notify) {
         loop {
-            let mut backoff = Backoff::default();
+            let mut backoff = Backoff::between(FIRST_PAUSE, LONGEST_PAUSE);
             while !self.read_totals().await {
                 backoff.pause().await;
             }

@@ -220,3 +220,28 @@ fn the_draw_of_a_lost_epoch_is_said_to_be_pruned() {
         assert_eq!(asked.unwrap().remove(0).err(), Some(RpcError::Pruned));
     });
 }
+
+#[test]
+fn a_lost_summary_holds_nothing_up_and_reaches_everyone_once_a_part_of_its_file_is_found() {
+    Simulation::run(0, async |simulation| {
+        let cluster = with_inherited_epochs(&simulation).await;
+        let real = roots(&cluster.hosts[0]).await;
+        let file = cluster.hosts[0].machine.disk().read(&name(1)).unwrap();
+        for site in &cluster.hosts {
+            site.machine.kill();
+            site.machine.disk().remove(&name(1));
+            site.machine.disk().remove("epochs/summaries");
+            site.machine.boot();
+        }
+        simulation.wait(Duration::from_secs(10)).await;
+        for site in &cluster.hosts {
+            assert_eq!(roots(site).await, [real[0], None, real[2], real[3]]);
+            assert!(site.status().caught_up && !site.status().backfilling);
+        }
+        cluster.hosts[0].machine.disk().write(&name(1), file.slice(..file.len() - 1));
+        simulation.wait(Duration::from_secs(45)).await;
+        for site in &cluster.hosts {
+            assert_eq!(roots(site).await, real);
+        }
+    });
+}

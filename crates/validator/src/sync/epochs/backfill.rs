@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tollgate_protocol::{Epoch, Holdings, ValidatorId};
+use tollgate_protocol::{Digest, Epoch, Holdings, ValidatorId};
 
 use super::Archive;
 use super::index::{Gap, Index};
@@ -147,6 +147,10 @@ impl Round<'_> {
     async fn fill(&self, epoch: Epoch) {
         let archive = self.archive;
         let gap = || archive.index.read(|index| index.gaps(epoch, epoch.next()).pop());
+        if self.listed.contains(&epoch) && gap().is_some_and(|gap| gap.lacks_summary) {
+            let head = archive.on_disk(move |files| files.head(epoch)).await;
+            archive.keep_summaries(Vec::from_iter(head)).await;
+        }
         let mut unsound = BTreeSet::new();
         if let Some(gap) = gap().filter(|gap| gap.lacks_rows)
             && !self.read_again(gap).await
@@ -182,7 +186,7 @@ impl Round<'_> {
         false
     }
 
-    /// Peers whose whole file came and failed its check are put in `unsound`.
+    /// Peers whose file failed its check are put in `unsound`.
     async fn fetch_rows(&self, Gap { epoch, root, .. }: Gap, unsound: &mut BTreeSet<ValidatorId>) {
         let archive = self.archive;
         let mut holders = self.peers();
@@ -192,7 +196,7 @@ impl Round<'_> {
         for turn in TURNS {
             for (peer, holdings) in std::mem::take(&mut holders) {
                 let attempt = Attempt { peer, ends: archive.context.now() + turn };
-                let Some(file) = self.download(attempt, epoch).await else {
+                let Some(file) = self.download(attempt, epoch, root).await else {
                     if archive.context.now() >= attempt.ends && Some(&turn) != TURNS.last() {
                         holders.push((peer, holdings));
                     } else {
@@ -213,12 +217,13 @@ impl Round<'_> {
         }
     }
 
-    async fn download(&self, attempt: Attempt, epoch: Epoch) -> Option<Vec<u8>> {
+    /// It stops after the first chunk of a file with another root.
+    async fn download(&self, attempt: Attempt, epoch: Epoch, root: Digest) -> Option<Vec<u8>> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
             let piece = self.archive.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
             file.extend_from_slice(&piece);
-            if piece.len() != CHUNK_BYTES {
+            if piece.len() != CHUNK_BYTES || Settled::root_of(&file) != Some(root) {
                 break;
             }
         }
