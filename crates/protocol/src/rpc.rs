@@ -143,7 +143,7 @@ message! {
         WorkRequired(Challenge),
         #[error("the request was sealed to a key that is no longer in use")]
         StaleKey,
-        #[error("this validator has not kept that part of the epoch; ask one that keeps more")]
+        #[error("this validator has not kept the rows of that epoch; ask one that keeps more")]
         Pruned,
         #[error("the relay has announced another descriptor, whose serial is as high")]
         Outranked,

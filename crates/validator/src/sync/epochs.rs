@@ -199,7 +199,8 @@ impl Archive {
     pub async fn summary(&self, epoch: Epoch) -> Result<Summary, RpcError> {
         let find = |index: &Index| match index.summary(epoch) {
             Some(summary) => Some(Ok(summary.clone())),
-            None => index.excuse(epoch).map(Err),
+            // No summary is ever pruned, so one that is missing is still being looked for.
+            None => index.excuse(epoch).map(|_| Err(RpcError::CatchingUp)),
         };
         self.index.find(find).await
     }
@@ -262,6 +263,10 @@ impl Archive {
     /// The certificate from an earlier run, of an epoch that is being replayed.
     async fn stored_certificate(&self, summary: &EpochSummary) -> Option<Summary> {
         let epoch = summary.epoch;
+        // A handover carries no certificate, and all founders must show the same. A survivor's may be a fork's too.
+        if self.is_inherited(epoch) {
+            return None;
+        }
         let mut stored =
             self.index.read(|index| Vec::from_iter(index.all_summaries(epoch).cloned()));
         let check = move |files: EpochFiles| {
@@ -271,11 +276,7 @@ impl Archive {
         };
         let stored = self.on_disk(check).await;
         let same = stored.iter().find(|stored| stored.unverified() == summary);
-        // A survivor of a restart may have been on a fork.
-        assert!(
-            same.is_some() || stored.is_empty() || self.is_inherited(epoch),
-            "a settled epoch changed"
-        );
+        assert!(same.is_some() || stored.is_empty(), "a settled epoch changed");
         same.cloned()
     }
 
@@ -322,7 +323,7 @@ impl Archive {
 
     /// Stores those of these certified summaries that are the ledger's, and new.
     async fn keep_summaries(&self, mut summaries: Vec<Summary>) {
-        self.index.read(|index| summaries.retain(|summary| index.needs(summary.unverified())));
+        self.index.read(|index| summaries.retain(|summary| index.needs(summary)));
         let append = move |files: EpochFiles| {
             files.append_summaries(&summaries);
             summaries

@@ -130,7 +130,8 @@ impl Index {
 
     pub fn summary(&self, epoch: Epoch) -> Option<&Summary> {
         let published = self.published.get(&epoch).map(|settled| &settled.summary);
-        published.or_else(|| self.summary_with(epoch, self.root(epoch)?))
+        let stored = self.summary_with(epoch, self.root(epoch)?);
+        published.or(stored.filter(|_| !self.pending.contains(&epoch)))
     }
 
     pub fn summary_with(&self, epoch: Epoch, root: Digest) -> Option<&Summary> {
@@ -151,8 +152,9 @@ impl Index {
     }
 
     /// Whether a summary is the ledger's, and is not on disk.
-    pub fn needs(&self, summary: &EpochSummary) -> bool {
-        self.is_own(summary) && self.summary_with(summary.epoch, summary.root()).is_none()
+    pub fn needs(&self, certified: &Summary) -> bool {
+        let summary = certified.unverified();
+        self.is_own(summary) && self.summary_with(summary.epoch, summary.root()) != Some(certified)
     }
 
     /// The root of an epoch whose rows can be shown, or else its [excuse](Self::excuse).
