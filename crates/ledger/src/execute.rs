@@ -184,7 +184,7 @@ impl BlockRun<'_> {
         report: &CensusReport,
     ) -> Result<TxResult, Refusal> {
         let count = self.state.census.running_mut().ok_or(Refusal::WrongEpoch)?;
-        count.report(self.params, signer, report)?;
+        count.report(signer, report)?;
         Ok(TxResult::Saved { epoch: report.epoch, refused: Vec::new(), total: ByteCount::ZERO })
     }
 

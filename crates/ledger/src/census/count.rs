@@ -4,16 +4,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tollgate_protocol::census::{
-    CensusReport, Findings, Offset, PLACES, SinkState, SinkTicket, StakeArc, Timing, Turnout,
+    CensusReport, Findings, Offset, PLACES, ProberTally, SinkState, SinkTicket, StakeArc, Timing,
+    Turnout,
 };
 use tollgate_protocol::{
-    Draw, Epoch, Measurement, Params, ProberId, PublicKey, Refusal, RelayId, Timestamp, parallel,
+    Draw, Epoch, Measurement, ProberId, PublicKey, Refusal, RelayId, Timestamp, parallel,
 };
+
+/// A relay's index in the roster, some of its places, and the rate at each of those.
+type Total = (usize, Range<usize>, u32);
 
 state! {
     /// Who is whose sink, and what has been reported so far. Clones share the large tables.
     pub struct CensusCount {
         draw: Arc<Draw>,
+        timing: Timing,
         opens: Timestamp,
         /// For each prober on the roster: its arc, and what it has said of itself.
         sinks: Vec<(StakeArc, Option<SinkState>)>,
@@ -26,13 +31,14 @@ state! {
 }
 
 impl CensusCount {
-    pub(super) fn new(draw: Arc<Draw>, opens: Timestamp) -> Self {
+    pub(super) fn new(draw: Arc<Draw>, timing: Timing, epoch_ends: Timestamp) -> Self {
+        let opens = timing.opens(epoch_ends);
         let randomness = draw.randomness();
         let arcs = StakeArc::draw(&draw.roster().probers, randomness);
         let sinks = arcs.into_iter().map(|arc| (arc, None)).collect();
         let offsets =
             parallel::map(&draw.roster().relays, |relay| Offset::of(randomness, relay.id));
-        Self { draw, opens, sinks, offsets: Arc::new(offsets), places_bps: Arc::default() }
+        Self { draw, timing, opens, sinks, offsets: Arc::new(offsets), places_bps: Arc::default() }
     }
 
     /// A prober's part in it, if this is its epoch and the prober is on the roster.
@@ -56,38 +62,63 @@ impl CensusCount {
         is_open.then(|| self.rates(relay))
     }
 
-    /// Counts a report whose signatures have been checked. Items about the wrong parties are passed over.
+    /// Whether a report would change anything, if it is genuine. A replay would not.
+    pub fn is_new(&self, signer: PublicKey, report: &CensusReport) -> bool {
+        let rises = |(relay, places, bps): &Total| {
+            places.clone().any(|place| self.rate(*relay, place) < *bps)
+        };
+        let is_first = matches!(report.findings, Findings::Totals { .. })
+            && self
+                .draw
+                .roster()
+                .prober_place(signer.into())
+                .is_some_and(|prober| self.sinks[prober].1.is_none());
+        self.totals(signer, report).is_ok_and(|totals| is_first || totals.iter().any(rises))
+    }
+
+    /// Counts a report whose signatures have been checked.
     pub(crate) fn report(
         &mut self,
-        params: &Params,
         signer: PublicKey,
         report: &CensusReport,
     ) -> Result<(), Refusal> {
-        let draw = self.draw.clone();
-        let roster = draw.roster();
-        let timing = Timing::of(params).filter(|_| report.epoch == roster.epoch);
-        let timing = timing.ok_or(Refusal::WrongEpoch)?;
-        match &report.findings {
-            Findings::Totals { state, places_bps } => {
+        let totals = self.totals(signer, report)?;
+        if let Findings::Totals { state, .. } = report.findings
+            && let Some(prober) = self.draw.roster().prober_place(signer.into())
+        {
+            self.sinks[prober].1.get_or_insert(state);
+        }
+        if !totals.is_empty() {
+            self.raise(totals);
+        }
+        Ok(())
+    }
+
+    /// What a report says. Items about the wrong parties are passed over.
+    fn totals(&self, signer: PublicKey, report: &CensusReport) -> Result<Vec<Total>, Refusal> {
+        let roster = self.draw.roster();
+        if report.epoch != roster.epoch {
+            return Err(Refusal::WrongEpoch);
+        }
+        Ok(match &report.findings {
+            Findings::Totals { places_bps, .. } => {
                 let prober = roster.prober_place(signer.into()).ok_or(Refusal::NotDrawn)?;
-                self.sinks[prober].1.get_or_insert(*state);
-                for &(relay, bps) in places_bps {
-                    self.raise(relay as usize, self.held(prober, relay as usize), bps);
-                }
+                let total =
+                    |&(relay, bps)| (relay as usize, self.held(prober, relay as usize), bps);
+                places_bps.iter().map(total).collect()
             }
             Findings::Appeals(appeals) => {
                 let relay = roster.relay_place(signer.into()).ok_or(Refusal::UnknownRelay)?;
-                for appeal in appeals {
-                    if let Some(prober) = roster.prober_place(appeal.key.signer())
-                        && let Some(bytes) = appeal.bytes(roster.epoch, signer.into())
-                    {
-                        let held = self.held(prober, relay);
-                        self.raise(relay, held.clone(), timing.place_bps(bytes, held.len()));
-                    }
-                }
+                let total = |appeal: &ProberTally| {
+                    let held = self.held(roster.prober_place(appeal.key.signer())?, relay);
+                    let bps = self
+                        .timing
+                        .place_bps(appeal.bytes(roster.epoch, signer.into())?, held.len());
+                    Some((relay, held, bps))
+                };
+                appeals.iter().filter_map(total).collect()
             }
-        }
-        Ok(())
+        })
     }
 
     /// Puts the turnout into the rows of the roster's relays, and the rates too if that is enough.
@@ -116,18 +147,23 @@ impl CensusCount {
         self.offsets.get(relay).map_or(0..0, |&offset| self.sinks[prober].0.places(offset))
     }
 
-    fn raise(&mut self, relay: usize, places: Range<usize>, bps: u32) {
+    fn raise(&mut self, totals: Vec<Total>) {
         let relays = self.offsets.len();
         let table = Arc::make_mut(&mut self.places_bps);
         table.resize(PLACES * relays, 0);
-        for place in places {
-            let stands = &mut table[place * relays + relay];
-            *stands = bps.max(*stands);
+        for (relay, places, bps) in totals {
+            for place in places {
+                let stands = &mut table[place * relays + relay];
+                *stands = bps.max(*stands);
+            }
         }
     }
 
+    fn rate(&self, relay: usize, place: usize) -> u32 {
+        self.places_bps.get(place * self.offsets.len() + relay).copied().unwrap_or(0)
+    }
+
     fn rates(&self, relay: usize) -> Vec<u32> {
-        let rate = |place| self.places_bps.get(place * self.offsets.len() + relay).copied();
-        (0..PLACES).map(|place| rate(place).unwrap_or(0)).collect()
+        (0..PLACES).map(|place| self.rate(relay, place)).collect()
     }
 }

@@ -44,7 +44,7 @@ impl Census {
         } else {
             return;
         }
-        self.running = Some(CensusCount::new(draw.clone(), timing.opens(epoch_ends)));
+        self.running = Some(CensusCount::new(draw.clone(), timing, epoch_ends));
     }
 
     /// The census of the epoch being measured, if it has one.

@@ -84,7 +84,13 @@ impl World {
 
     fn say(&mut self, signer: PublicKey, findings: Findings) -> Result<(), Refusal> {
         let report = CensusReport { epoch: self.roster.epoch, findings };
-        self.census.running_mut().unwrap().report(&self.params, signer, &report)
+        let count = self.census.running_mut().unwrap();
+        let is_new = count.is_new(signer, &report);
+        let before = codec::encode(count);
+        let result = count.report(signer, &report);
+        assert_eq!(is_new, codec::encode(count) != before);
+        assert!(!count.is_new(signer, &report));
+        result
     }
 
     /// Reports that each relay sent so many Mbps, evenly.

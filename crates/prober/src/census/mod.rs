@@ -55,7 +55,7 @@ impl Part {
         // Addresses should be fresh, and probers should not all ask at once.
         sleep(
             self.until_open()
-                .saturating_sub(lead.mul_f32(tollgate_runtime::random_range(1.2..2.0))),
+                .saturating_sub(lead.mul_f32(tollgate_runtime::random_range(1.2..6.0))),
         )
         .await;
         let duties = uplink.until_settled(epoch, || self.duties(self.draw.roster())).await?;

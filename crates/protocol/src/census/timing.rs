@@ -5,10 +5,12 @@ use std::ops::Range;
 use super::FEWEST_PLACES;
 use crate::{ByteCount, Digest, Epoch, Params, Rate, Timestamp};
 
-/// The lengths that a network's censuses are made of. The comments assume epochs of 10 minutes.
-#[derive(Clone, Copy, Debug)]
-pub struct Timing {
-    epoch_ms: u64,
+message! {
+    /// The lengths that a network's censuses are made of. The comments assume epochs of 10 minutes.
+    #[derive(Copy)]
+    pub struct Timing {
+        epoch_ms: u64,
+    }
 }
 
 impl Timing {

@@ -35,8 +35,7 @@ pub fn submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submissi
         }
         Transaction::Census(signed) => {
             let report = signed.unverified();
-            let settled = ledger.checkpoint().and_then(|tip| tip.settled);
-            let is_new = ledger.census().is_some() && settled < Some(report.epoch);
+            let is_new = ledger.census().is_some_and(|count| count.is_new(signed.signer(), report));
             // Totals cost next to nothing beside a signature.
             (signed.signer(), report.role(), 1 + report.signature_count(), 2 * PLACES, is_new)
         }

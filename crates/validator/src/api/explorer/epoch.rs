@@ -65,6 +65,9 @@ fn heading(settled: &Settled, is_newest: bool) -> Markup {
             }
             (neighbours(summary.epoch, is_newest, ""))
         }
+        @if let Some(void) = settled.probes.rows().first().and_then(|row| row.census.status.void) {
+            (page::notice(Tone::Warning, format_args!("The census of epoch {} was void.", void.epoch), format_args!("It cut nobody, since {}.", void.cause)))
+        }
         (tiles([
             ("Signed", bytes("total_signed_bytes", totals.signed), html! { (totals.probes) " of it probes" }),
             ("Paid", bytes("total_paid_bytes", totals.paid), html! { (totals.fees) " in fees" }),
@@ -96,6 +99,7 @@ fn rows(settled: &Settled, Selection { relay, offset, .. }: &Selection) -> Marku
         [
             html! { a href=(format!("/epochs/{epoch}/relays/{}", row.relay)) { (page::id(row.relay)) } },
             score(row.capacity_bps),
+            html! { @if let Some(dealt) = row.dealt_bps { (speed("dealt_bps", dealt)) } },
             bytes("signed_bytes", row.signed_bytes),
             bytes("probe_bytes", row.probe_bytes),
             bytes("paid_bytes", row.paid_bytes),
@@ -103,7 +107,7 @@ fn rows(settled: &Settled, Selection { relay, offset, .. }: &Selection) -> Marku
             money("amount", row.amount),
         ]
     };
-    let headings = ["Relay", "Score", "Signed", "Probes", "Paid", "Held", "Earned"];
+    let headings = ["Relay", "Score", "Dealt by", "Signed", "Probes", "Paid", "Held", "Earned"];
     let from = |offset| format!("?relay={}&offset={offset}", relay.trim());
     let body = html! {
         form {
@@ -172,6 +176,7 @@ fn committee(row: &Measurement) -> Markup {
         p { "Score " (score(row.capacity_bps)) ", of a claim of " (speed("claim_bps", row.claim_bps)) "." }
         p { "Its last long pulls sustained " (speed("sustained_bps", row.sustained_bps)) "." }
         (page::notice(tone, row.explanation(), row.remedy()))
+        p { (row.census.explanation(row.capacity_bps)) }
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
         (table(["Prober", "Short probe", "Long pull", "Remark"], row.committee.iter().map(prober_row), "No prober was drawn."))
     };
