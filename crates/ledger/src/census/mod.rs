@@ -24,6 +24,8 @@ state! {
         /// That of the newest other. A block of epochs has at most one.
         extra: Option<Epoch>,
         is_extra_wanted: bool,
+        /// How many relays the census in force left well under their scores, in its own epoch.
+        cut: u64,
         running: Option<CensusCount>,
     }
 }
@@ -72,8 +74,14 @@ impl Census {
         let is_worth_repeating =
             self.standings.status().void.is_some_and(|void| void.cause != VoidCause::ProbersFull);
         let scored = || rows.iter().filter(|row| row.capacity_bps.is_some());
-        let waiting = scored().filter(|row| row.dealt_bps().is_none()).count();
-        self.is_extra_wanted = is_worth_repeating || 4 * waiting > scored().count();
+        let is_cut = |row: &&Measurement| row.dealt_bps() < row.capacity_bps.map(standings::nearly);
+        let cut = scored().filter(is_cut).count() as u64;
+        if roster.is_some_and(|roster| self.standings.status().in_force == Some(roster.epoch)) {
+            self.cut = cut;
+        }
+        // These have joined, moved or become faster since.
+        let waiting = cut.saturating_sub(self.cut);
+        self.is_extra_wanted = is_worth_repeating || 4 * waiting > scored().count() as u64;
     }
 }
 

@@ -136,7 +136,7 @@ impl CensusStandings {
             } else {
                 (relay.expected, u64::from(!relay.newcomer))
             };
-            let is_short = shown.0 < due.0 / 8 * 7;
+            let is_short = *shown < nearly(due);
             all.add(weight, is_short);
             if row.before.majority_bps > Rate::ZERO {
                 answering.add(weight, is_short);
@@ -144,6 +144,11 @@ impl CensusStandings {
         }
         4 * answering.short > answering.whole || (has_figures && 2 * all.short > all.whole)
     }
+}
+
+/// The least that does not fall short of a rate.
+pub(super) fn nearly(rate: Rate) -> Rate {
+    Rate(rate.0 / 8 * 7)
 }
 
 #[derive(Default)]

@@ -12,6 +12,7 @@ const WHOLE: Option<u64> = Some(96);
 struct World {
     params: Params,
     roster: Roster,
+    score: Rate,
     census: Census,
     audit: CensusStandings,
     /// What each prober says of itself.
@@ -45,6 +46,7 @@ impl World {
         Self {
             params: Params::for_epoch_ms(600_000),
             roster: Roster { epoch: Epoch(15), relays: (0..relays).map(relay).collect(), probers },
+            score: SCORE,
             census: Census::default(),
             audit: CensusStandings::default(),
             states: [Some(SinkState::HadRoom); 20],
@@ -68,7 +70,7 @@ impl World {
     }
 
     fn end(&mut self) -> Vec<Measurement> {
-        let row = |relay: &RosterRelay| testing::measurement(relay.id, SCORE);
+        let row = |relay: &RosterRelay| testing::measurement(relay.id, self.score);
         let mut rows = Vec::from_iter(self.roster.relays.iter().map(row));
         self.census.end_epoch(&self.params, Some(&self.roster), &mut rows);
         self.audit.replay(&self.params, Some(&self.roster), &rows).unwrap();
@@ -203,6 +205,15 @@ fn a_block_has_one_census_and_a_second_only_while_many_relays_wait_for_figures()
         }
         assert_eq!(held, due);
     }
+}
+
+#[test]
+fn when_scores_outgrow_their_figures_the_next_epoch_has_a_census() {
+    let mut world = World::counted(10);
+    world.score = Rate::mbps(200);
+    assert!(!world.begin());
+    assert_eq!(dealt(&world.end())[0], Some(105));
+    assert!(world.begin());
 }
 
 #[test]
