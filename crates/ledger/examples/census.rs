@@ -34,7 +34,7 @@ fn main() {
                 Event::Settled(settlement) => {
                     let bytes = codec::encode(&settlement.measurements).len() as u64;
                     println!(
-                        "epoch {} settled in {took:.0?}, with {} of rows",
+                        "epoch {} settled in {took:.2?}, with {} of rows",
                         settlement.summary.epoch,
                         ByteCount(bytes)
                     );
@@ -77,7 +77,7 @@ impl Timed {
     fn run(&mut self, name: &str, transactions: Vec<Transaction>) {
         let bytes = ByteCount(codec::encode(&transactions).len() as u64);
         let took: Duration = transactions.chunks(256).map(|part| self.block(part.to_vec()).1).sum();
-        println!("  {name}: {took:.0?} for {} transactions of {bytes}", transactions.len());
+        println!("  {name}: {took:.2?} for {} transactions of {bytes}", transactions.len());
     }
 }
 

@@ -124,11 +124,12 @@ impl CensusCount {
     /// Puts the turnout into the rows of the roster's relays, and the rates too if that is enough.
     pub(super) fn publish(&self, rows: &mut [Measurement]) {
         let turnout = self.turnout();
-        for (relay, row) in rows.iter_mut().enumerate() {
+        let counted = if turnout.shortfall().is_none() { rows.len() } else { 0 };
+        let mut rates =
+            parallel::map(&Vec::from_iter(0..counted), |&relay| self.rates(relay)).into_iter();
+        for row in rows {
             row.census.turnout = Some(turnout);
-            if turnout.shortfall().is_none() {
-                row.census.places_bps = self.rates(relay);
-            }
+            row.census.places_bps = rates.next().unwrap_or_default();
         }
     }
 
