@@ -19,6 +19,16 @@ pub const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 /// How long another path has to open, before one that has been silent only for as long is reset too.
 pub const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
 
+// The ledger, through relays.
+
+/// For a newcomer's first answer: a dial, and a request.
+pub const GREETING: Duration = Liveness::DIAL_TIMEOUT.saturating_add(Liveness::MAX_TIMEOUT);
+/// For the directory's answer, and the least time before it is asked again.
+pub const DIRECTORY_REFRESH: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
+/// How long a connection with no session is kept: long enough for a run of requests, and short enough that
+/// a liar is soon replaced.
+pub const SPARE_LINK: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
+
 // Applications.
 
 /// How long an application may take to say where it wants to go.

@@ -21,6 +21,7 @@ use tollgate_wallet::{ChangeTo, ChannelSize};
 
 use crate::round::ProbeRound;
 use crate::state::{ChannelUse, ProberState};
+use crate::timers;
 use crate::{Disclosures, Plan, UndisclosedChannels, census, probe};
 
 /// Does a prober's part in the epoch of this draw, which may be the first since the prober started.
@@ -164,7 +165,6 @@ impl ProbeCounts {
 impl ProberState {
     /// Discloses all that the wallet has left, for a prober that has stopped probing and may never be back.
     pub(crate) async fn disclose_all(self: Arc<Self>) {
-        const TIMEOUT: Duration = Duration::from_secs(10);
         let is_done = || {
             let channels = self.wallet.channels();
             let disclosed = self.disclosed.lock();
@@ -178,7 +178,7 @@ impl ProberState {
                 self.clone().disclose_earlier(tip.epoch.next(), tip.epoch).await;
             }
         };
-        timeout(TIMEOUT, disclose).await.ok();
+        timeout(timers::LAST_DISCLOSURE, disclose).await.ok();
         if !is_done() {
             tracing::warn!(
                 "Some probes could not be disclosed. Run the prober again within {} epochs, or their relays \

@@ -14,6 +14,7 @@ use tollgate_runtime::net::TcpListener;
 use tollgate_transport::Transport;
 
 use crate::measurer::{Local, remote};
+use crate::timers;
 use crate::wire::{HostCredential, Purpose, admit, receive};
 use crate::{HostConfig, MeasurerConfig, StartError};
 
@@ -67,9 +68,6 @@ pub(crate) fn address_of(listener: &TcpListener) -> Result<SocketAddr, StartErro
 
 /// Connections that have not shown the password yet.
 const MAX_UNAUTHENTICATED: usize = 1024;
-const GREETING_TIME: Duration = Duration::from_secs(10);
-/// Longer than any probe lingers. Hanging up first would add a farewell that the relay carries unpaid.
-const DOWNLOAD_TIME: Duration = Duration::from_secs(600);
 
 async fn accept(
     listener: TcpListener,
@@ -88,10 +86,13 @@ async fn accept(
         let local = local.clone();
         let permit = unauthenticated.enter(from.ip());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            let greeted = permit.during(timeout(GREETING_TIME, admit(stream, &credential))).await;
+            let greeted =
+                permit.during(timeout(timers::GREETING, admit(stream, &credential))).await;
             let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
             match purpose {
-                Purpose::Download => timeout(DOWNLOAD_TIME, serve_downloads(&mut stream)).await?,
+                Purpose::Download => {
+                    timeout(timers::DOWNLOAD, serve_downloads(&mut stream)).await?
+                }
                 Purpose::SinkJob => remote::serve_sink(stream, &local).await,
                 Purpose::ProbeJob => remote::serve_job(stream, &local).await,
             }

@@ -36,6 +36,7 @@ mod short_probe;
 mod state;
 mod status;
 mod target;
+mod timers;
 mod trace;
 mod wire;
 

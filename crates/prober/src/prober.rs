@@ -19,6 +19,7 @@ use crate::measurer::remote::Remote;
 use crate::pool::{Machine, MeasurerPool};
 use crate::state::ProberState;
 use crate::status::Status;
+use crate::timers;
 use crate::wire::HostCredential;
 use crate::{Conduct, Config, Hooks, Host, StartError, epoch, host_key, page};
 
@@ -189,7 +190,6 @@ impl ProberState {
     /// Keeps the status true. A halted ledger still gives out its last checkpoint, so only the answer to
     /// a read shows that it is running.
     async fn watch_account(self: Arc<Self>) {
-        const TIMEOUT: Duration = Duration::from_secs(8);
         const LONGEST_PAUSE: Duration = Duration::from_secs(30);
         const SILENT: &str = "The ledger is not answering. The prober keeps trying. If the network \
             has been restarted, start the prober again with the new network file.";
@@ -197,16 +197,17 @@ impl ProberState {
             run `tollgate wallet collect` in its folder. If it is started again, it bonds again.";
         let epoch = Duration::from_millis(self.uplink.network().params().epoch_ms);
         let pause = (epoch / 6).min(LONGEST_PAUSE);
-        let uplink = self.uplink.with_hedge_delay(TIMEOUT / 3);
+        let uplink = self.uplink.with_hedge_delay(timers::LEDGER_HEALTH / 3);
         loop {
-            let problem = match timeout(TIMEOUT, uplink.account(self.id.account())).await {
-                Ok(Ok(account)) => {
-                    let has_left = account.bonds.iter().all(|bond| bond.role != Role::Prober);
-                    self.status.set_account(account);
-                    has_left.then_some(LEFT)
-                }
-                Ok(Err(_)) | Err(_) => Some(SILENT),
-            };
+            let problem =
+                match timeout(timers::LEDGER_HEALTH, uplink.account(self.id.account())).await {
+                    Ok(Ok(account)) => {
+                        let has_left = account.bonds.iter().all(|bond| bond.role != Role::Prober);
+                        self.status.set_account(account);
+                        has_left.then_some(LEFT)
+                    }
+                    Ok(Err(_)) | Err(_) => Some(SILENT),
+                };
             self.status.set_problem(problem.map(str::to_owned));
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
         }

@@ -17,6 +17,7 @@ use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, WalletError};
 
 use crate::state::{ChannelUse, ProberState};
+use crate::timers;
 use crate::{Plan, PullKind, UndisclosedChannels};
 
 /// One pass over a prober's assignments. An epoch that an outage stretches gets another, for what is left.
@@ -107,9 +108,8 @@ impl ProbeRound {
 
     /// Whether the ledger answers now. If it does not, a relay that failed may just be across a partition.
     pub async fn is_in_touch(&self) -> bool {
-        const TIMEOUT: Duration = Duration::from_secs(3);
         let account = self.prober.uplink.account(self.prober.id.account());
-        timeout(TIMEOUT, account).await.is_ok_and(|answer| answer.is_ok())
+        timeout(timers::LEDGER_ALIVE, account).await.is_ok_and(|answer| answer.is_ok())
     }
 
     /// Opens a channel, trying for as long as the epoch lasts.

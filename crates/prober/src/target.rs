@@ -19,11 +19,9 @@ use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
 use crate::state::ChannelUse;
+use crate::timers;
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace};
-
-/// For opening a stream, or one try of a short probe. A user would have gone elsewhere by then.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A relay, and a flow to it from each machine of the selection.
 pub struct ProbeTarget<'a> {
@@ -164,7 +162,7 @@ impl<'a> ProbeTarget<'a> {
     pub async fn open_stream(&mut self) {
         let opening = self.flows.iter_mut().map(async |paid| {
             let largest = share(self.largest, paid.machine.link, self.selection_link);
-            let timeout_ms = PROBE_TIMEOUT.as_millis() as u64;
+            let timeout_ms = timers::PROBE.as_millis() as u64;
             let opened = paid
                 .fetch(Limits {
                     size: ByteCount::ZERO,
@@ -190,7 +188,7 @@ impl<'a> ProbeTarget<'a> {
         let mut status = ProbeStatus::Measured;
         let mut claim = self.claim_if_slow(round.params());
         while let Some(size) = probe.next_size().filter(|_| status == ProbeStatus::Measured) {
-            let timeout = PROBE_TIMEOUT.min(round.ends.saturating_duration_since(Instant::now()));
+            let timeout = timers::PROBE.min(round.ends.saturating_duration_since(Instant::now()));
             let fetched = self.fetch(round, size, timeout, claim).await;
             claim = ClaimWhen::Now;
             status = fetched.status;

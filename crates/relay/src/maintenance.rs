@@ -19,6 +19,7 @@ use crate::sessions::SessionTable;
 use crate::settle::store::{Archive, Store};
 use crate::settle::{Earnings, PAY_AT_RISK, is_pay_at_risk, ledger_time};
 use crate::status::{self, Status};
+use crate::timers;
 
 /// Why a relay takes no new streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -144,12 +145,11 @@ pub(crate) async fn follow_ledger(
     status: watch::Sender<Status>,
     registration: watch::Sender<Registration>,
 ) {
-    const TIMEOUT: Duration = Duration::from_secs(8);
     let pause =
         Duration::from_millis(uplink.network().params().epoch_ms / 6).min(Duration::from_secs(30));
     // Every relay loses the ledger at the same moment. If each then asked every validator again and again, that
     // would be many times the usual load, and would keep a ledger that had only stalled from coming back.
-    let uplink = uplink.with_hedge_delay(TIMEOUT / 3);
+    let uplink = uplink.with_hedge_delay(timers::LEDGER_HEALTH / 3);
     let mut unheard_since = None;
     loop {
         let asked = Instant::now();
@@ -157,10 +157,13 @@ pub(crate) async fn follow_ledger(
         let mut heard = false;
         if status.borrow().is_ledger_reachable {
             let before = uplink.latest().map(|latest| latest.height);
-            let tip = timeout(TIMEOUT, uplink.tip()).await;
+            let tip = timeout(timers::LEDGER_HEALTH, uplink.tip()).await;
             heard = tip.is_ok_and(|tip| tip.is_ok_and(|tip| Some(tip.height) > before));
         }
-        if !heard && let Ok(Ok(account)) = timeout(TIMEOUT, uplink.account(id.account())).await {
+        if !heard
+            && let Ok(Ok(account)) =
+                timeout(timers::LEDGER_HEALTH, uplink.account(id.account())).await
+        {
             registration.send_modify(|registration| registration.account = Some(account));
             if let Some(latest) = uplink.latest() {
                 sessions.with(|sessions| sessions.handle_height(latest.height));

@@ -34,6 +34,7 @@ use crate::settle::payouts::Payouts;
 use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
+use crate::timers;
 use crate::{
     Config, Dial, DrainReason, Internet, Overview, PendingClaims, SettledEpoch, maintenance, port,
     registration,
@@ -223,10 +224,6 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Longer than the gap between two receipts of a user who is still reading.
-    const LAST_RECEIPTS: Duration = Duration::from_secs(1);
-    const LAST_CLAIMS: Duration = Duration::from_secs(5);
-
     /// Its name, which is also its account.
     pub fn id(&self) -> RelayId {
         self.sources.id
@@ -279,10 +276,10 @@ impl Relay {
         sessions.with(|sessions| sessions.claims.flush());
         let _ = timeout(self.drain, self.drained()).await;
         status::change(&self.status, |status| status.is_shut = true);
-        wait_until(Self::LAST_RECEIPTS, || admission.clients() == 0).await;
+        wait_until(timers::LAST_RECEIPTS, || admission.clients() == 0).await;
         sessions.with(|sessions| sessions.claims.flush());
         let is_saved = || sessions.with(|sessions| sessions.claims.unsaved().len() == 0);
-        if !wait_until(Self::LAST_CLAIMS, is_saved).await {
+        if !wait_until(timers::LAST_CLAIMS, is_saved).await {
             tracing::warn!("some receipts are unacknowledged; start the relay again to claim them");
         }
         earnings.count_carried();
@@ -299,7 +296,7 @@ impl Relay {
             wait_until(Duration::MAX, || pipes.open_streams() == 0).await;
             let revision = sessions.with(|sessions| sessions.revision());
             if seen.replace(revision) == Some(revision)
-                || wait_until(Self::LAST_RECEIPTS, || admission.clients() == 0).await
+                || wait_until(timers::LAST_RECEIPTS, || admission.clients() == 0).await
             {
                 return;
             }

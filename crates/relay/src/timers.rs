@@ -68,3 +68,12 @@ pub const SLOW_LEDGER: Duration = Duration::from_secs(2);
 /// Nor does a certificate. This allows for the 3 s that a silent validator is waited for, since an
 /// uncertified address is not probed, and new users do not take it.
 pub const SLOW_CERTIFICATE: Duration = Duration::from_secs(6);
+/// For the read that decides its health. It asks up to three validators in turn.
+pub const LEDGER_HEALTH: Duration = Duration::from_secs(8);
+
+// Stopping.
+
+/// Longer than the gap between two receipts of a user who is still reading.
+pub const LAST_RECEIPTS: Duration = Liveness::MIN_TIMEOUT;
+/// For the ledger to save them.
+pub const LAST_CLAIMS: Duration = Duration::from_secs(5);

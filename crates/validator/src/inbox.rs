@@ -13,10 +13,10 @@ use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::standing::Standing;
 use crate::sync::batches::ANSWER_BYTES;
+use crate::timers;
 use crate::validator::{Status, Validator};
 use crate::wire::message::{CHUNK_BYTES, Fetch, PeerMessage};
 
-const TICK: Duration = Duration::from_millis(100);
 /// Disk reads under way for one [`Reader`]. An honest one's downloads all fit; the rest are dropped.
 const READS_AT_ONCE: usize = 48;
 /// For one [`Reader`]. Three peers together fill most of 1 Gbit/s.
@@ -120,7 +120,7 @@ pub async fn tick(validator: Arc<Validator>) {
     let Validator { context, mempool, admission, snapshots, .. } = &*validator;
     let mut logged = Standing::CatchingUp;
     loop {
-        context.host.sleep(TICK).await;
+        context.host.sleep(timers::TICK).await;
         let standing = validator.standing();
         if std::mem::replace(&mut logged, standing) != standing
             && !standing.may_vote()

@@ -37,6 +37,7 @@ mod signing;
 mod standing;
 mod storage;
 mod sync;
+mod timers;
 mod upgrade;
 mod validator;
 pub mod wire;

@@ -9,13 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tollgate_engine::Standstill;
 
-/// With no block for this long, there is no quorum, or this validator is cut off from it.
-const STALLED_AFTER: Duration = Duration::from_secs(5);
-/// The log runs on for this long without cosignatures. Then it stops, so that no claim window runs out while
-/// nothing can be acknowledged.
-const UNWITNESSED_AFTER: Duration = Duration::from_secs(5);
-/// Twice the longest pause between a relay's calls. Anyone can bond, so the wait for bonded nodes must end.
-const BONDED_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::timers;
 
 /// All that a [`Standing`] follows from.
 #[derive(Clone, Copy, Debug, Default)]
@@ -94,7 +88,7 @@ impl Standing {
     pub(crate) fn of(facts: &Facts) -> Self {
         let is_stalled = facts.is_stalled();
         let is_halted = is_stalled && facts.finalized == facts.height && facts.is_admitted;
-        let is_unwitnessed = facts.unwitnessed_for > UNWITNESSED_AFTER;
+        let is_unwitnessed = facts.unwitnessed_for > timers::UNWITNESSED_AFTER;
         if facts.is_contradicted {
             Self::Forked
         } else if !facts.is_caught_up {
@@ -166,7 +160,7 @@ impl Standing {
 
 impl Facts {
     pub fn is_stalled(&self) -> bool {
-        self.since_last_block > STALLED_AFTER
+        self.since_last_block > timers::STALLED_AFTER
     }
 
     /// Why its disk may not be at the end of the log. Old copies of a quorum's disks all agree with each other.
@@ -183,7 +177,7 @@ impl Facts {
             Some(Standing::AwaitingMembers)
         } else if is_cold && self.lacks_witnesses {
             Some(Standing::AwaitingWitnesses)
-        } else if is_cold && self.lacks_bonded && lasted < BONDED_TIMEOUT {
+        } else if is_cold && self.lacks_bonded && lasted < timers::BONDED_NODES {
             Some(Standing::AwaitingBonded)
         } else {
             None
@@ -241,7 +235,7 @@ mod tests {
     fn the_wait_for_bonded_nodes_ends_and_the_wait_for_witnesses_does_not() {
         let waiting = Facts { lacks_bonded: true, ..after_a_power_cut() };
         assert_eq!(Standing::of(&waiting), Standing::AwaitingBonded);
-        let standstill = Some(Standstill { lasted: BONDED_TIMEOUT, ..COLD });
+        let standstill = Some(Standstill { lasted: timers::BONDED_NODES, ..COLD });
         let later = Facts { standstill, ..waiting };
         assert!(Standing::of(&later).may_vote());
         assert!(!Standing::of(&Facts { lacks_witnesses: true, ..later }).may_vote());
@@ -261,7 +255,7 @@ mod tests {
         let unwitnessed = Facts {
             has_rejoined: true,
             is_caught_up: true,
-            unwitnessed_for: 2 * UNWITNESSED_AFTER,
+            unwitnessed_for: 2 * timers::UNWITNESSED_AFTER,
             ..after_a_power_cut()
         };
         assert!(!Standing::of(&unwitnessed).may_vote());

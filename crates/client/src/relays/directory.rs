@@ -14,6 +14,7 @@ use tollgate_wallet::{Pass, Wallet};
 
 use crate::error::ConnectError;
 use crate::path::Paths;
+use crate::timers;
 use crate::treasury::Treasury;
 
 /// The client's dealings with the relay directory.
@@ -30,8 +31,6 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    const REFRESH_PAUSE: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
-
     /// Asking by every route is costly, so only the newest passes are.
     const SURVEYED_PASSES: usize = 3;
 
@@ -97,10 +96,10 @@ impl Directory {
         Ok(())
     }
 
-    /// Asks the passes again, which is free, unless that was done within [`Self::REFRESH_PAUSE`].
+    /// Asks the passes again, which is free, unless that was done within [`timers::DIRECTORY_REFRESH`].
     pub async fn refresh_descriptors(&self) {
         let mut refreshed = self.refreshed.lock().await;
-        if refreshed.is_some_and(|at| at.elapsed() < Self::REFRESH_PAUSE) {
+        if refreshed.is_some_and(|at| at.elapsed() < timers::DIRECTORY_REFRESH) {
             return;
         }
         let passes = self.paths.roster.lock().known.passes.clone();
@@ -141,7 +140,8 @@ impl Directory {
         loop {
             self.paths.relay_missed.notified().await;
             self.refresh_descriptors().await;
-            sleep(Self::REFRESH_PAUSE.mul_f32(tollgate_runtime::random_range(1.0..3.0))).await;
+            sleep(timers::DIRECTORY_REFRESH.mul_f32(tollgate_runtime::random_range(1.0..3.0)))
+                .await;
         }
     }
 
@@ -273,7 +273,7 @@ impl Directory {
     async fn cross_check(&self, pass: &Pass) -> bool {
         let request = pass.request();
         let ask = self.wallet.uplink().ask_several(&request);
-        let Ok(Ok(responses)) = timeout(Self::REFRESH_PAUSE, ask).await else { return false };
+        let Ok(Ok(responses)) = timeout(timers::DIRECTORY_REFRESH, ask).await else { return false };
         let mut has_news = false;
         let mut most = 0;
         for response in responses {

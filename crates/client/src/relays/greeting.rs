@@ -13,6 +13,7 @@ use tollgate_wallet::{Introduction, Invitation};
 
 use super::links::LinkCache;
 use crate::error::StartError;
+use crate::timers;
 
 /// What an invited relay said, checked against the invitation.
 pub(super) struct Greeting {
@@ -21,8 +22,6 @@ pub(super) struct Greeting {
     /// Not checked yet.
     pub gateway_key: Option<Certified<GatewayKey>>,
 }
-
-const TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
 
 /// Asks an invitation's relays, and takes the first true answer. It asks all at once, unless it
 /// `spares_exits`.
@@ -72,7 +71,7 @@ pub(super) async fn greet(
         }
         None
     };
-    let first = timeout(TIMEOUT.max(last_turn + Liveness::MAX_TIMEOUT), first).await;
+    let first = timeout(timers::GREETING.max(last_turn + Liveness::MAX_TIMEOUT), first).await;
     first.ok().flatten().ok_or(failure)
 }
 
@@ -101,7 +100,8 @@ fn turns_that_spare_exits(
     let has_other_way = !relays.iter().all(costs_spare);
     order.retain(|relay| !(costs_spare(relay) && has_other_way && exits().count() > 1));
     let turn = |rank: u32, relay: &Introduction| {
-        let held_back = if costs_spare(relay) && has_other_way { TIMEOUT } else { Duration::ZERO };
+        let held_back =
+            if costs_spare(relay) && has_other_way { timers::GREETING } else { Duration::ZERO };
         rank * Liveness::MAX_TIMEOUT + held_back
     };
     (0..).zip(order).map(|(rank, relay)| (&relay.contact, turn(rank, relay))).collect()

@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tollgate_protocol::rpc::{self, Request, RpcError};
 use tollgate_protocol::{Contact, RelayId};
-use tollgate_session::Liveness;
 use tollgate_transport::{Denial, RelayConnection, TunnelError};
 
 use super::dial_log::{DialLog, ExitReservation};
+use crate::timers;
 
 /// Makes every first connection to a relay. Clones share their connections.
 #[derive(Clone)]
@@ -39,8 +39,6 @@ struct CachedLink {
 }
 
 impl LinkCache {
-    /// Long enough for a run of requests, and short enough that a liar is soon replaced.
-    const KEPT_FOR: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
     /// The relay is there, and its way to the validators is not.
     pub const CUT_OFF: TunnelError = TunnelError::Denied(Denial::Refused);
 
@@ -62,7 +60,8 @@ impl LinkCache {
         let connect = self.connect(contact);
         let checked = async {
             let link = connect.await?;
-            let asked = timeout(2 * Self::KEPT_FOR, link.rpc(rpc::encode(&Request::Tip).into()));
+            let asked =
+                timeout(2 * timers::SPARE_LINK, link.rpc(rpc::encode(&Request::Tip).into()));
             let is_unreachable =
                 |reply: Bytes| matches!(rpc::decode_reply(&reply), Ok(Err(RpcError::Unreachable)));
             let is_cut_off = asked.await.ok().is_none_or(|reply| reply.is_ok_and(is_unreachable));
@@ -146,7 +145,7 @@ impl LinkCache {
         let own = link.clone();
         let relay = contact.relay;
         tokio::spawn(async move {
-            let kept = if own.clone().await.is_ok() { Self::KEPT_FOR } else { Duration::ZERO };
+            let kept = if own.clone().await.is_ok() { timers::SPARE_LINK } else { Duration::ZERO };
             tokio::time::sleep(kept).await;
             if let Some(cached) = cached.upgrade() {
                 cached.lock().retain(|id, call| *id != relay || !call.link.ptr_eq(&own));

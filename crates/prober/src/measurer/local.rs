@@ -18,10 +18,8 @@ use super::{
     ChannelUsage, ClaimWhen, Fetched, Flow, Limits, Measurer, MeasurerLost, ProbeJob, RelayChannel,
 };
 use crate::origin::{OwnHosts, WebFiles};
+use crate::timers;
 use crate::{Download, MeasurerConfig, Origin, SinkJob, SinkOutcome, StartError, Trace};
-
-/// For a connection and its first round trip. A user would have gone elsewhere by then.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Makes flows from this machine.
 pub struct Local {
@@ -176,11 +174,11 @@ impl Flow for LocalFlow {
         }
         if let Some(hop) = first_hop {
             // The prober chose this hop, so its failure is the prober's.
-            let pinged = timeout(CONNECT_TIMEOUT, hop.ping(network, options, None)).await;
+            let pinged = timeout(timers::CONNECT, hop.ping(network, options, None)).await;
             pinged.or(Err(MeasurerLost))?.or(Err(MeasurerLost))?;
         }
         let through = first_hop.as_ref().and_then(Hop::tunnel);
-        Ok(match timeout(CONNECT_TIMEOUT, relay.ping(network, options, through)).await {
+        Ok(match timeout(timers::CONNECT, relay.ping(network, options, through)).await {
             Ok(Ok(round_trip)) => Ok(round_trip),
             Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(ProbeStatus::Refused),
             _ => Err(ProbeStatus::Unreachable),

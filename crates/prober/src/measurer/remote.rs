@@ -17,6 +17,7 @@ use tollgate_transport::{Transport, tls};
 use super::{
     ChannelUsage, Fetched, Flow, Limits, Local, Measurer, MeasurerLost, ProbeJob, RelayChannel,
 };
+use crate::timers;
 use crate::wire::{HostCredential, Purpose, greet, receive, send};
 use crate::{SinkJob, SinkOutcome};
 
@@ -29,13 +30,11 @@ pub struct Remote {
 
 /// Carries out one job for the prober at the other end.
 pub async fn serve_job(mut prober: impl Transport, local: &Local) -> io::Result<()> {
-    /// A prober that has said nothing for longer than any epoch is gone.
-    const ABANDONED: Duration = Duration::from_secs(3_600);
     let lost = |MeasurerLost| io::Error::other("the flow was lost");
-    let job = timeout(ABANDONED, receive(&mut prober, MAX_BYTES)).await??;
+    let job = timeout(timers::SILENT_PROBER, receive(&mut prober, MAX_BYTES)).await??;
     let mut flow = local.begin(job).await.map_err(lost)?;
     loop {
-        match timeout(ABANDONED, receive(&mut prober, MAX_BYTES)).await {
+        match timeout(timers::SILENT_PROBER, receive(&mut prober, MAX_BYTES)).await {
             Ok(Ok(Command::Connect(top_up))) => {
                 let round_trip =
                     flow.connect(top_up.map(|payment| *payment)).await.map_err(lost)?;
@@ -61,7 +60,8 @@ pub async fn serve_job(mut prober: impl Transport, local: &Local) -> io::Result<
 pub async fn serve_sink(mut prober: impl Transport, local: &Local) -> io::Result<()> {
     let greeted = Instant::now();
     send(&mut prober, &()).await?;
-    let mut job: SinkJob = timeout(TIMEOUT, receive(&mut prober, MAX_SINK_BYTES)).await??;
+    let mut job: SinkJob =
+        timeout(timers::MEASURER_JOB, receive(&mut prober, MAX_SINK_BYTES)).await??;
     job.opens_in_ms = job.opens_in_ms.saturating_sub(greeted.elapsed().as_millis() as u64);
     let outcome = local.sink(job).await.or(Err(io::ErrorKind::Other))?;
     send(&mut prober, &outcome).await
@@ -79,8 +79,6 @@ enum Command {
 const MAX_BYTES: usize = 1 << 20;
 /// The contacts of 200,000 relays.
 const MAX_SINK_BYTES: usize = 64 << 20;
-/// Beyond what the measurer itself may wait.
-const TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Remote {
     async fn connect(&self, purpose: Purpose) -> io::Result<impl Transport + use<>> {
@@ -103,7 +101,10 @@ impl Measurer for Remote {
             receive(&mut host, MAX_SINK_BYTES).await
         };
         // No window is much longer than the timeout.
-        timeout_at(opens + 2 * TIMEOUT, exchange).await.or(Err(MeasurerLost))?.or(Err(MeasurerLost))
+        timeout_at(opens + 2 * timers::MEASURER_JOB, exchange)
+            .await
+            .or(Err(MeasurerLost))?
+            .or(Err(MeasurerLost))
     }
 
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
@@ -111,8 +112,10 @@ impl Measurer for Remote {
             let mut host = self.connect(Purpose::ProbeJob).await?;
             send(&mut host, &job).await.map(|()| host)
         };
-        let host =
-            timeout(TIMEOUT / 5, reach).await.or(Err(MeasurerLost))?.or(Err(MeasurerLost))?;
+        let host = timeout(timers::MEASURER_ANSWER, reach)
+            .await
+            .or(Err(MeasurerLost))?
+            .or(Err(MeasurerLost))?;
         Ok(Box::new(RemoteFlow(Some(host))))
     }
 }
@@ -145,20 +148,20 @@ impl<T: Transport> Flow for RemoteFlow<T> {
         top_up: Option<RelayChannel>,
     ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost> {
         let round_trip: Result<u64, ProbeStatus> =
-            self.ask(Command::Connect(top_up.map(Box::new)), TIMEOUT).await?;
+            self.ask(Command::Connect(top_up.map(Box::new)), timers::MEASURER_JOB).await?;
         Ok(round_trip.map(Duration::from_micros))
     }
 
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, MeasurerLost> {
         let began = Instant::now();
-        let within = Duration::from_millis(limits.timeout_ms) + TIMEOUT;
+        let within = Duration::from_millis(limits.timeout_ms) + timers::MEASURER_JOB;
         let (fetched, there_us): (Fetched, u64) = self.ask(Command::Fetch(limits), within).await?;
         let on_the_way = began.elapsed().saturating_sub(Duration::from_micros(there_us));
         Ok(Fetched { trace: fetched.trace.delayed(on_the_way / 2), ..fetched })
     }
 
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost> {
-        self.ask(Command::Finish, TIMEOUT / 5).await
+        self.ask(Command::Finish, timers::MEASURER_ANSWER).await
     }
 
     async fn leave(&mut self) {

@@ -32,6 +32,7 @@ use tollgate_uplink::{CallError, Uplink};
 
 use crate::carry::Server;
 use crate::registration_error::RegistrationError;
+use crate::timers;
 use crate::{Config, port};
 
 /// How users get to a relay.
@@ -321,14 +322,13 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
 
 /// Whether anyone can connect to this port from outside, if any helper tried.
 async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool> {
-    const TIMEOUT: Duration = Duration::from_secs(4);
     let callback: Callback = (port, relay.server.identity.info());
     let ask = async |helper| {
         let link = RelayConnection::meet(helper, relay.config.source).await?;
         link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await
     };
     let mut answers: FuturesUnordered<_> =
-        helpers.iter().map(|helper| timeout(TIMEOUT, ask(*helper))).collect();
+        helpers.iter().map(|helper| timeout(timers::RENDEZVOUS_STEP, ask(*helper))).collect();
     let mut opened = 0;
     let mut refused = 0;
     while let Some(answer) = answers.next().await {

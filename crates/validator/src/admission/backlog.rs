@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use tollgate_protocol::{Epoch, PublicKey, RelayId, ValidatorId};
 
-/// How long a peer's word stands unless it is repeated, which it is every 100 ms.
-const WORD_LASTS: Duration = Duration::from_secs(1);
+use crate::timers;
+
 /// One relay in this many may collude.
 const COLLUDERS_ONE_IN: usize = 10;
 /// How far they can move the cutoff. A crowd of under 2% of the roster a second is not waited for.
@@ -192,7 +192,7 @@ impl Backlog {
     pub fn drained(&mut self, max_liars: usize, now: Duration) -> Option<Epoch> {
         let (epoch, behind) = self.word()?;
         let closing = self.closing.as_mut()?;
-        closing.peers.retain(|_, said| now < *said + WORD_LASTS);
+        closing.peers.retain(|_, said| now < *said + timers::BACKLOG_WORD);
         if behind || closing.peers.len() > max_liars {
             closing.agreed = now;
             return None;

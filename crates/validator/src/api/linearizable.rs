@@ -4,18 +4,15 @@
 //! [barrier](crate::admission::read_barrier). So an answer is never older than the question, and a validator that
 //! cannot reach a quorum gives none. Nor does it show what witnesses have not cosigned.
 
-use std::time::Duration;
-
 use tollgate_ledger::Ledger;
 use tollgate_protocol::Epoch;
 use tollgate_protocol::rpc::RpcError;
 
 use crate::execution::executor::tip_of;
 use crate::standing::Service;
+use crate::timers;
 use crate::validator::Validator;
 
-/// Several blocks across the widest network, and less than a script's usual timeout.
-const TIMEOUT: Duration = Duration::from_millis(2500);
 /// How many of those a read may wait while blocks keep coming, as they do slowly on slow disks.
 const MAX_WAITS: usize = 4;
 
@@ -28,7 +25,7 @@ impl Validator {
         let passage = self.barrier.join();
         for _ in 0..MAX_WAITS {
             let height = self.context.tip().height;
-            match self.context.host.within(TIMEOUT, passage.clone()).await {
+            match self.context.host.within(timers::FRESH_READ, passage.clone()).await {
                 Some(Ok(())) => return Ok(()),
                 None if self.context.tip().height > height => {}
                 Some(Err(_)) | None => break,
@@ -47,7 +44,8 @@ impl Validator {
         let height = tip_of(&ledger).height;
         let value = read(&ledger);
         drop(ledger);
-        let cosigned = self.context.host.within(TIMEOUT, self.context.cosigned(height)).await;
+        let cosigned =
+            self.context.host.within(timers::FRESH_READ, self.context.cosigned(height)).await;
         cosigned.map(|()| value).ok_or(RpcError::CatchingUp)
     }
 
@@ -62,6 +60,10 @@ impl Validator {
         if !is_known && self.read_ledger(|ledger| tip_of(ledger).settled).await? < Some(epoch) {
             return Err(RpcError::NotFound);
         }
-        self.context.host.within(TIMEOUT, read).await.unwrap_or(Err(RpcError::CatchingUp))
+        self.context
+            .host
+            .within(timers::FRESH_READ, read)
+            .await
+            .unwrap_or(Err(RpcError::CatchingUp))
     }
 }

@@ -53,6 +53,7 @@ use crate::api::explorer;
 use crate::api::history::RecentTotals;
 use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
+use crate::timers;
 use crate::validator::{Status, Validator};
 
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
@@ -61,14 +62,8 @@ const IN_FLIGHT_BYTES: usize = 768 << 20;
 const UNREAD_BYTES: usize = 128 << 20;
 /// What HTTP/2 keeps of a short answer that is not being read.
 const SHORT_ANSWER_BYTES: usize = 2048;
-/// For a connection's first request, and for any request's body.
-const SLOW: Duration = Duration::from_secs(10);
-/// A connection that asks nothing for this long is closed. Relays announce themselves more often.
-const IDLE: Duration = Duration::from_secs(120);
 /// The longest pause within one round of a relay's announcing.
 const ANNOUNCING: Duration = Duration::from_secs(4);
-/// For a connection that is being closed to finish its requests. It is longer than any is held.
-const LINGER: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// What the directory's threads take for a signature.
 const SIGNATURE: Duration = Duration::from_micros(60);
 
@@ -138,7 +133,7 @@ pub async fn serve(
                 context.spawn(async move {
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
-                    if let Ok(Some(account)) = timeout(SLOW, entered).await {
+                    if let Ok(Some(account)) = timeout(timers::SLOW_CALLER, entered).await {
                         let caller = Caller {
                             prefix,
                             account: account.clone(),
@@ -211,12 +206,12 @@ async fn admit(
 /// Serves a connection, inside TLS if that is how it begins.
 async fn secure(stream: TcpStream, acceptor: TlsAcceptor, caller: Caller, routes: Router) {
     let mut first = [0];
-    let Ok(Ok(1)) = timeout(SLOW, stream.peek(&mut first)).await else { return };
+    let Ok(Ok(1)) = timeout(timers::SLOW_CALLER, stream.peek(&mut first)).await else { return };
     let (reader, writer) = stream.into_split();
     let stream = tokio::io::join(ChargedReader(caller.account.clone(), reader), writer);
     if first != [tls::HANDSHAKE] {
         Box::pin(converse(stream, None, caller, routes)).await;
-    } else if let Ok(Ok(stream)) = timeout(SLOW, acceptor.accept(stream)).await {
+    } else if let Ok(Ok(stream)) = timeout(timers::SLOW_CALLER, acceptor.accept(stream)).await {
         Box::pin(converse(stream, Some(Encrypted), caller, routes)).await;
     }
 }
@@ -260,7 +255,7 @@ async fn converse(
         .max_frame_size(32 << 10);
     // It enters the cache only with its first request. Evicted sooner, a crowd would only shake hands.
     let is_evicted = async {
-        if timeout(SLOW, asked.notified()).await.is_err() {
+        if timeout(timers::SLOW_CALLER, asked.notified()).await.is_err() {
             return false;
         }
         loop {
@@ -275,7 +270,9 @@ async fn converse(
                 }
                 Some(())
             };
-            match timeout(IDLE, kept.enter(address).during(next_request)).await.map(Option::flatten)
+            match timeout(timers::IDLE_CALLER, kept.enter(address).during(next_request))
+                .await
+                .map(Option::flatten)
             {
                 Ok(Some(())) => {}
                 Ok(None) => return true,
@@ -291,7 +288,7 @@ async fn converse(
     if is_evicted {
         // A GOAWAY (RFC 9113, section 6.8) loses no request, even one that is already on its way.
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(LINGER, connection).await;
+        let _ = timeout(timers::LINGER, connection).await;
     }
 }
 
@@ -321,7 +318,7 @@ async fn exchange(
     let reply = async {
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
         let _waiting = api.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
-        let request = timeout(SLOW, read(&api, from, body)).await;
+        let request = timeout(timers::SLOW_CALLER, read(&api, from, body)).await;
         let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
         if !matches!(

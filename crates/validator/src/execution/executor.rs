@@ -28,11 +28,10 @@ use crate::storage::snapshot::{Loaded, Manifest, Position};
 use crate::sync::epochs::Archive;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::snapshots::{self, Snapshots};
+use crate::timers;
 use crate::wire::batch::Payload;
 
 const WATCH_EVERY: Duration = Duration::from_millis(300);
-/// Peers may have a block and no longer its batches, which the engine cannot know.
-const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// Replaying a block takes a sync or two, so this many take longer than fetching a small snapshot.
 const LONG_LOG: u64 = 32;
 /// All that a silent peer can add to that replay.
@@ -412,8 +411,8 @@ async fn rescue(executor: &Executor) -> (Manifest, Loaded) {
         context.host.sleep(WATCH_EVERY).await;
         let status = context.engine.status();
         let executed_at = context.progress.read(|progress| progress.executed_at);
-        let stuck =
-            status.finalized > status.acknowledged && context.now() > executed_at + STUCK_AFTER;
+        let stuck = status.finalized > status.acknowledged
+            && context.now() > executed_at + timers::STUCK_AFTER;
         // A liar might offer an old one that only it has, and then send it slowly.
         let one_honest = context.committee().max_faults() + 1;
         if (status.needs_snapshot || stuck)

@@ -28,15 +28,13 @@ use crate::context::Context;
 use crate::storage::epoch::{Settled, Table};
 use crate::storage::epoch_files::{EpochFiles, Summary};
 use crate::sync::peers::Peers;
+use crate::timers;
 use crate::wire::message::{CHUNK_BYTES, Fetch};
 
 /// Of the newest epochs, and again of the older ones last read. Driftway's take 50 MB each.
 const CACHED: usize = 2;
-/// After this, peers are asked for an epoch's certificate as well as for their signatures.
-const CERTIFIED_WITHIN: Duration = Duration::from_secs(10);
 /// A fork lasts until an operator ends it.
 const FORK_RETRY: Duration = Duration::from_secs(10);
-const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 /// How much of the settled epochs' rows a validator keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -284,7 +282,7 @@ impl Archive {
     /// then only their files have its certificate.
     async fn fetch_certificate(&self, summary: &EpochSummary) -> Summary {
         loop {
-            self.context.host.sleep(CERTIFIED_WITHIN).await;
+            self.context.host.sleep(timers::EPOCH_CERTIFICATE).await;
             for peer in self.peers.shuffled() {
                 let mut answer = self.ask_summaries(peer, summary.epoch, 1).await;
                 if let Some(fetched) = answer.pop_if(|fetched| fetched.unverified() == summary) {
@@ -363,7 +361,7 @@ impl Archive {
                 // Weeks of epochs take many minutes to read, and the log needs the disk meanwhile.
                 self.context.host.sleep(4 * (self.context.now() - began)).await;
             }
-            self.context.host.sleep(SCRUB_EVERY).await;
+            self.context.host.sleep(timers::SCRUB_EVERY).await;
         }
     }
 

@@ -27,6 +27,7 @@ use crate::storage::catalogue::{Catalogue, Found};
 use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
 use crate::storage::segment::{self, Damaged, Index, Segment};
 use crate::sync::peers::Peers;
+use crate::timers;
 use crate::wire::message::{CHUNK_BYTES, Fetch, Span};
 
 /// A disk answers many reads at once hardly slower than one.
@@ -38,7 +39,6 @@ const CACHED_LOOKUPS: usize = 50_000;
 const CONCURRENT_PAGES: usize = 32;
 const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
-const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 pub struct NullifierStore {
     context: Arc<Context>,
@@ -456,7 +456,7 @@ impl NullifierStore {
                 }
                 host.sleep(4 * (context.now() - began)).await;
             }
-            host.sleep(SCRUB_EVERY).await;
+            host.sleep(timers::SCRUB_EVERY).await;
         }
     }
 }

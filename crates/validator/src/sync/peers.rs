@@ -13,10 +13,9 @@ use tokio::sync::oneshot;
 use tollgate_protocol::ValidatorId;
 
 use crate::context::Context;
+use crate::timers;
 use crate::wire::message::{Fetch, PeerMessage};
 
-/// Enough for a window of chunks on a slow link.
-const TIMEOUT: Duration = Duration::from_secs(5);
 /// A laggard takes this long for a chunk, and four times the quickest peer's time as well.
 const LAG: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 8;
@@ -98,7 +97,7 @@ impl Peers {
         for peer in peers {
             match self.ask_chunk(peer, want.clone()).await.and_then(&check) {
                 Some(checked) => return Some(checked),
-                None => self.note_pace(peer, TIMEOUT),
+                None => self.note_pace(peer, timers::PEER_ANSWER),
             }
         }
         None
@@ -108,7 +107,10 @@ impl Peers {
     pub async fn ask_chunk(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         let began = self.context.now();
         let chunk = self.ask(peer, want).await;
-        self.note_pace(peer, if chunk.is_some() { self.context.now() - began } else { TIMEOUT });
+        self.note_pace(
+            peer,
+            if chunk.is_some() { self.context.now() - began } else { timers::PEER_ANSWER },
+        );
         chunk
     }
 
@@ -124,7 +126,7 @@ impl Peers {
             serial
         };
         self.context.send(&[peer], &PeerMessage::Ask(serial, want));
-        self.context.host.within(TIMEOUT, answer).await?.ok()?
+        self.context.host.within(timers::PEER_ANSWER, answer).await?.ok()?
     }
 
     pub fn answered(&self, peer: ValidatorId, serial: u64, answer: Option<Vec<u8>>) {
@@ -149,7 +151,7 @@ impl Iterator for Attempts<'_> {
     fn next(&mut self) -> Option<Attempt> {
         let now = self.peers.context.now();
         if let Some(Attempt { peer, ends }) = self.last {
-            self.peers.note_pace(peer, TIMEOUT);
+            self.peers.note_pace(peer, timers::PEER_ANSWER);
             if now >= ends && self.doublings < MAX_DOUBLINGS {
                 self.doublings += 1;
                 self.again.push_back(peer);

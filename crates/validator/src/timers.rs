@@ -1,0 +1,50 @@
+//! How long a validator waits for callers, peers, witnesses and the log.
+//!
+//! The timeouts of consensus are in [`Timing`](tollgate_engine::Timing). A pause between retries is beside
+//! its loop, since nothing else depends on it.
+
+use std::time::Duration;
+
+use tollgate_protocol::rpc;
+
+// Callers.
+
+/// The longest that a request is held for its answer.
+const HELD_REQUEST: Duration = Duration::from_millis(rpc::WAIT_MS);
+/// For a connection's first request, and for any request's body.
+pub const SLOW_CALLER: Duration = Duration::from_secs(10);
+/// A connection that asks nothing for this long is closed. Relays announce themselves more often.
+pub const IDLE_CALLER: Duration = Duration::from_secs(120);
+/// For a connection that is being closed to finish its requests.
+pub const LINGER: Duration = HELD_REQUEST.saturating_add(Duration::from_secs(5));
+/// For a read that must be up to date: several blocks across the widest network, and less than a script's
+/// usual timeout.
+pub const FRESH_READ: Duration = Duration::from_millis(2500);
+
+// Peers.
+
+/// How often a validator tells its peers how it stands.
+pub const TICK: Duration = Duration::from_millis(100);
+/// How long a peer's word about its backlog stands unless it is repeated.
+pub const BACKLOG_WORD: Duration = TICK.saturating_mul(10);
+/// For an answer. It is enough for a window of chunks on a slow link.
+pub const PEER_ANSWER: Duration = Duration::from_secs(5);
+/// After this, peers are asked for an epoch's certificate as well as for their signatures.
+pub const EPOCH_CERTIFICATE: Duration = PEER_ANSWER.saturating_mul(2);
+
+// The log.
+
+/// With no block for this long, there is no quorum, or this validator is cut off from it.
+pub const STALLED_AFTER: Duration = Duration::from_secs(5);
+/// Peers may have a block and no longer its batches, which the engine cannot know.
+pub const STUCK_AFTER: Duration = STALLED_AFTER;
+/// The log runs on for this long without cosignatures. Then it stops, so that no claim window runs out while
+/// nothing can be acknowledged.
+pub const UNWITNESSED_AFTER: Duration = STALLED_AFTER;
+/// Twice the longest pause between a relay's calls. Anyone can bond, so the wait for bonded nodes must end.
+pub const BONDED_NODES: Duration = Duration::from_secs(60);
+
+// Its disk.
+
+/// How often every stored file is read back and checked.
+pub const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
