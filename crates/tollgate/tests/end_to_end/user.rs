@@ -87,7 +87,7 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
 
 #[test]
 fn a_person_joins_redeems_invites_and_backs_up_through_the_page_and_nobody_else_can() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "3"]);
+    let net = Devnet::without_validators(3);
     let origin = Origin::start();
     let friend = friend(&net);
     let link = text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
@@ -274,7 +274,7 @@ fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free
 
 #[test]
 fn a_relay_that_is_restored_from_its_key_takes_back_no_secret_that_it_has_given_up() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let path = net.path("volunteer").join("relay.toml");
     let config = ["--config".into(), path.to_str().unwrap().into()];
     let network = net.path("network.toml");
@@ -297,7 +297,7 @@ fn a_relay_that_is_restored_from_its_key_takes_back_no_secret_that_it_has_given_
 
 #[test]
 fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_its_account() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     // A prober's stock comes and goes, so the wallet is a client's, which always has one.
     let node = net.client();
     let folder = node.data.parent().unwrap();
@@ -352,7 +352,7 @@ fn request(client: &Node, method: &str, path: &str, body: &str) -> String {
 
 #[test]
 fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let friend = friend(&net);
     let [first, second] =
         ["1GB", "2GB"].map(|amount| text(&wallet(&friend, &["gift", amount, "--invite"])["link"]));
@@ -385,7 +385,7 @@ fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
 #[test]
 fn the_page_blames_no_relay_after_a_join_until_one_has_failed() {
     const BLAME: &str = "No relay is answering";
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let link = text(&wallet(&friend(&net), &["gift", "1GB", "--invite"])["link"]);
     let phone = home(&net, "phone");
     let mut user = User::launch(&net, &phone, &[]);
@@ -425,7 +425,7 @@ fn in_a_halt_the_page_blames_the_ledger_and_not_the_relay() {
 
 #[test]
 fn an_invitation_is_on_disk_once_the_page_has_taken_it() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let link = text(&wallet(&friend(&net), &["invite"])["link"]);
     let mut invitation: Invitation = link.parse().unwrap();
     let relay = SecretKey::generate().id();
@@ -444,7 +444,7 @@ fn an_invitation_is_on_disk_once_the_page_has_taken_it() {
 
 #[test]
 fn a_second_click_on_one_form_makes_no_second_gift() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let client = net.client();
     let gifts = || {
         let history = tollgate(&["wallet", "history", &friend(&net)[0], &friend(&net)[1]]).stdout;
@@ -504,7 +504,7 @@ fn a_gift_that_is_pasted_in_an_outage_is_in_the_history_once_it_arrives() {
 
 #[test]
 fn a_running_client_does_not_show_credit_that_a_command_has_given_away() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let owner = friend(&net);
     let shown = || -> u64 {
         let status = net.client().read("/v1/status");
@@ -520,7 +520,7 @@ fn a_running_client_does_not_show_credit_that_a_command_has_given_away() {
 
 #[test]
 fn a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know() {
-    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let mut net = Devnet::without_validators(1);
     let relay = net.all("relay").remove(0);
     let path = Path::new(&relay.command[4]);
     let network = net.path("network.toml");
@@ -572,7 +572,7 @@ fn a_probers_page_does_not_show_credit_that_a_command_has_paid() {
 
 #[test]
 fn a_list_pays_each_line_once_while_its_client_is_killed_and_comes_back() {
-    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let mut net = Devnet::without_validators(1);
     let owner = friend(&net);
     let payee = SecretKey::generate();
     let key = net.path("payee.key");
@@ -594,7 +594,7 @@ fn a_list_pays_each_line_once_while_its_client_is_killed_and_comes_back() {
 
 #[test]
 fn a_balance_counts_what_was_just_spent_and_a_stopped_clients_says_how_old_it_is() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let owner = friend(&net);
     let before = wallet(&owner, &["balance"])["total"].as_u64().unwrap();
     Origin::start().download(&net.client(), Proxy::Socks, 10_000_000);
@@ -609,7 +609,7 @@ fn a_balance_counts_what_was_just_spent_and_a_stopped_clients_says_how_old_it_is
 
 #[test]
 fn credit_that_is_prepaid_at_a_dead_relay_is_not_said_to_have_run_out() {
-    let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
+    let mut net = Devnet::without_validators(2);
     let friend = friend(&net);
     wait("both relays", || (net.client().get("/v1/status")?["known_relays"] == 2).then_some(()));
     // It pays for a pass and the smallest channel.
@@ -635,7 +635,7 @@ fn credit_that_is_prepaid_at_a_dead_relay_is_not_said_to_have_run_out() {
 
 #[test]
 fn stake_is_bonded_and_set_to_return() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let owner = friend(&net);
     let staked = wallet(&owner, &["stake", "relay", "2GB", "--claim-mbps", "10"]);
     assert_eq!(
@@ -660,7 +660,7 @@ fn a_user_whose_data_is_lost_waits_for_the_invitations_relays_to_come_back() {
 }
 
 fn come_back_while_relays_are_down(damage: fn(&Path)) {
-    let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
+    let mut net = Devnet::without_validators(2);
     let origin = Origin::start();
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     let phone = home(&net, "phone");
@@ -692,7 +692,7 @@ fn come_back_while_relays_are_down(damage: fn(&Path)) {
 
 #[test]
 fn a_client_that_a_signal_stops_says_which() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let mut user = User::launch(&net, &home(&net, "phone"), &[]);
     assert_eq!(user.next_line()["waiting_for"], "invitation");
     kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
@@ -790,7 +790,7 @@ fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes
 
 #[test]
 fn a_setting_that_is_made_during_a_join_is_kept() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     let phone = home(&net, "phone");
     let mut user = User::launch(&net, &phone, &[]);
@@ -806,7 +806,7 @@ fn a_setting_that_is_made_during_a_join_is_kept() {
 
 #[test]
 fn the_history_lists_payments_although_the_wallets_record_is_damaged() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let owner = friend(&net);
     wallet(&owner, &["gift", "700MB"]);
     net.stop(&net.client(), Signal::KILL);
@@ -816,7 +816,7 @@ fn the_history_lists_payments_although_the_wallets_record_is_damaged() {
 
 #[test]
 fn a_client_with_too_little_credit_to_connect_says_where_its_page_is() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let link = &text(&wallet(&friend(&net), &["gift", "3MB", "--invite"])["link"]);
     let printed = net.path("printed");
     let mut client = Command::new(env!("CARGO_BIN_EXE_tollgate"));
@@ -852,7 +852,7 @@ fn assert_files_go_to_the_keys_owner_in_a_folder_of(user: u32) {
     use std::os::unix::fs::{MetadataExt, chown};
 
     const SERVICE: u32 = 65534;
-    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let mut net = Devnet::without_validators(1);
     let (friend, target) = home_with_a_linked_key(&mut net);
     let link = &text(&wallet(&friend, &["gift", "1GB", "--invite"])["link"]);
     net.stop(&net.client(), Signal::KILL);
@@ -869,7 +869,7 @@ fn assert_files_go_to_the_keys_owner_in_a_folder_of(user: u32) {
 
 #[test]
 fn a_gifts_link_is_where_the_history_says_by_either_name_of_a_linked_key() {
-    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let mut net = Devnet::without_validators(1);
     let (friend, target) = home_with_a_linked_key(&mut net);
     let by_target = ["--key", target.to_str().unwrap()];
     for (giver, reader) in [(&by_target[..], &[][..]), (&[], &by_target)] {
@@ -884,7 +884,7 @@ fn a_gifts_link_is_where_the_history_says_by_either_name_of_a_linked_key() {
 
 #[test]
 fn a_closed_terminal_stops_a_client_cleanly_unless_it_runs_under_nohup() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     let phone = home(&net, "phone");
     let start = |wrapper: &[&str]| {
@@ -923,7 +923,7 @@ fn interrupt_a_join(signal: Signal) -> ExitStatus {
 
 #[test]
 fn a_gift_of_a_whole_account_is_redeemed_less_the_fee() {
-    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let net = Devnet::without_validators(1);
     let friend = friend(&net);
     let key = SecretKey::generate();
     let path = net.path("giver.key");
