@@ -157,15 +157,21 @@ impl Extension {
     /// The longest copy.
     pub const MAX_COPY_BYTES: usize = 64 << 10;
 
+    /// Each block from `from` on.
+    pub fn way(&self) -> Vec<Ancestry> {
+        let mut way = vec![self.from];
+        for &block in self.blocks.iter().take(Self::MAX_BLOCKS) {
+            way.push(way[way.len() - 1].after(block));
+        }
+        way
+    }
+
     /// The head, if a witness that has cosigned `own` may cosign it.
     ///
     /// It may if `own` is on the way, or if a quorum has cosigned something on the way that is higher. Any two
     /// quorums share a sound witness, so all that quorums cosign is on one chain.
     pub fn verify(&self, network: &Network, own: Option<Ancestry>) -> Result<&Head, BadExtension> {
-        let mut way = vec![self.from];
-        for &block in self.blocks.iter().take(Self::MAX_BLOCKS) {
-            way.push(way[way.len() - 1].after(block));
-        }
+        let way = self.way();
         let head = self.head.verify(network).or(Err(BadExtension::Forged))?;
         if way.last() != Some(&head.ancestry) {
             return Err(BadExtension::Forged);

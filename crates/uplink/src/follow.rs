@@ -25,6 +25,7 @@ use crate::{Direct, Route, Uplink};
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Polls come at least half an epoch apart, so a live network gives a newer list within this many.
 const POLLS_PER_LIST: u32 = 3;
+const FALLBACK_LIST: &str = "validators.toml";
 
 /// Makes a route that only the endpoint's validator can answer.
 type Dial = Box<dyn Fn(&Endpoint) -> Arc<dyn Route> + Send + Sync>;
@@ -37,6 +38,7 @@ struct Follower {
     network: Network,
     dial: Dial,
     ceiling: Ceiling,
+    is_wary: bool,
     /// Of the list that they came from.
     epoch: Epoch,
     height: u64,
@@ -92,7 +94,7 @@ impl Uplink {
         source: Option<IpAddr>,
         data: &Path,
     ) -> Result<Self, FileError> {
-        let file = LocalNetwork::load(network_file, Some(&data.join("validators.toml")))?;
+        let file = LocalNetwork::load(network_file, Some(&data.join(FALLBACK_LIST)))?;
         Ok(Self::following_up_to(file, source, || None))
     }
 
@@ -102,7 +104,19 @@ impl Uplink {
         source: Option<IpAddr>,
         ceiling: impl Fn() -> Option<u64> + Send + Sync + 'static,
     ) -> Self {
-        let mut follower = Follower { ceiling: Box::new(ceiling), ..Follower::of(&file, source) };
+        let follower = Follower { ceiling: Box::new(ceiling), ..Follower::of(&file, source) };
+        Self::steered_by(follower, file, source)
+    }
+
+    /// The same for a witness, which takes a list only from more validators than may lie. One member with a
+    /// retired quorum's keys could otherwise lead every witness away, and so halt the ledger.
+    pub fn following_warily(network_file: &Path, data: &Path) -> Result<Self, FileError> {
+        let file = LocalNetwork::load(network_file, Some(&data.join(FALLBACK_LIST)))?;
+        let follower = Follower { is_wary: true, ..Follower::of(&file, None) };
+        Ok(Self::steered_by(follower, file, None))
+    }
+
+    fn steered_by(mut follower: Follower, file: LocalNetwork, source: Option<IpAddr>) -> Self {
         let epoch = Duration::from_millis(file.network.params().epoch_ms);
         let uplink = Self::new(file.network.clone(), Vec::new());
         follower.steer(&uplink);
@@ -124,7 +138,17 @@ impl Follower {
         let known = endpoints.iter().map(|endpoint| (endpoint.clone(), dial(endpoint))).collect();
         let ceiling = Box::new(|| None);
         let seats = endpoints.len();
-        Self { network, dial, ceiling, epoch, height: 0, seats, known, polls_without_news: 0 }
+        Self {
+            network,
+            dial,
+            ceiling,
+            is_wary: false,
+            epoch,
+            height: 0,
+            seats,
+            known,
+            polls_without_news: 0,
+        }
     }
 
     fn of(file: &LocalNetwork, source: Option<IpAddr>) -> Self {
@@ -191,7 +215,15 @@ impl Follower {
                 self.known.keys().filter(is_dropped).count() <= faults
             });
         }
-        if answers.is_empty() || self.polls_without_news >= POLLS_PER_LIST {
+        let is_starved = self.polls_without_news >= POLLS_PER_LIST;
+        let is_wary = self.is_wary && !is_starved && !answers.is_empty();
+        if is_wary {
+            let lists = Vec::from_iter(answers.iter().map(|answer| answer.list.clone()));
+            answers.retain(|answer| {
+                lists.iter().filter(|list| **list == answer.list).count() > faults
+            });
+        }
+        if (answers.is_empty() && !is_wary) || is_starved {
             let mut others = elsewhere.await;
             others.retain(|endpoint| !self.known.contains_key(endpoint));
             answers.extend(self.ask(others).await);

@@ -121,7 +121,7 @@ impl Context {
             standstill: engine.standstill,
             listed: hearing.listed,
             is_list_damaged: hearing.is_list_damaged,
-            remembered: hearing.remembered.height(),
+            remembered: hearing.remembered.height().max(hearing.shown),
             lacks_witnesses: hearing.lacks_quorum_of(chain.wanted()),
             lacks_bonded: hearing.lacks_bonded,
             unwitnessed_for: chain.unwitnessed_for(now),

@@ -28,11 +28,11 @@ pub struct Facts {
     pub is_admitted: bool,
     pub is_voting: bool,
     pub standstill: Option<Standstill>,
-    /// The height of the newest certified list of validators or snapshot that it knows of.
+    /// The height of the newest certified list of validators that it has saved, or of a peer's snapshot.
     pub listed: u64,
     /// Its saved list cannot be read, so `listed` may be too low.
     pub is_list_damaged: bool,
-    /// The greatest height that a witness or a bonded node has shown a certificate for.
+    /// The greatest height for which it has been shown a certificate on its public port.
     pub remembered: u64,
     /// Fewer than a quorum of the witnesses have testified since its start.
     pub lacks_witnesses: bool,

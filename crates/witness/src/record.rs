@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    BadExtension, Certified, Extension, Head, Network, NetworkId, Remembered, SecretKey, Signed,
-    Testimony, ValidatorId, rpc,
+    Ancestry, BadExtension, Certified, Extension, Head, Network, NetworkId, Remembered, SecretKey,
+    Signed, Testimony, ValidatorId, rpc,
 };
 
 /// A witness's head, and its copies of the last blocks.
@@ -14,6 +14,8 @@ pub struct Record {
     /// The newest head that it has accepted, which may not be on disk yet.
     accepted: Option<Head>,
     saved: Option<Certified<Head>>,
+    /// Each validator's last offer, while that is above `accepted` and leads on from it, with its way.
+    offers: BTreeMap<ValidatorId, (Entry, Vec<Ancestry>)>,
     copies: BTreeMap<u64, Vec<u8>>,
     copy_bytes: usize,
 }
@@ -29,11 +31,16 @@ impl Record {
     /// Hours of a quiet network's blocks.
     pub const COPY_BYTES: usize = 16 << 20;
 
-    /// Judges a validator's head. If that is new, the caller makes the entry durable and passes it to [`Self::add`].
+    /// Judges a validator's offer. If a new head comes of it, the caller makes the entry durable and passes it to
+    /// [`Self::add`].
+    ///
+    /// A retired quorum's keys can certify anything, so a head must also be on the ways of more validators than may lie.
     pub fn accept(
         &mut self,
         network: &Network,
+        from: ValidatorId,
         extension: Extension,
+        max_liars: usize,
     ) -> Result<Option<Entry>, BadExtension> {
         let own = self.accepted.as_ref().map(|own| own.ancestry);
         let after = own.map_or(0, |own| own.height);
@@ -41,13 +48,25 @@ impl Record {
         if height <= after {
             return Ok(None);
         }
-        self.accepted = Some(extension.verify(network, own)?.clone());
+        extension.verify(network, own)?;
+        let way = extension.way();
         let Extension { head, mut copies, .. } = extension;
-        copies.retain(|(of, copy)| {
-            (after + 1..=height).contains(of) && copy.len() <= Extension::MAX_COPY_BYTES
-        });
+        copies.retain(|(of, copy)| *of <= height && copy.len() <= Extension::MAX_COPY_BYTES);
         copies.truncate(Extension::MAX_COPIES);
-        Ok(Some(Entry { head, copies }))
+        self.offers.insert(from, (Entry { head, copies }, way));
+
+        let is_backed = |entry: &&Entry| {
+            let end = entry.head.unverified().ancestry;
+            self.offers.values().filter(|(_, way)| way.contains(&end)).count() > max_liars
+        };
+        let backed = self.offers.values().map(|(entry, _)| entry).filter(is_backed);
+        let best =
+            backed.max_by_key(|entry| (entry.head.unverified().height(), entry.copies.len()));
+        let Some(mut entry) = best.cloned() else { return Ok(None) };
+        let head = self.accepted.insert(entry.head.unverified().clone());
+        self.offers.retain(|_, (_, way)| way[..way.len() - 1].contains(&head.ancestry));
+        entry.copies.retain(|(of, _)| *of > after);
+        Ok(Some(entry))
     }
 
     /// Takes an entry that is on disk. They must come in order.
@@ -112,7 +131,7 @@ fn cost(copy: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Ancestry, Digest, Timestamp};
+    use tollgate_protocol::{Digest, Timestamp};
 
     use super::*;
 
@@ -125,17 +144,30 @@ mod tests {
         Extension { head, from: Ancestry::ORIGIN, blocks, cosignatures: vec![], copies: vec![] }
     }
 
+    /// The height that is accepted when one of four validators offers these blocks.
+    fn offer(record: &mut Record, from: u8, blocks: &[u8]) -> Result<Option<u64>, BadExtension> {
+        let network = Authority::default().network().clone();
+        let entry = record.accept(&network, ValidatorId([from; 32]), extension(blocks), 1)?;
+        Ok(entry.map(|entry| entry.head.unverified().height()))
+    }
+
     #[test]
     fn a_head_on_its_way_to_the_disk_is_not_cosigned_yet_and_already_rules_out_a_fork() {
-        let network = Authority::default().network().clone();
         let mut record = Record::default();
-        let entry = record.accept(&network, extension(&[1, 2])).unwrap().unwrap();
+        assert_eq!(offer(&mut record, 2, &[1, 9, 3]), Ok(None));
+        assert_eq!(offer(&mut record, 0, &[1, 2]), Ok(None));
+        assert_eq!(offer(&mut record, 1, &[1, 2]), Ok(Some(2)));
         assert_eq!(record.head(), None);
-        assert_eq!(
-            record.accept(&network, extension(&[1, 9, 3])).unwrap_err(),
-            BadExtension::Unlinked
-        );
-        record.add(entry);
-        assert_eq!(record.head().map(Head::height), Some(2));
+        assert_eq!(offer(&mut record, 3, &[1, 9, 3]), Err(BadExtension::Unlinked));
+    }
+
+    #[test]
+    fn one_validator_with_a_retired_quorums_keys_cannot_lead_it_off_the_log() {
+        let mut record = Record::default();
+        assert_eq!(offer(&mut record, 0, &[6, 6, 6]), Ok(None));
+        assert_eq!(offer(&mut record, 0, &[6, 6, 6, 6]), Ok(None));
+        assert_eq!(offer(&mut record, 1, &[1]), Ok(None));
+        assert_eq!(offer(&mut record, 2, &[1, 2]), Ok(Some(1)));
+        assert_eq!(offer(&mut record, 3, &[1, 2, 3]), Ok(Some(2)));
     }
 }

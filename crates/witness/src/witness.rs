@@ -7,7 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::rpc::{self, Response, RpcError};
@@ -24,6 +24,8 @@ use crate::{Config, page};
 pub const WAITING_REQUESTS: usize = 4;
 /// Before the next request, unless the answer was a head.
 const PAUSE: Duration = Duration::from_millis(500);
+/// For other validators to offer the same head. A request then asks again.
+const BACKED_WITHIN: Duration = Duration::from_secs(2);
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 
 /// A running witness. Dropping it stops it.
@@ -48,7 +50,7 @@ pub(crate) struct Shared {
     pub status: Status,
     key: SecretKey,
     record: Mutex<Record>,
-    /// Each request waits for its entry, so this is bounded.
+    /// Entries come no faster than blocks, and the writer takes all at once.
     unsaved: mpsc::UnboundedSender<Entry>,
     saved_height: watch::Sender<u64>,
 }
@@ -56,7 +58,7 @@ pub(crate) struct Shared {
 /// Starts a witness on the caller's Tokio runtime.
 pub fn start(config: &Config) -> Result<Witness, StartError> {
     let key = files::read_key(&config.key)?;
-    let uplink = Uplink::following(&config.network, None, &config.data)?;
+    let uplink = Uplink::following_warily(&config.network, &config.data)?;
     let (journal, record) = Journal::open(&config.data, uplink.network().genesis_hash())?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let (unsaved, entries) = mpsc::unbounded_channel();
@@ -135,7 +137,7 @@ impl Shared {
             let next = tokio::time::Instant::now() + PAUSE;
             match exchange(&*route, rpc::encode(&request).into()).await {
                 Ok(Response::Extension(extension)) => {
-                    let answer = self.cosign(*extension).await;
+                    let answer = self.cosign(validator, *extension).await;
                     self.status.answered(validator, answer);
                     if answer == Answer::Fine {
                         continue;
@@ -157,18 +159,19 @@ impl Shared {
     }
 
     /// Returns once the head is on disk, even if another request brought it first.
-    async fn cosign(&self, extension: Extension) -> Answer {
+    async fn cosign(&self, from: ValidatorId, extension: Extension) -> Answer {
         let height = extension.head.unverified().height();
         {
             let mut record = self.record.lock();
-            match record.accept(self.uplink.network(), extension) {
+            match record.accept(self.uplink.network(), from, extension, self.uplink.max_liars()) {
                 // Under the lock, so that entries are written in order.
                 Ok(Some(entry)) => drop(self.unsaved.send(entry)),
                 Ok(None) => {}
                 Err(refusal) => return Answer::Refused(refusal),
             }
         }
-        self.saved_height.subscribe().wait_for(|saved| *saved >= height).await.ok();
+        let mut saved = self.saved_height.subscribe();
+        timeout(BACKED_WITHIN, saved.wait_for(|saved| *saved >= height)).await.ok();
         Answer::Fine
     }
 

@@ -22,9 +22,11 @@ pub struct Prior {
 }
 
 pub struct Hearing {
-    /// As in [`Prior`], and raised by each certified list or snapshot that a peer shows.
+    /// As in [`Prior`], and raised by each certified snapshot that a peer offers.
     pub listed: u64,
     pub is_list_damaged: bool,
+    /// The height of the newest certified list of validators that anyone has shown it.
+    pub shown: u64,
     awaits_bonded: bool,
     pub lacks_bonded: bool,
     /// Genuine, and the furthest that anyone has testified to.
@@ -41,6 +43,7 @@ impl Hearing {
         Self {
             listed: prior.listed,
             is_list_damaged: prior.is_list_damaged,
+            shown: 0,
             awaits_bonded: prior.awaits_bonded,
             lacks_bonded: prior.awaits_bonded,
             remembered: saved.filter(|saved| saved.verify(network).is_ok()).unwrap_or_default(),

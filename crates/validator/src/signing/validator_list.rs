@@ -38,7 +38,10 @@ impl ListSigner {
         let bytes = context.disk.read(LIST_FILE, 0, usize::MAX).unwrap_or_default();
         let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
         let saved = Watch::new(saved.filter(|list| list.verify(&context.network).is_ok()));
-        saved.get().inspect(|list| _ = catch_up_with(&context, list.unverified()));
+        if let Some(list) = saved.get() {
+            context.hearing.update(|hearing| hearing.see_height(list.unverified().height));
+            context.engine.catch_up_with(list.unverified());
+        }
         let this =
             Arc::new(Self { context, newest: Watch::default(), saved, behind: Mutex::default() });
         this.context.spawn(this.clone().certify());
@@ -59,7 +62,8 @@ impl ListSigner {
         let context = &self.context;
         if list.unverified().height > context.tip().height {
             let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
-            if catch_up_with(context, list) {
+            context.hearing.update(|hearing| hearing.shown = hearing.shown.max(list.height));
+            if context.engine.catch_up_with(list) {
                 tracing::info!(height = list.height, "catching up with a newer list of validators");
             }
         }
@@ -106,12 +110,6 @@ impl ListSigner {
             replaced().await;
         }
     }
-}
-
-/// Returns whether the list was news.
-fn catch_up_with(context: &Context, list: &ValidatorList) -> bool {
-    context.hearing.update(|hearing| hearing.see_height(list.height));
-    context.engine.catch_up_with(list)
 }
 
 /// Shows the list to each member that is silent or behind. It dials, so only a real machine runs it.

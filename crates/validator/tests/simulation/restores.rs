@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use tollgate_engine::simulation::{Image, NetworkFaults, Simulation};
+use tollgate_engine::simulation::{Image, Machine, NetworkFaults, Simulation};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     Action, AddressTag, Ancestry, Certified, Epoch, Head, Query, Rate, Remembered, SecretKey,
-    Signed, Testimony, Transaction, Witnesses,
+    Signed, Testimony, Transaction, ValidatorList, Witnesses,
 };
 use tollgate_validator::Standing;
 
@@ -203,6 +203,42 @@ fn a_witness_that_is_restored_with_the_validators_does_not_let_them_fork() {
     });
 }
 
+/// Images of validators' memory would do the same: both committees are sure that they are at the end of the log.
+#[test]
+fn of_two_running_copies_of_the_whole_committee_only_one_certifies_anything() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let mut cluster = four_validators(&simulation, ids(&all));
+        (0..4).for_each(|number| cluster.add(number, false));
+        let machines = simulation.machines();
+        let (originals, copies) = machines.split_at(4);
+        copies.iter().for_each(Machine::kill);
+        simulation.partition(originals, copies);
+        let split = async {
+            simulation.wait(Duration::from_secs(12)).await;
+            let images = Vec::from_iter(originals.iter().map(Machine::image));
+            let before = cluster.hosts[0].status().height + 5;
+            restore(&cluster, images.iter().chain(&images).cloned());
+            let all_vote = || machines.iter().all(Machine::is_well);
+            simulation.expect("both committees to vote", IN_CALM, all_vote).await;
+            simulation.wait(Duration::from_secs(30)).await;
+            let mut certifying = Vec::new();
+            for (place, site) in cluster.hosts.iter().enumerate() {
+                if let Some(Response::Tip(tip)) = site.ask(Request::Tip).await {
+                    assert!(tip.unverified().height > before);
+                    certifying.push(place / 4);
+                } else {
+                    assert_eq!(site.status().standing, Standing::Forked);
+                    assert!(site.status().cosigned_height < before);
+                }
+            }
+            certifying.dedup();
+            assert!(certifying.len() <= 1, "both have certified");
+        };
+        witnessed(&cluster, &all, split).await;
+    });
+}
+
 #[test]
 fn a_lying_witness_stops_neither_the_log_nor_its_return_from_a_power_cut_with_one_dead() {
     with_witnesses(async |cluster, clients, all| {
@@ -386,6 +422,10 @@ fn a_head_forged_with_retired_keys_halts_no_running_log_even_one_that_needs_a_re
         let real = newest_head(&cluster.hosts[0]).await.unverified().clone();
         let far = Head { ancestry: Ancestry { height: 1 << 40, ..real.ancestry }, ..real };
         let forged = cluster.certify(far).await;
+        let members = cluster.network.genesis().validators.clone();
+        let list = cluster
+            .certify(ValidatorList { height: 1 << 40, members, ..ValidatorList::default() })
+            .await;
         let survivors = &cluster.hosts[..3];
         cluster.hosts[3].machine.kill();
         survivors[0].machine.kill();
@@ -394,6 +434,7 @@ fn a_head_forged_with_retired_keys_halts_no_running_log_even_one_that_needs_a_re
         for site in survivors {
             assert_eq!(testify(cluster, site, &key(USER), &forged).await, Err(RpcError::Forbidden));
             testify(cluster, site, &key(RELAY), &forged).await.unwrap();
+            site.ask(Request::ShowValidators(list.clone())).await.unwrap();
         }
         assert_nothing_is_lost(cluster, clients, survivors).await;
         // Nor is it held against them later.

@@ -4,9 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::join_all;
+use tollgate_engine::Watch;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Ancestry, Certified, Digest, Head, Remembered, SecretKey, Signed, Testimony, Witnesses,
+    Ancestry, Certified, Digest, Extension, Head, Remembered, SecretKey, Signed, Testimony,
+    Witnesses,
 };
 use tollgate_witness::{Record, WAITING_REQUESTS};
 
@@ -19,6 +21,7 @@ pub struct Witness {
     pub record: RefCell<Record>,
     /// One way, to every validator.
     pub delay: Cell<Duration>,
+    saved: Watch<()>,
     pub is_down: Cell<bool>,
     /// It cosigns other chains, and claims heads that were never certified.
     pub lies: Cell<bool>,
@@ -30,6 +33,7 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
         key: key(50 + number),
         record: RefCell::default(),
         delay: Cell::default(),
+        saved: Watch::default(),
         is_down: Cell::default(),
         lies: Cell::default(),
     })
@@ -75,12 +79,9 @@ impl Witness {
             }
             match answer.filter(|_| !self.is_down.get()) {
                 Some(Response::Extension(extension)) => {
-                    let mut record = self.record.borrow_mut();
-                    if let Ok(entry) = record.accept(network, *extension) {
-                        entry.into_iter().for_each(|entry| record.add(entry));
-                        if !self.lies.get() {
-                            continue;
-                        }
+                    let is_sound = self.cosign(cluster, site, *extension).await;
+                    if is_sound && !self.lies.get() {
+                        continue;
                     }
                 }
                 Some(Response::Nonce(new)) => nonce = new,
@@ -89,6 +90,20 @@ impl Witness {
             }
             cluster.simulation.wait(PAUSE).await;
         }
+    }
+
+    async fn cosign(&self, cluster: &Cluster, site: &Site, extension: Extension) -> bool {
+        let height = extension.head.unverified().height();
+        let max_liars = (cluster.network.genesis().validators.len() - 1) / 3;
+        let from = site.machine.id();
+        let accepted =
+            self.record.borrow_mut().accept(&cluster.network, from, extension, max_liars);
+        let Ok(entry) = accepted else { return false };
+        self.saved
+            .update(|()| entry.into_iter().for_each(|entry| self.record.borrow_mut().add(entry)));
+        let saved = self.saved.until(|()| self.height() >= height);
+        cluster.simulation.host().within(4 * PAUSE, saved).await;
+        true
     }
 
     fn distort(&self, cluster: &Cluster, request: Request) -> Request {
