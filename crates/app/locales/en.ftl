@@ -32,6 +32,8 @@ upgrade-advised = There is a newer version of Tollgate. This one still works.
 upgrade-due = This version of Tollgate may stop working on { $date }.
 upgrade-overdue = This version of Tollgate is too old for the network.
 upgrade-advice = Get the new version from where you got this one, or from a friend. Your credit and settings stay as they are.
+went-back = The ledger has lost payments that it had confirmed.
+went-back-advice = Your latest transfers may have been undone, so check your credit.
 locked = This page is read-only.
 locked-advice = To make changes, open the link that Tollgate printed when it started.
 

@@ -30,6 +30,8 @@ upgrade-advised = Tollgate 已有新版本。当前版本仍可使用。
 upgrade-due = 此版本的 Tollgate 可能在 { $date } 停止工作。
 upgrade-overdue = 此版本的 Tollgate 对网络来说已过旧。
 upgrade-advice = 请从你获取此版本的地方或向朋友获取新版本。你的额度和设置都会保留。
+went-back = 账本丢失了已经确认的付款。
+went-back-advice = 你最近的转账可能已被撤销，请检查你的额度。
 locked = 此页面为只读。
 locked-advice = 如需更改，请打开 Tollgate 启动时显示的链接。
 

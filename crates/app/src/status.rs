@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tollgate_platform::files;
 use tollgate_protocol::{AccountId, Amount, PublicKey, UpgradeNotice};
+use tollgate_uplink::WentBack;
 
 use crate::folder::Home;
 use crate::output::Output;
@@ -41,6 +42,7 @@ struct ClientStatus {
     ready: bool,
     trouble: Option<String>,
     upgrade: Option<UpgradeNotice>,
+    went_back: Option<WentBack>,
     balance: Option<BTreeMap<String, Amount>>,
     paths: Vec<Value>,
     known_relays: usize,
@@ -84,6 +86,9 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
     );
     if let Some(trouble) = status.trouble {
         write!(text, "\ntrouble      {trouble}")?;
+    }
+    if let Some(loss) = status.went_back {
+        write!(text, "\n\n{loss} {}", WentBack::ADVICE)?;
     }
     if let Some(notice) = status.upgrade {
         write!(text, "\n\n{notice}")?;

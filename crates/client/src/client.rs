@@ -69,24 +69,29 @@ impl Client {
             Err(error) if error.is_missing() => None,
             key => Some(key?),
         };
-        match Self::launch(owner, config.clone(), key, None, Hooks::default(), false).await {
+        let started = match Self::launch(owner, config.clone(), key, None, Hooks::default(), false)
+            .await
+        {
             // A key has appeared meanwhile, and it may have credit.
             Err(StartError::File(error)) if error.is_taken() && error.path == config.key => {
                 let key = files::read_key(&config.key)?;
-                Self::launch(owner, config, Some(key), None, Hooks::default(), false).await
+                Self::launch(owner, config.clone(), Some(key), None, Hooks::default(), false).await
             }
             started => started,
-        }
+        };
+        Ok(started?.remembering(&config))
     }
 
     /// The same, for a key that has used this invitation before. Even if its data is lost, it does not wait
     /// for the ledger to say what became of the gift.
     pub async fn start_again(owner: &Ownership, config: Config) -> Result<Self, StartError> {
         let key = files::read_key(&config.key)?;
-        Self::launch(owner, config, Some(key), None, Hooks::default(), true).await
+        let started = Self::launch(owner, config.clone(), Some(key), None, Hooks::default(), true);
+        Ok(started.await?.remembering(&config))
     }
 
-    /// The same, with the key and perhaps the network from elsewhere than the configuration's files.
+    /// The same, with the key and perhaps the network from elsewhere than the configuration's files. It keeps no
+    /// head of the log.
     pub async fn start_with(
         config: Config,
         key: SecretKey,
@@ -115,6 +120,11 @@ impl Client {
             set_key_aside(&config.key, key.id())?;
         }
         Ok(())
+    }
+
+    fn remembering(self, config: &Config) -> Self {
+        self.dialer.tasks.serve(self.access.uplink().remember(&config.data.join("head"), None));
+        self
     }
 
     async fn launch(

@@ -33,6 +33,8 @@ pub struct Status {
     pub have_relays_failed: bool,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
+    /// What the ledger has lost, if the client has lately seen it go back.
+    pub went_back: Option<tollgate_uplink::WentBack>,
     /// The most that it has, once its wallet has caught up with the ledger. Another device may have spent some.
     pub balance: Option<Balance>,
     /// Its paths, the one that a new site would get first.

@@ -24,6 +24,8 @@ const SAVE_EVERY: Duration = Duration::from_secs(2);
 const NEWS_WITHIN: Duration = Duration::from_secs(2);
 /// A quorum that has started afresh waits for most bonded nodes, so this is part of its recovery.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A client that has just started has more urgent requests.
+const USERS_FIRST_PAUSE: Duration = Duration::from_secs(10);
 /// A round then begins again, with the validators that the node knows by then.
 const ROUND: Duration = Duration::from_secs(30);
 
@@ -91,16 +93,23 @@ impl Uplink {
         let Some(key) = key else {
             // Users are many, and each answer that they get has a checkpoint anyway.
             let period = 6 * epoch.max(NEWS_WITHIN);
+            sleep(USERS_FIRST_PAUSE).await;
             loop {
-                let mut backoff = Backoff::between(NEWS_WITHIN, period);
-                while !self.ask_head().await {
+                let mut backoff = Backoff::between(USERS_FIRST_PAUSE, period);
+                while self
+                    .ask(&self.head_request(), |response| self.take_head(response))
+                    .await
+                    .is_err()
+                {
                     backoff.pause().await;
                 }
                 sleep(period.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
             }
         };
         loop {
-            if timeout(NEWS_WITHIN, self.ask_head()).await != Ok(true) {
+            let request = self.head_request();
+            let news = self.ask(&request, |response| self.take_head(response)?.then_some(()));
+            if timeout(NEWS_WITHIN, news).await != Ok(Ok(())) {
                 let routes = self.routes();
                 let mut rounds: FuturesUnordered<_> = routes
                     .iter()
@@ -114,10 +123,6 @@ impl Uplink {
             let pause = epoch.mul_f32(tollgate_runtime::random_range(0.25..0.5));
             timeout(pause, self.keeper().trouble.notified()).await.ok();
         }
-    }
-
-    async fn ask_head(&self) -> bool {
-        self.ask(&self.head_request(), |response| self.take_head(response)).await.is_ok()
     }
 
     async fn testify_until_news(&self, route: Arc<dyn Route>, key: &SecretKey) {
@@ -134,7 +139,7 @@ impl Uplink {
                     answered = ask(Request::Testify(signed.into())).await.ok().map(|_| nonce);
                 }
                 (Ok(response), _) => {
-                    if self.take_head(response).is_some() {
+                    if self.take_head(response) == Some(true) {
                         return;
                     }
                 }
@@ -148,8 +153,8 @@ impl Uplink {
         Request::Head(self.keeper().memory.lock().remembered.head.clone().map(Box::new))
     }
 
-    /// Returns `None` unless the head is genuine, and news.
-    fn take_head(&self, response: Response) -> Option<()> {
+    /// Returns whether the head is news, if it is genuine.
+    fn take_head(&self, response: Response) -> Option<bool> {
         let Response::Head(head, disowned) = response else { return None };
         head.verify(self.network()).ok()?;
         if let Some(disowned) = disowned {
@@ -159,7 +164,7 @@ impl Uplink {
         let is_held = || self.keeper().memory.lock().remembered.head.as_ref() == Some(&*head);
         let was_held = is_held();
         self.memorise(|memory| memory.see_head(&head));
-        (is_held() && !was_held).then_some(())
+        Some(is_held() && !was_held)
     }
 
     /// A node's own files say when its disk is full.

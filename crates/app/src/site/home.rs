@@ -68,6 +68,9 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
     ];
     let body = html! {
         @if let Some(notice) = status.upgrade { (upgrade(visitor, notice)) }
+        @if status.went_back.is_some() {
+            (page::notice(Tone::Bad, visitor.text("went-back"), visitor.text("went-back-advice")))
+        }
         (warning(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))

@@ -342,6 +342,7 @@ impl Paths {
             is_restarted: false,
             have_relays_failed,
             upgrade: wallet.uplink().upgrade_notice(),
+            went_back: wallet.uplink().went_back(),
             balance,
             paths,
             known_relays: relays.len(),

@@ -239,6 +239,7 @@ fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_node
     net.restart(&net.client());
     wait("a download", || origin.try_download(&net.client(), Proxy::Socks, 5_000_000).ok());
     all_saved(&net, &validators[1]);
+    wait("the user's alarm", || net.client().get("/v1/status")?["went_back"]["height"].as_u64());
 }
 
 #[test]
