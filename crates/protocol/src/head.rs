@@ -34,7 +34,10 @@ message! {
     }
 
     /// The validators' word that a head is not on their log.
-    pub struct Disowned(pub Head);
+    pub struct Disowned {
+        /// That head.
+        pub head: Head,
+    }
 
     /// The newest certificates that a node has seen.
     #[derive(Default)]

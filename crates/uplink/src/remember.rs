@@ -159,7 +159,7 @@ impl Uplink {
         head.verify(self.network()).ok()?;
         if let Some(disowned) = disowned {
             let disowned = disowned.verify(self.network()).ok()?;
-            self.memorise(|memory| memory.disown(&disowned.0));
+            self.memorise(|memory| memory.disown(&disowned.head));
         }
         let is_held = || self.keeper().memory.lock().remembered.head.as_ref() == Some(&*head);
         let was_held = is_held();

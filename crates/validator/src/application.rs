@@ -76,7 +76,7 @@ impl Application for EngineAdapter {
                 validator.certifier.endorses(checkpoint).await
             } else if let Some(head) = subject.statement(network) {
                 validator.heads.endorses(&head).await
-            } else if let Some(Disowned(head)) = subject.statement(network) {
+            } else if let Some(Disowned { head }) = subject.statement(network) {
                 once_cosigned(validator.heads.disowns(&head).await).await
             } else if let Some(summary) = subject.statement(network) {
                 once_cosigned(validator.archive.endorses(&summary).await).await

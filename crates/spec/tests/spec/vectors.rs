@@ -313,7 +313,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         }),
         Response::Head(
             head(examples).into(),
-            Some(authority.certify(Disowned(head(examples).unverified().clone())).into()),
+            Some(authority.certify(Disowned { head: head(examples).unverified().clone() }).into()),
         ),
         Response::Nonce(15),
         Response::Extension(Box::new(Extension {

@@ -121,7 +121,7 @@ impl Heads {
         {
             let theirs = theirs.verify(&context.network).or(Err(RpcError::Forbidden))?;
             context.tip_cosigned().await;
-            let signed = context.engine.sign_unless_busy(Disowned(theirs.clone())).await;
+            let signed = context.engine.sign_unless_busy(Disowned { head: theirs.clone() }).await;
             disowned = Some(signed.ok_or(RpcError::Busy)?.into());
         }
         let cosigned = context.chain.read(Chain::cosigned);
