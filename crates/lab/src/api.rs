@@ -37,6 +37,15 @@ pub struct Status {
     pub height: u64,
     /// That block's time.
     pub time_ms: Timestamp,
+    /// Those that are appointed.
+    pub witnesses: Vec<WitnessStatus>,
+}
+
+/// A witness, as a validator sees it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct WitnessStatus {
+    /// The last block that it has cosigned.
+    pub height: Option<u64>,
 }
 
 /// A validator's metrics, without their prefix. Each is summed over its labels.
@@ -141,6 +150,7 @@ mod tests {
             committee: committee.clone(),
             height: 300,
             time_ms: Timestamp(60_000),
+            witnesses: Vec::new(),
         };
         let next_at = |now_ms| status.next_leader(Timestamp(0), Timestamp(now_ms));
         assert_eq!(next_at(60_000), Some(committee[3]));

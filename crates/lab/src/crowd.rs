@@ -33,7 +33,7 @@ use crate::generator::{
 use crate::libc_shim::true_time;
 use crate::measures::{quantile, ratio};
 use crate::report::Report;
-use crate::rig::{Connections, GenesisSpec, Keys, Meter, Paths, Placement, Rig, retry};
+use crate::rig::{Connections, GenesisSpec, Keys, Meter, Paths, Placement, Rig, RoundTrip, retry};
 use crate::scenario::Targets;
 
 const EPOCH: Duration = Duration::from_secs(600);
@@ -80,6 +80,9 @@ struct Size {
     /// How many validators there are.
     #[arg(long, default_value_t = 4)]
     validators: usize,
+    /// How many witnesses cosign their log. They are as far away as another validator.
+    #[arg(long, default_value_t = 0)]
+    witnesses: usize,
     /// The round trip from a user to a validator, by way of its relay.
     #[arg(long, default_value_t = 200)]
     user_rtt_ms: u64,
@@ -134,6 +137,7 @@ impl Crowd {
             }
         })?;
         rig.lift_allowances()?;
+        rig.appoint(&keys.witnesses(size.witnesses))?;
         let mut report = Report::default();
         let runtime = tokio::runtime::Runtime::new()?;
         let outcome = runtime.block_on(act(size, &cluster, keys, &mut rig, &mut report));
@@ -159,7 +163,6 @@ async fn act(
         rig.start(place, &paths)?;
     }
     if cluster.placement.serve.is_none() {
-        rig.ready().await?;
         let runtimes = Runtimes::new()?;
         let load = Load::prepare(size, cluster, keys, rig, runtimes.spawner()).await?;
         load.generate(&rig.meter, report).await?;
@@ -223,15 +226,23 @@ fn closed_channel(keys: &Keys, replacement: usize) -> (SecretKey, ChannelTerms, 
 }
 
 impl Load {
-    /// Lists the relays in the directory, and agrees with the other hosts on when to begin.
+    /// Starts any witnesses, lists the relays in the directory, and agrees with the other hosts on when to begin.
     async fn prepare(
         size: Size,
         cluster: &Cluster,
         keys: Keys,
-        rig: &Rig,
+        rig: &mut Rig,
         spawner: Spawner,
     ) -> anyhow::Result<Arc<Self>> {
         let connections = Connections::unrecorded(rig);
+        if cluster.is_first() {
+            let reach: RoundTrip =
+                Arc::new(move |_| Some(Duration::from_millis(size.validator_rtt_ms)));
+            let witnesses = keys.witnesses(size.witnesses);
+            let uplink = |_| connections.own_uplink(&reach);
+            spawner.run_witnesses(|| witnesses.start(&rig.network_file(), uplink))?;
+        }
+        rig.ready().await?;
         let relays: Vec<_> =
             (0..RELAYS).map(|relay| (keys.of("relay", relay), connections.uplink(relay))).collect();
         let announce_all = async {
@@ -266,6 +277,7 @@ impl Load {
         sleep_until(self.start + length).await;
         let after = meter.read().await;
         sleep_until(self.start + length + LEAD_OUT).await;
+        let last = meter.read().await;
         let own = Findings { strain: strain.read(), ..std::mem::take(&mut *self.findings.lock()) };
         let hosts = self.cluster.gather("findings", own).await?;
 
@@ -289,16 +301,17 @@ impl Load {
         let replaced = time("regular", regulars, |host| &host.regular_s);
 
         after.report(&before, measures);
-        let notes = after.count_since(&before, "minted_total");
-        measures.set("notes_per_s", notes / length.as_secs_f64());
-        let (unit, count) = match (self.size.newcomers_per_s, self.size.regulars_per_s) {
-            (0, _) => ("channel", replaced),
-            (_, 0) => ("newcomer", joined),
+        measures
+            .set("notes_per_s", after.count_since(&before, "minted_total") / length.as_secs_f64());
+        // Regulars have work under way at both ends of the span, and newcomers only at the last.
+        let (unit, count, after) = match (self.size.newcomers_per_s, self.size.regulars_per_s) {
+            (0, _) => ("channel", replaced, after),
+            (_, 0) => ("newcomer", joined, last),
             _ => return Ok(()),
         };
         for (name, total) in [
             ("validator_cpu_ms", 1e3 * after.mean_cpu_s_since(&before)),
-            ("notes", notes),
+            ("notes", after.count_since(&before, "minted_total")),
             ("nullifiers", after.nullifiers() - before.nullifiers()),
             ("requests", after.count_since(&before, "replies_total")),
         ] {

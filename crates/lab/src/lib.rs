@@ -29,3 +29,4 @@ pub mod soak;
 pub mod swarm;
 mod tool;
 pub mod usage;
+mod witnesses;

@@ -88,6 +88,7 @@ fn three_generators_and_a_host_for_each_validator_make_one_world() {
         assert!(measure(counted) > 0.0, "{counted}");
     }
     assert!(measure("settling_block_max_s") > 0.0);
+    assert_eq!(measure("cosigning_witnesses"), 4.0);
 }
 
 #[test]

@@ -15,4 +15,4 @@ mod witness;
 
 pub use config::Config;
 pub use record::{Entry, Record};
-pub use witness::{StartError, WAITING_REQUESTS, Witness, start};
+pub use witness::{StartError, WAITING_REQUESTS, Witness, start, start_with};

@@ -57,8 +57,12 @@ pub(crate) struct Shared {
 
 /// Starts a witness on the caller's Tokio runtime.
 pub fn start(config: &Config) -> Result<Witness, StartError> {
+    start_with(config, Uplink::following_warily(&config.network, &config.data)?)
+}
+
+/// The same, over an uplink whose every route [names its validator](Route::validator).
+pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError> {
     let key = files::read_key(&config.key)?;
-    let uplink = Uplink::following_warily(&config.network, &config.data)?;
     let (journal, record) = Journal::open(&config.data, uplink.network().genesis_hash())?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let (unsaved, entries) = mpsc::unbounded_channel();

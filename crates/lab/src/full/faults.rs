@@ -73,6 +73,7 @@ pub async fn serve(setup: &Setup, rig: &mut Rig) -> anyhow::Result<()> {
 /// Starts this host's validators, waits for all, and returns the time of the first block.
 pub async fn begin(setup: &Setup, rig: &mut Rig) -> anyhow::Result<Timestamp> {
     liars(setup).try_for_each(|(place, lies)| rig.corrupt(place, &lies))?;
+    rig.appoint(&setup.keys.witnesses(setup.scenario.size.witnesses))?;
     let harsh =
         |event: &Event| is_hands_on(&setup.scenario, event) && event.kind.needs_a_file_system();
     if setup.scenario.events.iter().any(harsh) {

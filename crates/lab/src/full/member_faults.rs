@@ -196,6 +196,13 @@ impl MemberFaults {
         open.then(|| self.distance(member, validator))
     }
 
+    /// The same from the witness in some place, which is on no side of any partition.
+    pub fn witness_round_trip(&self, witness: usize, validator: usize) -> Option<Duration> {
+        let other = Member::Validator(validator);
+        let distance = self.round_trips[witness % self.round_trips.len()][validator];
+        self.carries(other, other, self.now()).then_some(distance)
+    }
+
     /// When each partition begins and ends.
     pub fn partitions(&self) -> impl Iterator<Item = (f64, f64)> {
         let parts = |fault: &&ActiveFault| {

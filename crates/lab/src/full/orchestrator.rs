@@ -1,7 +1,7 @@
 //! Starts everyone and follows the epochs, until the run is over.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -31,7 +31,7 @@ use crate::measures::Histories;
 use crate::population::Member;
 use crate::reading;
 use crate::report::Report;
-use crate::rig::{Connections, Rig, retry};
+use crate::rig::{Connections, Rig, RoundTrip, retry};
 use crate::scenario::EventKind;
 
 /// Runs this host's share of the world to its end. The first host reports all but the measures that follow from
@@ -83,6 +83,7 @@ pub async fn orchestrate(
     }
     let last_reading = rig.meter.read().await;
     let mut own = judge.findings(strain.read());
+    report.measures.set("cosigning_witnesses", rig.cosigning_witnesses().await);
     report.measures.set("footprint_growth", judge.footprint_growth());
     report.measures.set("node_rejoin_epochs", faults.longest_rejoin(&world.setup, world.now()));
     if let Some(audits) = audits {
@@ -119,11 +120,26 @@ async fn create(
     }
     let (mail, letters) = Mail::open(&setup.cluster).await?;
     let recorder = record::share(&own_record, &setup, &mail);
-    let first = faults::begin(&setup, rig).await?;
     let connections = Connections::to(rig, &recorder);
+    // Faults are timed from the first block, and that waits for the witnesses.
+    let timed_faults = Arc::new(OnceLock::<Arc<MemberFaults>>::new());
+    let witness_uplink = |witness| {
+        let faults = timed_faults.clone();
+        let reach: RoundTrip = Arc::new(move |place| match faults.get() {
+            Some(faults) => faults.witness_round_trip(witness, place),
+            None => Some(Duration::ZERO),
+        });
+        connections.own_uplink(&reach)
+    };
+    if setup.cluster.is_first() {
+        let witnesses = setup.keys.witnesses(size.witnesses);
+        spawner.run_witnesses(|| witnesses.start(&rig.network_file(), witness_uplink))?;
+    }
+    let first = faults::begin(&setup, rig).await?;
+    let member_faults = Arc::new(MemberFaults::new(&setup, first, &mut report.not_run));
+    timed_faults.get_or_init(|| member_faults.clone());
     let observer = connections.uplink(0);
     retry(|| observer.tip()).await?;
-    let member_faults = Arc::new(MemberFaults::new(&setup, first, &mut report.not_run));
     let Setup { scenario, all, params, .. } = &setup;
     for (from, until) in member_faults.partitions() {
         let time = |at: f64| first.plus_ms((at * params.epoch_ms as f64) as u64);

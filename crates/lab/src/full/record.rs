@@ -107,3 +107,40 @@ impl Sorter {
         *self.channels.read().get(&channel).unwrap_or(&self.here)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, ProberId};
+
+    use super::*;
+
+    #[test]
+    fn a_probers_entries_go_to_the_hosts_of_their_relays() {
+        let [near, far] = [1, 2].map(|byte| ChannelTerms {
+            id: ChannelId([byte; 32]),
+            relay: RelayId([byte; 32]),
+            deposit: ByteCount(9),
+            expires: Epoch(9),
+        });
+        let sorter = Sorter {
+            here: 0,
+            hosts: 3,
+            relays: [(far.relay, 2)].into(),
+            channels: RwLock::default(),
+            asked: Mutex::default(),
+        };
+        let signed = |terms: ChannelTerms| Entry::Signed { channel: terms.id, total: ByteCount(5) };
+        let disclosed = |all: &[ChannelTerms]| Entry::ReportsSaved {
+            prober: ProberId([3; 32]),
+            epoch: Epoch(0),
+            channels: all.iter().map(|terms| (terms.id, ByteCount(5))).collect(),
+        };
+        let opened = [near, far].map(Entry::Opened);
+        let entries = [&opened[..], &[signed(near), signed(far), disclosed(&[near, far])]].concat();
+        let all_about = |terms| vec![Entry::Opened(terms), signed(terms), disclosed(&[terms])];
+        assert_eq!(
+            sorter.sort(Timestamp(0), entries),
+            [(0, all_about(near)), (2, all_about(far))].into()
+        );
+    }
+}

@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_checker::Entry;
 use tollgate_protocol::{Action, Role};
-use tollgate_uplink::Uplink;
 
 use super::identity::Identity;
 use super::setup::rate;
@@ -127,10 +126,7 @@ pub async fn announce(world: Arc<World>, index: usize) {
             let uplink = if index < world.kept_connections {
                 identity.uplink.clone()
             } else {
-                Uplink::new(
-                    world.network.clone(),
-                    world.connections.own_routes(&world.reach(member)),
-                )
+                world.connections.own_uplink(&world.reach(member))
             };
             let is_exit = world.setup.all.relays[index].exit;
             let announcing = Box::pin(world.announcer.announce(&uplink, &identity.key, is_exit));

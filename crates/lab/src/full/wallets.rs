@@ -25,6 +25,8 @@ use crate::scenario::EventKind;
 
 /// At Driftway's rates, such a wallet opens 11 channels in the first epoch.
 const FOUNDERS_TO_A_WALLET: usize = 32;
+/// They can also ask validators directly, as in the live form. The rest came by invitation.
+const USERS_WITH_THE_NETWORK_FILE: usize = 2_000;
 /// More than anyone spends in a run.
 const CREDIT: Amount = Amount(1 << 41);
 const GIFT: Amount = Amount(1 << 38);
@@ -136,7 +138,13 @@ impl SharedWallet {
         };
         let wrap = |routes: Vec<_>| {
             let tapped = routes.into_iter().map(|route| world.recorder.tap(&world.network, route));
-            DuplicatedRoute::fit(tapped.collect(), member, &world.member_faults)
+            let mut routes = DuplicatedRoute::fit(tapped.collect(), member, &world.member_faults);
+            let is_walled = world.setup.scenario.network.users_reach_only_relays;
+            if owner < USERS_WITH_THE_NETWORK_FILE && !is_walled {
+                let fallback = routes.pop();
+                routes.extend(world.routes(member).into_iter().chain(fallback));
+            }
+            routes
         };
         UserWallet::new(&world.network, key(&world.setup, member), self.users, hop, wrap)
     }

@@ -5,6 +5,7 @@
 //!
 //! A runtime serves its tasks in turn, and a flood is a hundred thousand tasks. So attackers have a runtime
 //! to themselves, as they would have machines: nobody else's task or connection waits in its queue.
+//! So have witnesses, for whom every answer waits.
 //!
 //! Members' proofs of work get one thread on each runtime. Real users do them on machines of their own, and
 //! Tokio's 512 threads would take the processors from the validators just when those are behind.
@@ -12,17 +13,20 @@
 use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
+use tollgate_witness::Witness;
 
 /// The runtimes, which stop when this is dropped.
 pub struct Runtimes {
     members: Vec<Runtime>,
     attackers: Option<Runtime>,
+    witnesses: Option<Runtime>,
 }
 
 /// Starts tasks on them.
 pub struct Spawner {
     members: Vec<Handle>,
     attackers: Handle,
+    witnesses: Handle,
 }
 
 impl Runtimes {
@@ -36,19 +40,25 @@ impl Runtimes {
         };
         let members =
             (0..cores.div_ceil(Self::THREADS_EACH)).map(runtime).collect::<Result<_, _>>()?;
-        Ok(Self { members, attackers: Some(Runtime::new()?) })
+        let witnesses = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        Ok(Self { members, attackers: Some(Runtime::new()?), witnesses: Some(witnesses) })
     }
 
     pub fn spawner(&self) -> Spawner {
         let members = self.members.iter().map(|runtime| runtime.handle().clone()).collect();
-        let attackers = self.attackers.as_ref().expect("it is taken only on drop").handle().clone();
-        Spawner { members, attackers }
+        let [attackers, witnesses] = [&self.attackers, &self.witnesses]
+            .map(|runtime| runtime.as_ref().expect("it is taken only on drop").handle().clone());
+        Spawner { members, attackers, witnesses }
     }
 }
 
 impl Drop for Runtimes {
     fn drop(&mut self) {
-        self.members.drain(..).chain(self.attackers.take()).for_each(Runtime::shutdown_background);
+        self.members
+            .drain(..)
+            .chain(self.attackers.take())
+            .chain(self.witnesses.take())
+            .for_each(Runtime::shutdown_background);
     }
 }
 
@@ -61,6 +71,22 @@ impl Spawner {
     /// Runs a task of the member with this number. What that spawns stays on the same runtime.
     pub fn spawn(&self, member: usize, task: impl Future<Output = ()> + Send + 'static) {
         self.members[member % self.members.len()].spawn(task);
+    }
+
+    /// Starts witnesses, which run for as long as the runtimes do.
+    pub fn run_witnesses(
+        &self,
+        start: impl FnOnce() -> anyhow::Result<Vec<Witness>>,
+    ) -> anyhow::Result<()> {
+        let _runtime = self.witnesses.enter();
+        for witness in start()? {
+            self.witnesses.spawn(async {
+                if let Err(error) = witness.run_until(std::future::pending()).await {
+                    tracing::error!(%error, "a witness stopped");
+                }
+            });
+        }
+        Ok(())
     }
 
     /// Runs an attacker's task.

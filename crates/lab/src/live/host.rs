@@ -65,6 +65,8 @@ pub fn act(
     if here > 0 {
         testbed.say(format!("this host's clock is put on by {:.1} ms", behind_ns as f64 / 1e6));
     }
+    let _witnesses =
+        (here == 0).then(|| testbed.observer.start_witnesses(&testbed.setup)).transpose()?;
     let timetable = set_up(&testbed)?;
     if here > 0 {
         let testbed = testbed.clone();

@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 use tollgate_checker::{Reader, Recorder};
 use tollgate_protocol::{ChannelId, ChannelState, Endpoint, Epoch, Timestamp, Transaction};
 use tollgate_uplink::Uplink;
+use tollgate_witness::Witness;
 
 use super::Setup;
 use super::net::Namespace;
@@ -45,6 +46,13 @@ impl Observer {
             Arc::new(Reader::new(setup.network.clone(), endpoints.clone(), recorder.clone()));
         let uplink = recorded_uplink(&setup.network, &endpoints, &recorder);
         Ok(Self { runtime, uplink, endpoints, recorder, reader, settled: Arc::default() })
+    }
+
+    /// Runs the witnesses on its threads, until they are dropped.
+    pub fn start_witnesses(&self, setup: &Setup) -> anyhow::Result<Vec<Witness>> {
+        let _runtime = self.runtime.enter();
+        let uplink = |_| Uplink::direct(setup.network.clone(), &self.endpoints, None);
+        setup.witnesses().start(&setup.out.join(Setup::NETWORK), uplink)
     }
 
     /// Does something on its threads, and waits for it.

@@ -21,6 +21,7 @@ use tollgate_protocol::{
 use super::address::Owner;
 use crate::population::{Member, Population};
 use crate::scenario::{self, Attack, Changes, Form, Scenario};
+use crate::witnesses::WitnessKeys;
 
 /// Where a validator listens for its peers.
 pub const PEER_PORT: u16 = 7000;
@@ -239,6 +240,11 @@ impl Setup {
     /// The key that a member has after changing it so many times. Only the first has any money.
     pub fn later_key(&self, member: Member, changes: u64) -> SecretKey {
         key_of(&self.secret, member, changes)
+    }
+
+    /// The witnesses' keys.
+    pub(super) fn witnesses(&self) -> WitnessKeys {
+        WitnessKeys::new(&self.key(Member::Validator(0)), self.scenario.size.witnesses)
     }
 
     /// The key that pays for a host's idle channels.

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_checker::Recorder;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Endpoint, Network, Refusal};
+use tollgate_protocol::{Endpoint, Network, Refusal, ValidatorId};
 use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
 
 use super::Rig;
@@ -66,10 +66,10 @@ impl Connections {
         delayed(self.routes[node % self.routes.len()].iter().cloned(), reach)
     }
 
-    /// The same over new connections, which are not recorded, and close when they are dropped.
-    pub fn own_routes(&self, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
+    /// The uplink of such a node over connections of its own, which are not recorded.
+    pub fn own_uplink(&self, reach: &RoundTrip) -> Uplink {
         let dial = |endpoint| Arc::new(Direct::new(self.network.id(), endpoint, None)) as _;
-        delayed(self.endpoints.iter().map(dial), reach)
+        Uplink::new(self.network.clone(), delayed(self.endpoints.iter().map(dial), reach))
     }
 }
 
@@ -105,6 +105,10 @@ impl Route for DelayedRoute {
         self.travel().await?;
         let reply = self.route.exchange(request).await?;
         self.travel().await.map(|()| reply)
+    }
+
+    fn validator(&self) -> Option<ValidatorId> {
+        self.route.validator()
     }
 }
 

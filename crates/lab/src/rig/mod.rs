@@ -39,6 +39,7 @@ use crate::attack::AttackEvent;
 use crate::disk::{self, Disk};
 use crate::libc_shim::{self, Condition};
 use crate::usage::Usage;
+use crate::witnesses::WitnessKeys;
 
 /// Where the validators run.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -131,6 +132,10 @@ impl Keys {
     pub fn of(&self, kind: &str, index: usize) -> SecretKey {
         SecretKey::from_seed(self.0.derive(kind, &(index as u64)))
     }
+
+    pub(crate) fn witnesses(&self, count: usize) -> WitnessKeys {
+        WitnessKeys::new(&self.of("validator", 0), count)
+    }
 }
 
 impl Rig {
@@ -138,6 +143,7 @@ impl Rig {
     const FOUNDING: &str = "founding";
     const GENESIS: &str = "genesis";
     const UNLIMITED: &str = "unlimited";
+    const WITNESSES: &str = "witnesses.json";
     const MACHINES: &str = "machines.json";
 
     /// Founds a network in the folder `rig` under `out`, replacing any that was there.
@@ -232,6 +238,20 @@ impl Rig {
     /// Gives validators that are started from now on less than the whole host.
     pub fn confine(&self, machines: Machines) -> std::io::Result<()> {
         fs::write(self.folder.join(Self::MACHINES), json(&machines))
+    }
+
+    /// Has validators that are started from now on appoint these witnesses.
+    pub(crate) fn appoint(&self, witnesses: &WitnessKeys) -> anyhow::Result<()> {
+        Ok(fs::write(self.folder.join(Self::WITNESSES), json(&witnesses.appointment()?))?)
+    }
+
+    /// How many witnesses have cosigned anything, by the validator that has heard from most.
+    pub async fn cosigning_witnesses(&self) -> Option<f64> {
+        let statuses = futures::future::join_all(self.endpoints.iter().map(api::status)).await;
+        let count = |status: Status| {
+            status.witnesses.iter().filter(|witness| witness.height > Some(0)).count()
+        };
+        statuses.into_iter().flatten().map(count).max().map(|count| count as f64)
     }
 
     /// How many sockets each validator has for its public port.

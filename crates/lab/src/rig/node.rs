@@ -78,6 +78,9 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
             *limit = NonZeroU32::MAX;
         }
     }
+    if let Ok(witnesses) = std::fs::read(folder.join(Rig::WITNESSES)) {
+        config.witnesses = serde_json::from_slice(&witnesses)?;
+    }
     if let Some(Machines { cores, sockets }) = Machines::load(folder)? {
         config.rate_limits.connections = sockets.unwrap_or(config.rate_limits.connections);
         cores.map(|cores| pin(place, cores.get())).transpose()?;

@@ -221,6 +221,10 @@ impl Scenario {
             (self.epochs > 0, "epochs must be at least 1"),
             (self.size.epoch_s >= 1.0, "epoch_s must be at least 1"),
             (self.size.settlement_nodes > 0, "settlement_nodes must be at least 1"),
+            (
+                self.size.witnesses <= tollgate_protocol::Witnesses::MAX,
+                "there are too many witnesses",
+            ),
             (online > 0.0 && online <= 1.0, "online_share must be above 0, and at most 1"),
             (classes.iter().any(|class| class.users > 0.0), "some class must have users"),
             (classes.iter().all(|class| class.object_kb > 0.0), "object_kb must be above 0"),

@@ -21,6 +21,8 @@ pub struct Size {
     pub probers: usize,
     /// Validators.
     pub settlement_nodes: usize,
+    /// Witnesses, who cosign their log.
+    pub witnesses: usize,
     /// What all users together ask for, at load 1.
     pub offered_mbps: f64,
     /// Relays' true links, upwards.
@@ -211,6 +213,7 @@ impl Default for Size {
             offered_mbps: 10.0,
             relay_up_mbps: Fixed(20.0),
             prober_mbps: Fixed(100.0),
+            witnesses: 0,
             idle_channels: 0,
         }
     }

@@ -78,6 +78,7 @@ fn config(context: &MemberContext) -> anyhow::Result<Config> {
         data: context.data(),
         genesis_snapshot: Some(context.setup.out.join(Setup::SNAPSHOT)),
         workers: std::num::NonZeroUsize::new(super::validator_threads()),
+        witnesses: context.setup.witnesses().appointment()?,
         ..Config::new(&context.setup.out, any(PEER_PORT), any(API_PORT))
     };
     if !config.key.exists() {

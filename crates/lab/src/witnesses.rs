@@ -1,0 +1,48 @@
+//! A run's witnesses. They are the real ones, in the first host's own process, and no event hits them.
+
+use std::path::Path;
+
+use tollgate_protocol::{SecretKey, Witnesses};
+use tollgate_uplink::Uplink;
+use tollgate_witness::{Config, Witness};
+
+/// Their keys.
+pub struct WitnessKeys(Vec<SecretKey>);
+
+impl WitnessKeys {
+    /// They follow from the first validator's key, which every host can work out.
+    pub fn new(first_validator: &SecretKey, count: usize) -> Self {
+        let key = |place: u64| SecretKey::from_seed(first_validator.derive("lab/witness", &place));
+        Self((0..count as u64).map(key).collect())
+    }
+
+    /// What validators are to name in their configuration.
+    pub fn appointment(&self) -> anyhow::Result<Option<Witnesses>> {
+        if self.0.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Vec::from_iter(self.0.iter().map(SecretKey::id)).try_into()?))
+    }
+
+    /// Starts them on the caller's runtime, with their files beside this network file.
+    pub fn start(
+        &self,
+        network: &Path,
+        uplink: impl Fn(usize) -> Uplink,
+    ) -> anyhow::Result<Vec<Witness>> {
+        let start = |(place, key)| {
+            let config = Config {
+                network: network.into(),
+                key: network.with_file_name(format!("witness-{place}.key")),
+                data: network.with_file_name(format!("witness-{place}")),
+                api: None,
+            };
+            // An earlier run may have used the same folder.
+            std::fs::remove_file(&config.key).ok();
+            std::fs::remove_dir_all(&config.data).ok();
+            tollgate_platform::files::write_key(&config.key, key)?;
+            Ok(tollgate_witness::start_with(&config, uplink(place))?)
+        };
+        self.0.iter().enumerate().map(start).collect()
+    }
+}
