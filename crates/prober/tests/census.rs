@@ -34,12 +34,45 @@ const LINK_MBPS: f64 = 5.0;
 const PROBERS: u8 = 10;
 /// The prober that cheats, where one does.
 const LIAR: u8 = 100;
+/// The relays that share a link.
+const RING: [u8; 3] = [50, 51, 52];
+
+enum Witness {
+    Honest,
+    /// In a census, it reports a huge total for the ring and nothing for anyone else.
+    Liar,
+}
+
+impl Conduct for Witness {
+    /// Each of the ring reads as the whole link. It would in 10-minute epochs, where their pulls seldom meet.
+    fn report(&self, _: Epoch, report: Report) -> Option<Report> {
+        let bps = Rate((LINK_MBPS * 0.9e6) as u64);
+        let alone = Report {
+            bps,
+            status: ProbeStatus::Measured,
+            pull_bps: report.pull_bps.and(Some(bps)),
+            ..report
+        };
+        Some(if is_in_ring(report.relay) { alone } else { report })
+    }
+
+    fn census_total(&self, _: Epoch, relay: RelayId, counted: ByteCount) -> ByteCount {
+        match self {
+            Self::Honest => counted,
+            Self::Liar => ByteCount(u64::from(is_in_ring(relay)) << 40),
+        }
+    }
+}
+
+fn is_in_ring(relay: RelayId) -> bool {
+    RING.iter().any(|&id| relay == key(id).id())
+}
 
 #[test]
 fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
     simulate(|world| {
         let honest = world.honest_relays(2);
-        let ring = world.link(&[50, 51, 52], &RelayHooks::default());
+        let ring = world.link(&RING, &RelayHooks::default());
         world.probers(0..PROBERS, 20.0);
         let first = world.census();
         assert_eq!(first[0].census.status.void.map(|void| void.cause), Some(VoidCause::Outage));
@@ -47,7 +80,7 @@ fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
 
         let second = world.census();
         assert_whole(&second, &honest);
-        assert!(links(&second, &ring, |row| row.capacity_bps) > 1.5);
+        assert!(links(&second, &ring, |row| row.capacity_bps) > 2.5);
         let dealt = links(&second, &ring, Measurement::dealt_bps);
         // Thirty new connections that overrun one link lose much of a short window to retransmission.
         assert!((0.4..1.15).contains(&dealt), "{dealt}");
@@ -56,12 +89,6 @@ fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
 
 #[test]
 fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
-    struct Liar;
-    impl Conduct for Liar {
-        fn census_total(&self, _: Epoch, relay: RelayId, _: ByteCount) -> ByteCount {
-            ByteCount(if [50, 51].iter().any(|&id| relay == key(id).id()) { 1 << 40 } else { 0 })
-        }
-    }
     simulate(|world| {
         let honest = world.honest_relays(2);
         let skip_some = |plan: &mut CensusPlan| {
@@ -73,14 +100,19 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
             plan.link = Rate((LINK_MBPS * 0.5e6) as u64);
         };
         let hooks = RelayHooks { census: Some(Arc::new(skip_some)), ..RelayHooks::default() };
-        let ring = world.link(&[50, 51], &hooks);
-        world.prober(LIAR, 20.0, Hooks { conduct: Some(Arc::new(Liar)), ..Hooks::default() });
+        let ring = world.link(&RING[..2], &hooks);
+        world.prober(LIAR, 20.0, Witness::Liar);
         world.probers(1..PROBERS, 20.0);
         let rows = world.valid_census();
         assert_whole(&rows, &honest);
         let dealt = links(&rows, &ring, Measurement::dealt_bps);
         assert!((1.1..1.35).contains(&dealt), "{dealt}");
-        let is_appeal = |sent: &&Transaction| matches!(sent, Transaction::Census(report) if matches!(report.unverified().findings, Findings::Appeals(_)));
+        let is_appeal = |sent: &&Transaction| {
+            let Transaction::Census(report) = sent else { return false };
+            let report = report.unverified();
+            Some(report.epoch) == rows[0].census.status.in_force
+                && matches!(report.findings, Findings::Appeals(_))
+        };
         assert_eq!(world.chain.log().iter().filter(is_appeal).count(), honest.len());
     });
 }
@@ -332,8 +364,6 @@ impl World {
             let mut relays = Vec::new();
             for (config, key, uplink, hooks) in parts {
                 relays.push(tollgate_relay::start_with(config, key, uplink, hooks).unwrap());
-                // Their first pulls would otherwise meet.
-                sleep(Duration::from_millis(EPOCH_MS)).await;
             }
             pending().await
         });
@@ -341,12 +371,12 @@ impl World {
     }
 
     fn probers(&mut self, indices: std::ops::Range<u8>, mbps: f64) -> Vec<MachineId> {
-        indices.map(|index| self.prober(LIAR + index, mbps, Hooks::default())).collect()
+        indices.map(|index| self.prober(LIAR + index, mbps, Witness::Honest)).collect()
     }
 
-    fn prober(&mut self, id: u8, link_mbps: f64, hooks: Hooks) -> MachineId {
+    fn prober(&mut self, id: u8, link_mbps: f64, witness: Witness) -> MachineId {
         let measurer = MeasurerConfig { link_mbps, ..MeasurerConfig::default() };
-        self.start_prober(id, link_mbps, Config { measurer, ..Config::default() }, hooks)
+        self.start_prober(id, link_mbps, Config { measurer, ..Config::default() }, witness)
     }
 
     /// Starts a prober that only directs two other machines.
@@ -365,14 +395,15 @@ impl World {
             });
             hosts.push(RemoteMeasurer { address: listen, link_mbps });
         }
-        self.start_prober(id, 10.0, Config { hosts, ..Config::default() }, Hooks::default());
+        self.start_prober(id, 10.0, Config { hosts, ..Config::default() }, Witness::Honest);
     }
 
-    fn start_prober(&mut self, id: u8, mbps: f64, config: Config, hooks: Hooks) -> MachineId {
+    fn start_prober(&mut self, id: u8, mbps: f64, config: Config, witness: Witness) -> MachineId {
         let data = self.folder.path().join(id.to_string());
         let uplink = self.chain.uplink();
         let (machine, address) = self.machine(mbps);
         let config = Config { data, listen: Some(SocketAddr::new(address, 443)), ..config };
+        let hooks = Hooks { conduct: Some(Arc::new(witness)), ..Hooks::default() };
         machine.start(async move {
             let _prober = tollgate_prober::start(&config, key(id), uplink, hooks).unwrap();
             pending().await
