@@ -83,7 +83,7 @@ fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
         assert!(links(&second, &ring, |row| row.capacity_bps) > 2.5);
         let dealt = links(&second, &ring, Measurement::dealt_bps);
         // Thirty new connections that overrun one link lose much of a short window to retransmission.
-        assert!((0.4..1.15).contains(&dealt), "{dealt}");
+        assert!((0.6..1.15).contains(&dealt), "{dealt}");
     });
 }
 
