@@ -49,6 +49,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [model-check](model-check.md) | Do the pledge and the amnesia guard hold in every interleaving? |
 | [scrub](scrub.md) | When may a validator set its log aside? |
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
+| [cosigned-heads](cosigned-heads.md) | What keeps a whole quorum with old disks from forking the ledger? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
 | [restart](restart.md) | How does a network go on when its quorum is lost for good? |
 | [upgrades](upgrades.md) | How do the rules change while the network runs? |
@@ -278,7 +279,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N78](bug-n78-two-validators-move.md) | Two validators that come back at new addresses never end a halt | Fixed |
 | [N79](bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
 | [N80](bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
-| [N81](bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | **Partly fixed** |
+| [N81](bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | Fixed |
 | [N43](bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
 | [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | **Open** |
 | [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
@@ -364,7 +365,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N132](bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
 | [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
 | [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
-| [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | **Partly fixed** |
+| [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
 | [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
 | [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
 | [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |

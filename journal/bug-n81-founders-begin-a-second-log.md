@@ -1,6 +1,6 @@
 # N81: A past committee that comes back with old or empty disks begins a second log
 
-**Partly fixed.** If a whole quorum of a past committee comes back with old or empty disks, at least one of them old, and with no newer list of validators, and no later member reaches it within 3 s, it goes on from that old state; if their lists are only damaged, that takes the whole of that committee.
+**Fixed** by [cosigned heads](cosigned-heads.md). What a network with no witnesses still risks is [a limit](../docs/witnesses.md#what-each-fault-comes-to). The rest of this entry is about the earlier fixes.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** The committee had grown to seven, and three of the four founders started again from their keys. After 4 s they ran a new log from the genesis, with valid certificates. A balance of 96 GB was given as 0, and 36 GB was "Sent" that the real ledger never saw.
@@ -11,7 +11,7 @@
   - So does the height of a certified snapshot that any peer offers. A peer that only says that it is ahead holds the vote back for 10 s. Without that limit, one liar could stop the log for good after a power cut.
   - A validator whose saved list is damaged votes on a still log only once every member has answered. It leaves that file as it is until it has a certified list to put there.
 - **Tests.** `founders_that_come_back_with_only_their_keys_do_not_begin_a_second_log`, those of `past_quorum.rs` and `old_disks.rs`, `one_validator_that_claims_a_long_pruned_log_only_delays_the_rest_after_a_power_cut`, `a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing`, `a_note_begins_only_the_log_of_its_own_ceremony`, `a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder`.
-  Expected to fail: `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it`.
+  With witnesses, and no longer expected to fail: those of `restores.rs`, and `a_past_quorum_with_old_copies_of_everything_waits_though_nobody_else_can_reach_it`.
 - **Cost.** After all validators restart at once, the log waits 3 s, and up to 10 s more for each liar. The list has a new field, is signed once a term, and has a new request. A founder who moves its key before the first start must move the note too, to `data` if the key's folder is read-only. A copy of the note defeats its check.
   If a member is away and the log needs the vote of one whose list is damaged, it waits until the first returns, a peer that is caught up gives the second a list, or its operator deletes that list and starts it again.
 - **Tries at breaking it.** The tester's script with 3 of 7 lost: keys only, `data` lost with the others paused, old `data`, and old folders. All four caught up, with no wrong balance.
@@ -21,7 +21,9 @@
   The same tester's last lead held too: a member saved a fork's list, and after a restart would wait for a height that the real log could not reach without it. A member that votes now passes over any list from beyond its own ledger.
   One that is not voting must still save it, since it cannot tell a fork from a disk of its own that is old.
 
-## Why the rest cannot be closed
+## Why the rest seemed impossible to close
+
+This argument assumes that validators hear only from each other.
 
 Take two histories. In one, the power fails just after the copies are made, and every other member is dead for good. In the other, the log goes on, and the copies are restored behind a partition.
 The restored quorum has the same files and gets the same messages in both, and a clock cannot tell a long outage from either. It must go on in the first, since losing `f` members may halt nothing. So it goes on in the second.
