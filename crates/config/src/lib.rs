@@ -2,20 +2,34 @@
 
 pub mod network_file;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::text;
-use tollgate_protocol::{Endpoint, Network};
+use tollgate_protocol::{Endpoint, HostRule, Network};
 use toml::{Table, Value};
 
 use crate::network_file::LocalNetwork;
 
 /// Reads a configuration. An error names the file, the line and the key.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    toml::from_str(&text::read(path)?).map_err(invalid(path))
+    let text = text::read(path)?;
+    toml::from_str(&text).map_err(|error| explain(&error, &text)).map_err(invalid(path))
+}
+
+/// Text copied from a page can hold characters that only look like spaces or quotes.
+fn explain(error: &toml::de::Error, text: &str) -> String {
+    let first = error.span().and_then(|span| text.get(span.start..)?.chars().next());
+    match first.filter(|letter| !letter.is_ascii()) {
+        Some(letter) => format!(
+            "{error}That is the character U+{:04X}; type the line again with plain spaces and quotes.",
+            u32::from(letter)
+        ),
+        None => error.to_string(),
+    }
 }
 
 /// Makes the relative paths of a configuration count from the folder of its `file`.
@@ -84,6 +98,48 @@ pub fn load_network(path: &Path) -> Result<(Network, Vec<Endpoint>), FileError> 
     LocalNetwork::load(path, None).map(|file| (file.network, file.endpoints))
 }
 
+/// The host and the port of `host:port`, if that is something to connect to. The host is a name, an
+/// IPv4 address, or an IPv6 address in brackets.
+pub fn split_port(authority: &str) -> Option<(&str, u16)> {
+    let (host, port) = authority.rsplit_once(':')?;
+    let is_name = !host.starts_with(['*', '.']) && matches!(host.parse(), Ok(HostRule::Domain(_)));
+    let port = port.parse().ok().filter(|&port| port != 0)?;
+    (is_name || authority.parse::<SocketAddr>().is_ok()).then_some((host, port))
+}
+
 fn invalid<E: ToString>(path: &Path) -> impl FnOnce(E) -> FileError {
     move |error| FileError::at(path)(Problem::Invalid(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_character_that_only_looks_right_is_named() {
+        for (text, named) in
+            [("claim_mbps =\u{a0}20", "U+00A0"), ("hours = “9:00-17:00”", "U+201C")]
+        {
+            let message = explain(&toml::from_str::<Table>(text).unwrap_err(), text);
+            assert!(message.contains(named), "{message}");
+        }
+    }
+
+    #[test]
+    fn an_address_to_connect_to_has_a_host_and_a_port_and_nothing_else() {
+        for sound in ["home.example.org:443", "v1:443", "81.2.3.4:443", "[2a02::1]:443"] {
+            assert!(matches!(split_port(sound), Some((_, 443))), "{sound}");
+        }
+        for mistyped in [
+            "example.org",
+            "example.org:0",
+            ":443",
+            "https://example.org:443",
+            "2a02::1:443",
+            "81.2.3:443",
+            " example.org:443",
+        ] {
+            assert_eq!(split_port(mistyped), None, "{mistyped}");
+        }
+    }
 }

@@ -74,6 +74,7 @@ impl LocalNetwork {
     /// `fallback` is a file of the node's own, for when it may not write beside the network file.
     pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
         let Contents { seeds, witnesses, genesis, endpoints } = crate::load(path)?;
+        check_addresses(path, seeds.iter().chain(endpoints.iter().map(|endpoint| &endpoint.api)))?;
         let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
         let network = Network::new(genesis)
             .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
@@ -139,6 +140,21 @@ impl LocalNetwork {
     }
 }
 
+/// Refuses a file whose every address is mistyped. One sound address leads to the other validators.
+fn check_addresses<'a>(
+    path: &Path,
+    addresses: impl IntoIterator<Item = &'a String>,
+) -> Result<(), FileError> {
+    let (sound, mistyped): (Vec<_>, Vec<_>) =
+        addresses.into_iter().partition(|address| crate::split_port(address).is_some());
+    match mistyped.first().filter(|_| sound.is_empty()) {
+        Some(address) => Err(crate::invalid(path)(format!(
+            "`{address}` is not a host and a port; write it like v1.example.org:7001"
+        ))),
+        None => Ok(()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::SecretKey;
@@ -148,6 +164,15 @@ mod tests {
 
     fn validator(api: &str) -> Vec<Endpoint> {
         vec![Endpoint { id: SecretKey::generate().id(), peers: String::new(), api: api.into() }]
+    }
+
+    #[test]
+    fn a_mistyped_address_is_named_if_there_is_no_other() {
+        let addresses = ["a.example:7001".to_owned(), "https://b.example:7001".to_owned()];
+        let path = Path::new("network.toml");
+        check_addresses(path, &addresses).unwrap();
+        let refusal = check_addresses(path, &addresses[1..]).unwrap_err();
+        assert!(refusal.to_string().contains("https://b.example:7001"), "{refusal}");
     }
 
     #[test]

@@ -45,6 +45,7 @@ pub struct Config {
 #[serde(default, deny_unknown_fields)]
 pub struct MeasurerConfig {
     /// What it can really download. Too high a figure lowers honest relays' scores.
+    #[serde(deserialize_with = "speed")]
     pub link_mbps: f64,
     /// Addresses to probe relays from, each in turn. A relay can learn one that it sees twice.
     // Off by default, since few machines have addresses in several IP prefixes. It hides where
@@ -69,6 +70,7 @@ pub struct RemoteMeasurer {
     /// Where it listens.
     pub address: SocketAddr,
     /// What it can really download.
+    #[serde(deserialize_with = "speed")]
     pub link_mbps: f64,
 }
 
@@ -131,4 +133,27 @@ impl HostConfig {
 /// Nonsense, such as a negative figure, is no link at all.
 pub(crate) fn rate(mbps: f64) -> Rate {
     Rate((mbps * 1e6) as u64)
+}
+
+/// Refuses a figure that would silently leave its machine unused, or without a limit.
+fn speed<'de, D: serde::Deserializer<'de>>(setting: D) -> Result<f64, D::Error> {
+    let mbps = f64::deserialize(setting)?;
+    if !mbps.is_finite() || mbps < 0.0 {
+        return Err(serde::de::Error::custom("link_mbps is the link's download speed, like 300"));
+    }
+    Ok(mbps)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::de::value::{Error, F64Deserializer};
+
+    use super::*;
+
+    #[test]
+    fn a_speed_that_is_nonsense_is_refused() {
+        let read = |mbps| speed(F64Deserializer::<Error>::new(mbps)).ok();
+        assert_eq!([0.0, 300.0].map(read), [Some(0.0), Some(300.0)]);
+        assert_eq!([-300.0, f64::INFINITY, f64::NAN].map(read), [None; 3]);
+    }
 }

@@ -69,8 +69,11 @@ pub enum HostRule {
 
 /// Text that should have been a [`HostRule`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is not a domain, an address or a range of addresses")]
-pub struct BadHostRule(String);
+#[error("`{text}` is not a domain, an address or a range of addresses; {advice}")]
+pub struct BadHostRule {
+    text: String,
+    advice: &'static str,
+}
 
 impl HostRule {
     /// Whether it is a domain, and the host is that domain or under it.
@@ -83,6 +86,41 @@ impl HostRule {
     /// Whether it is a range, and the address is in it.
     pub fn covers(&self, address: IpAddr) -> bool {
         matches!(self, Self::Range(range) if range.contains(&embedded_ipv4_or_same(address)))
+    }
+
+    /// The rule that this text spells, though it may match no host.
+    fn spelled(text: &str) -> Result<Self, BadHostRule> {
+        if let Ok(range) = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)) {
+            return Ok(Self::Range(range));
+        }
+        let domain = text.trim_start_matches("*.").trim_matches('.').to_ascii_lowercase();
+        let fits = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+        if domain.is_empty() || !domain.chars().all(fits) {
+            let advice =
+                "write one in ASCII, with no scheme or port, like example.org or 203.0.113.0/24";
+            return Err(BadHostRule { text: text.into(), advice });
+        }
+        Ok(Self::Domain(domain))
+    }
+
+    /// What to write instead, if no host can match it.
+    fn mistake(&self) -> Option<&'static str> {
+        match self {
+            Self::Range(range) => {
+                let is_wrapped = |address| embedded_ipv4_or_same(address) != address;
+                (is_wrapped(range.network()) && is_wrapped(range.broadcast()))
+                    .then_some("write IPv4 addresses as such, which covers their IPv6 forms too")
+            }
+            Self::Domain(domain) if domain.contains("..") => Some("it has two dots in a row"),
+            Self::Domain(domain) => {
+                // No top-level domain is a number, or the `x` of `10.0.0.x`.
+                let top = domain.rsplit('.').next()?;
+                let is_number = !top.contains(|letter: char| letter.is_ascii_alphabetic());
+                (is_number || domain.ends_with(".x")).then_some(
+                    "write an address as four numbers with no leading zeros, and a range like 203.0.113.0/24",
+                )
+            }
+        }
     }
 }
 
@@ -112,14 +150,13 @@ pub fn is_public(address: IpAddr) -> bool {
 impl FromStr for HostRule {
     type Err = BadHostRule;
 
+    /// Refuses a rule that could match nothing, since in a list of denials nobody would notice.
     fn from_str(text: &str) -> Result<Self, BadHostRule> {
-        if let Ok(range) = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)) {
-            return Ok(Self::Range(range));
+        let rule = Self::spelled(text)?;
+        match rule.mistake() {
+            Some(advice) => Err(BadHostRule { text: text.into(), advice }),
+            None => Ok(rule),
         }
-        let domain = text.trim_start_matches("*.").trim_matches('.').to_ascii_lowercase();
-        let fits = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
-        let sound = !domain.is_empty() && domain.chars().all(fits);
-        sound.then_some(Self::Domain(domain)).ok_or_else(|| BadHostRule(text.into()))
     }
 }
 
@@ -156,8 +193,8 @@ impl BorshDeserialize for HostRule {
     /// Takes only the spelling that it would write, so that a rule has one encoding.
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let text = String::deserialize_reader(reader)?;
-        let rule = text.parse().ok().filter(|rule: &Self| rule.to_string() == text);
-        rule.ok_or_else(|| std::io::Error::new(std::io::ErrorKind::InvalidData, BadHostRule(text)))
+        let rule = Self::spelled(&text).ok().filter(|rule| rule.to_string() == text);
+        rule.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
     }
 }
 
@@ -178,6 +215,35 @@ mod tests {
         assert!(!policy.allows("example.org", 80));
         assert!(!policy.allows("notexample.org", 443) && !policy.allows("8.8.9.8", 443));
         assert!(!policy.is_general() && only(&[]).is_general());
+    }
+
+    #[test]
+    fn a_rule_that_could_match_nothing_is_refused() {
+        for mistyped in [
+            "127.0.9.0-127.0.9.255",
+            "127.0.9.0-255",
+            "203.0.113",
+            "203.0.113.",
+            "203.0.113.*",
+            "203.0.113.x",
+            "203.000.113.007",
+            "203.0.113.256",
+            "203.0.113.0/33",
+            "::ffff:203.0.113.7",
+            "64:ff9b::/96",
+            "example..org",
+            "example.org:443",
+            "https://example.org",
+            "a.example, b.example",
+            "bücher.example",
+            "25",
+            "",
+        ] {
+            assert!(mistyped.parse::<HostRule>().is_err(), "{mistyped}");
+        }
+        for sound in ["163.com", "xn--p1ai", "*.cn", "1.0.0.10.in-addr.arpa", "::/0"] {
+            assert!(sound.parse::<HostRule>().is_ok(), "{sound}");
+        }
     }
 
     #[test]

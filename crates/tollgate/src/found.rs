@@ -257,8 +257,8 @@ impl Plan {
         let addresses = self.founders.iter().flat_map(|founder| [&founder.peers, &founder.api]);
         for address in addresses.chain(&self.seeds) {
             ensure!(
-                address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()),
-                "`{address}` in the plan has no port; write it like v1.example.org:7000"
+                tollgate_config::split_port(address).is_some(),
+                "`{address}` in the plan has no port, or no valid host; write it like v1.example.org:7000 or [2001:db8::1]:7000"
             );
         }
         let genesis = match &self.restart_from {
