@@ -81,6 +81,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the bug fixes cost in speed? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
+| [port-mapping](port-mapping.md) | How does a home relay keep one outside port through restarts? |
 | [directory](directory.md) | Who learns a relay's address? **Partly superseded:** picking by score by [dealing](dealing.md). |
 | [knee](knee.md) | Up to what capacity is a relay dealt more users, now that a census counts each link once? |
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? **Partly superseded:** its model and live figures by [market-attacks](market-attacks.md). |

@@ -20,7 +20,7 @@ Neither alternative was built; this is from reading them.
   difference, so receipts, probes and second hops needed no change. It costs a second TLS handshake and
   double encryption.
 
-Port mapping is `portmapper`, which speaks UPnP, PCP and NAT-PMP.
+Port mapping has [its own entry](port-mapping.md).
 
 ## Decisions
 

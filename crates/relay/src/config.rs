@@ -1,17 +1,17 @@
 //! What an operator decides.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tollgate_config::anchor;
+use tollgate_config::{anchor, split_port};
 use tollgate_platform::files::FileError;
 use tollgate_protocol::{ByteCount, Disguise, Params, Rate};
 use tollgate_runtime::net;
 use tollgate_transport::padding::Padding;
 
 use crate::disguise::{Browser, CoverSite};
-use crate::{ExitConfig, Hours};
+use crate::{ExitConfig, Hours, port};
 
 /// A relay's configuration, `relay.toml`. Only `claim_mbps` has no useful default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,6 +142,18 @@ impl Config {
         }
     }
 
+    /// The address from which to call validators. Users are sent to where validators see the relay, so
+    /// it must be of a family that the relay is reached in.
+    pub fn uplink_source(&self) -> Option<IpAddr> {
+        self.source.or_else(|| match (port::stated_ip(self), port::listen_ip(self)) {
+            (Some(IpAddr::V6(_)), _) => Some(Ipv6Addr::UNSPECIFIED.into()),
+            (Some(IpAddr::V4(_)), _) | (None, IpAddr::V4(_)) => Some(Ipv4Addr::UNSPECIFIED.into()),
+            // `[::]` takes both families.
+            (None, IpAddr::V6(Ipv6Addr::UNSPECIFIED)) => None,
+            (None, IpAddr::V6(_)) => Some(Ipv6Addr::UNSPECIFIED.into()),
+        })
+    }
+
     /// What `public_address` stands for now. It is empty if the lookup fails.
     pub(crate) async fn public_addresses(&self) -> Vec<SocketAddr> {
         let Some(stated) = &self.public_address else { return Vec::new() };
@@ -158,10 +170,17 @@ impl Config {
     pub fn validation_error(&self) -> Option<&'static str> {
         let rules = [
             (
-                self.claim() >= Self::SLOWEST,
+                self.claim() >= Self::SLOWEST && self.claim_mbps.is_finite(),
                 "claim_mbps must be set to the link's upload speed, at least 0.1",
             ),
-            (self.limit() >= Self::SLOWEST, "limit_mbps must be at least 0.1"),
+            (
+                self.limit() >= Self::SLOWEST && self.limit_mbps.is_none_or(f64::is_finite),
+                "limit_mbps must be at least 0.1",
+            ),
+            (
+                self.cover_address.as_deref().is_none_or(|stated| split_port(stated).is_some()),
+                "cover_address must be a name or an address, and a port: \"127.0.0.1:8443\"",
+            ),
             (
                 self.exit.published().is_none_or(|policy| policy.fits()),
                 "[exit] lists too many ports and allowed hosts: about 100 hosts or 1,000 ports fit",
@@ -183,11 +202,6 @@ impl Config {
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
     }
-}
-
-pub(crate) fn split_port(authority: &str) -> Option<(&str, u16)> {
-    let (host, port) = authority.rsplit_once(':')?;
-    Some((host, port.parse().ok()?))
 }
 
 fn rate(mbps: f64) -> Rate {

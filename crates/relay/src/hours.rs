@@ -16,7 +16,9 @@ pub struct Hours {
 
 /// Text that should have been [`Hours`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("hours are two different times of day, written like 22:00-07:00")]
+#[error(
+    "hours are two different times of day, written like 22:00-07:00; for the whole day, leave them out"
+)]
 pub struct BadHours;
 
 impl Hours {
@@ -34,8 +36,11 @@ impl FromStr for Hours {
     type Err = BadHours;
 
     fn from_str(text: &str) -> Result<Self, BadHours> {
-        let time = |text: &str| Time::strptime("%H:%M", text.trim()).map_err(|_| BadHours);
-        let (from, until) = text.split_once('-').ok_or(BadHours)?;
+        let time = |text: &str| match text.trim() {
+            "24:00" => Ok(Time::midnight()),
+            text => Time::strptime("%H:%M", text).map_err(|_| BadHours),
+        };
+        let (from, until) = text.split_once(['-', '–']).ok_or(BadHours)?;
         let from = time(from)?;
         let until = time(until)?;
         if from == until { Err(BadHours) } else { Ok(Self { from, until }) }
@@ -96,6 +101,13 @@ mod tests {
             [(21, 59), (22, 0), (3, 0), (7, 30)].map(|(h, m)| night.contains(time(h, m, 0, 0)));
         assert_eq!(inside, [false, true, true, false]);
         assert_eq!(night.to_string(), "22:00-07:30");
+    }
+
+    #[test]
+    fn an_evening_may_end_at_24_00() {
+        for typed in ["18:00-24:00", "18:00 – 0:00"] {
+            assert_eq!(typed.parse::<Hours>().unwrap().to_string(), "18:00-00:00");
+        }
     }
 
     #[test]

@@ -137,6 +137,14 @@ pub(crate) async fn persist(
     }
 }
 
+/// Runs [`persist`], and has the relay show a fault if that fails.
+pub(crate) async fn report_disk_failure(
+    persist: impl Future<Output = Result<(), FileError>>,
+    status: watch::Sender<Status>,
+) -> Result<(), FileError> {
+    persist.await.inspect_err(|_| status::change(&status, |status| status.has_disk_failed = true))
+}
+
 /// Keeps the ledger's clock, and knows whether the ledger can be reached.
 pub(crate) async fn follow_ledger(
     id: RelayId,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role, UpgradeNotice, Urgency};
+use tollgate_runtime::net;
 use tollgate_uplink::{Uplink, WentBack};
 
 use crate::carry::{Admission, Pipes};
@@ -14,7 +15,7 @@ use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::{Earnings, PAY_AT_RISK, is_pay_at_risk, ledger_time};
 use crate::status::Status;
-use crate::{EpochRecord, Reachability, Statement};
+use crate::{Config, DrainReason, EpochRecord, Reachability, Statement};
 
 /// The answer to `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub struct Overview {
     pub reachability: Option<Reachability>,
     /// Whether it is an exit.
     pub exit: bool,
+    /// Why it takes no new users, if it does not.
+    pub resting: Option<DrainReason>,
     /// What its operator should know, gravest first.
     pub notices: Vec<Notice>,
     /// Whether this program is out of date. The notices say so too.
@@ -77,7 +80,7 @@ pub struct Notice {
 /// What an [`Overview`] is read from.
 pub(crate) struct Sources {
     pub id: RelayId,
-    pub is_exit: bool,
+    pub config: Arc<Config>,
     pub uplink: Uplink,
     pub registration: watch::Receiver<Registration>,
     pub status: watch::Receiver<Status>,
@@ -107,7 +110,8 @@ impl Overview {
             epoch: status.has_heard_ledger.then(|| ledger_time(&relay.uplink).epoch),
             listed: registration.is_listed,
             reachability: registration.reachability,
-            exit: relay.is_exit,
+            exit: relay.config.exit.enabled,
+            resting: status.drain_reason,
             notices: Vec::new(),
             upgrade: relay.uplink.upgrade_notice(),
             went_back: relay.uplink.went_back(),
@@ -124,6 +128,10 @@ impl Overview {
             statement,
             latest,
         };
+        if status.has_disk_failed {
+            let advice = "Free some space or mend the disk, and start the relay again.";
+            overview.add_notice(true, "The relay cannot write its data.", advice);
+        }
         if let Some(notice) = overview.upgrade {
             overview.add_notice(notice.urgency == Urgency::Overdue, notice.what(), notice.advice());
         }
@@ -161,8 +169,19 @@ impl Overview {
             overview.add_notice(false, format!("Users reach the relay {reachability}."), advice);
         }
         overview.add_score_notice();
+        overview.add_settings_notices(relay);
         overview.notices.sort_by_key(|notice| !notice.is_fault);
         overview
+    }
+
+    /// What it is doing, in a word or three.
+    pub fn state(&self) -> &'static str {
+        match self.resting {
+            Some(DrainReason::Stopping) => "stopping",
+            Some(_) => "resting",
+            None if self.health().is_ok() => "relaying",
+            None => "not earning yet",
+        }
     }
 
     /// What is wrong, for a health check.
@@ -171,6 +190,25 @@ impl Overview {
             Some(fault) => Err(fault.what.clone()),
             None if !self.listed => Err("The relay is still joining the network.".into()),
             None => Ok(()),
+        }
+    }
+
+    /// Settings that do not have the effect that they seem to.
+    fn add_settings_notices(&mut self, Sources { config, uplink, .. }: &Sources) {
+        let claim = config.claim_within_quota(uplink.network().params());
+        if claim < config.claim() {
+            let what = format!(
+                "The relay claims {claim} of its {}, so that probes take only a tenth of its quota.",
+                config.claim()
+            );
+            self.add_notice(false, what, "A larger `monthly_quota_gb` raises the claim.");
+        }
+        if let Some(what) = config.exit.idle_allowance() {
+            self.add_notice(false, what, "Change one of those settings, and restart the relay.");
+        }
+        if let Some(source) = config.source.filter(|&source| net::has_lost_address(source)) {
+            let what = format!("`source` is {source}, which is not an address of this machine.");
+            self.add_notice(true, what, "Correct it, or remove it.");
         }
     }
 

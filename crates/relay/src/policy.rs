@@ -57,6 +57,32 @@ impl ExitConfig {
         })
     }
 
+    /// The first allowance that other settings overrule, so that it allows nothing.
+    pub(crate) fn idle_allowance(&self) -> Option<String> {
+        if !self.enabled {
+            let has_lists = !self.allow_ports.is_empty() || !self.allow_hosts.is_empty();
+            return has_lists.then(|| {
+                "The allowed ports and hosts do nothing while `exit.enabled` is false.".into()
+            });
+        }
+        if let Some(port) = self.allow_ports.iter().find(|port| self.deny_ports.contains(port)) {
+            return Some(format!("Port {port} is allowed, but `exit.deny_ports` denies it."));
+        }
+        let is_overruled = |rule: &&HostRule| match rule {
+            HostRule::Domain(domain) => self.deny_hosts.iter().any(|denial| denial.names(domain)),
+            HostRule::Range(range) => {
+                let is_denied = |denial: &HostRule| matches!(denial, HostRule::Range(denied) if denied.contains(range));
+                // A wider range can begin and end in special addresses, and have public ones between.
+                let is_private = range.prefix_len() >= 7
+                    && !is_public(range.network())
+                    && !is_public(range.broadcast());
+                self.deny_hosts.iter().any(is_denied) || (is_private && !self.allow_private)
+            }
+        };
+        let rule = self.allow_hosts.iter().find(is_overruled)?;
+        Some(format!("{rule} is allowed, but it is private or `exit.deny_hosts` denies it."))
+    }
+
     /// Whether a name is worth resolving.
     pub fn may_resolve(&self, host: &str, port: u16) -> bool {
         !self.deny_ports.contains(&port)
@@ -116,6 +142,25 @@ mod tests {
         ] {
             assert!(!exits("enabled = true", "innocent.example", address), "{address}");
         }
+    }
+
+    #[test]
+    fn an_allowance_that_allows_nothing_is_pointed_out() {
+        let idle = |policy: &str| toml::from_str::<ExitConfig>(policy).unwrap().idle_allowance();
+        assert!(idle("allow_ports = [443]").unwrap().contains("exit.enabled"));
+        for (lists, named) in [
+            ("allow_ports = [25, 443]", "Port 25"),
+            ("allow_hosts = ['192.168.1.0/24']", "192.168.1.0/24"),
+            ("allow_hosts = ['a.example.org']\ndeny_hosts = ['example.org']", "a.example.org"),
+            ("allow_hosts = ['8.8.8.8']\ndeny_hosts = ['0.0.0.0/0']", "8.8.8.8"),
+        ] {
+            assert!(idle(&format!("enabled = true\n{lists}")).unwrap().contains(named), "{lists}");
+        }
+        assert_eq!(idle(""), None);
+        assert_eq!(
+            idle("enabled = true\nallow_hosts = ['0.0.0.0/0']\ndeny_hosts = ['8.8.8.8']"),
+            None
+        );
     }
 
     #[test]

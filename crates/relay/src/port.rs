@@ -1,16 +1,20 @@
-//! Chooses the port that a relay listens on. There is no fixed one for a censor to scan or block.
+//! Chooses the address that a relay listens on. There is no fixed port for a censor to scan or block.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use tollgate_config::split_port;
 use tollgate_protocol::{Contact, SecretKey, is_public};
 use tollgate_runtime::net::{self, TcpListener};
 use tollgate_web::ListenError;
 
-use crate::config::{Config, split_port};
+use crate::Config;
 
 /// Below the ports that systems give to outgoing connections.
 const RANDOM_PORTS: std::ops::Range<u16> = 10_000..32_768;
-const ATTEMPTS: u8 = 8;
+const ATTEMPTS: usize = 8;
+/// Finding a route sends nothing, so addresses for documentation will do (RFC 5737 and RFC 3849).
+const ANYWHERE_V4: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+const ANYWHERE_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
 
 /// Listens where the configuration says. If that leaves the choice open, it takes the port that the
 /// operator forwards, or else 443, or else a random one that stays the same from run to run.
@@ -18,7 +22,8 @@ pub(crate) fn listen(config: &Config, key: &SecretKey) -> Result<TcpListener, Li
     if !config.listen.ip().is_unspecified() || config.listen.port() != 0 {
         return tollgate_web::listen(config.listen);
     }
-    let on = |port| tollgate_web::listen(SocketAddr::new(config.listen.ip(), port));
+    let ip = listen_ip(config);
+    let on = |port| tollgate_web::listen(SocketAddr::new(ip, port));
     if let Some((_, forwarded)) = config.public_address.as_deref().and_then(split_port) {
         return on(forwarded);
     }
@@ -28,28 +33,48 @@ pub(crate) fn listen(config: &Config, key: &SecretKey) -> Result<TcpListener, Li
     {
         return Ok(listener);
     }
-    for attempt in 1..ATTEMPTS {
-        if let Ok(listener) = on(random_port(key, config.secret_generation, attempt)) {
-            return Ok(listener);
-        }
-    }
-    on(random_port(key, config.secret_generation, ATTEMPTS))
+    let [earlier @ .., last] = random_ports(config, key);
+    earlier.into_iter().find_map(|port| on(port).ok()).map_or_else(|| on(last), Ok)
+}
+
+/// With the choice left open, a relay takes IPv4, which all users have, unless it has only IPv6.
+pub(crate) fn listen_ip(config: &Config) -> IpAddr {
+    let has_only_ipv6 = || match stated_ip(config).or(config.source) {
+        Some(chosen) => chosen.is_ipv6(),
+        None => routed_ip(ANYWHERE_V4).is_none() && routed_ip(ANYWHERE_V6).is_some(),
+    };
+    let is_open = config.listen.ip().is_unspecified() && config.listen.port() == 0;
+    if is_open && has_only_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { config.listen.ip() }
 }
 
 /// This machine's address towards the internet, as far as it can tell without asking anyone.
 pub(crate) fn own_ip(config: &Config) -> IpAddr {
-    // Finding the route sends nothing, so an address from RFC 5737 will do.
-    let anywhere = SocketAddr::from(([192, 0, 2, 1], Contact::HTTPS_PORT));
-    let stated = config.public_address.as_ref().and_then(|stated| stated.parse().ok());
-    let stated = stated.map(|address: SocketAddr| address.ip());
-    let bound = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
-    let routed = || net::local_ip_towards(anywhere).unwrap_or(Ipv4Addr::LOCALHOST.into());
-    stated.or(bound).or(config.source).unwrap_or_else(routed)
+    stated_ip(config).unwrap_or_else(|| local_ip(config))
 }
 
-fn random_port(key: &SecretKey, generation: u32, attempt: u8) -> u16 {
-    let [a, b, c, d, ..] = key.derive("tollgate/port/1", &(generation, attempt));
-    RANDOM_PORTS.start + (u32::from_le_bytes([a, b, c, d]) % RANDOM_PORTS.len() as u32) as u16
+/// The address of the interface at which users arrive.
+pub(crate) fn local_ip(config: &Config) -> IpAddr {
+    let bound = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
+    let routed = || routed_ip(ANYWHERE_V4).or_else(|| routed_ip(ANYWHERE_V6));
+    bound.or(config.source).or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into())
+}
+
+/// The address in `public_address`, unless that is a name.
+pub(crate) fn stated_ip(config: &Config) -> Option<IpAddr> {
+    Some(config.public_address.as_ref()?.parse::<SocketAddr>().ok()?.ip())
+}
+
+/// Ports to try in turn, which are the same from run to run.
+pub(crate) fn random_ports(config: &Config, key: &SecretKey) -> [u16; ATTEMPTS] {
+    std::array::from_fn(|index| {
+        let attempt = index as u8 + 1;
+        let [a, b, c, d, ..] = key.derive("tollgate/port/1", &(config.secret_generation, attempt));
+        RANDOM_PORTS.start + (u32::from_le_bytes([a, b, c, d]) % RANDOM_PORTS.len() as u32) as u16
+    })
+}
+
+fn routed_ip(towards: impl Into<IpAddr>) -> Option<IpAddr> {
+    net::local_ip_towards(SocketAddr::new(towards.into(), Contact::HTTPS_PORT)).ok()
 }
 
 #[cfg(test)]
@@ -66,5 +91,22 @@ mod tests {
         let beside = listen(&config, &key).unwrap();
         assert_eq!(port(&again), first);
         assert!(RANDOM_PORTS.contains(&first) && RANDOM_PORTS.contains(&port(&beside)));
+    }
+
+    #[test]
+    fn a_relay_calls_validators_in_the_family_that_it_listens_in() {
+        for settings in [
+            "",
+            "listen = '0.0.0.0:443'",
+            "listen = '[2001:db8::1]:443'",
+            "source = '203.0.113.1'",
+            "source = '2001:db8::1'",
+            "public_address = '203.0.113.1:443'",
+            "public_address = '[2001:db8::1]:443'",
+        ] {
+            let config: Config = toml::from_str(settings).unwrap();
+            let source = config.uplink_source().unwrap();
+            assert_eq!(source.is_ipv4(), listen_ip(&config).is_ipv4(), "{settings}");
+        }
     }
 }

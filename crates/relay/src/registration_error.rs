@@ -22,6 +22,8 @@ pub(crate) enum RegistrationError {
     WrongAddress(IpAddr),
     #[error("Nobody can connect to port {0}, and no other relay would be a rendezvous.")]
     Unreachable(u16),
+    #[error("The validators see this machine only over IPv6, and the relay listens only on IPv4.")]
+    WrongFamily,
 }
 
 impl RegistrationError {
@@ -32,6 +34,9 @@ impl RegistrationError {
             Self::Unreachable(_) => {
                 "Turn on UPnP in your router; or forward that TCP port to this machine, open it in \
                  the firewall, and set `public_address`."
+            }
+            Self::WrongFamily => {
+                "Set `listen = \"[::]:0\"`. Only users who have IPv6 will reach it."
             }
             Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
             Self::NoStake { .. } => "Send the difference there; the relay then joins by itself.",

@@ -24,7 +24,7 @@ use crate::carry::{
 use crate::census::{Census, CensusPlanner};
 use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::overview::Sources;
-use crate::reachability::{CheckLimit, Host, last_prefix};
+use crate::reachability::{CheckLimit, Host, PortMapper, last_prefix, port_mapper};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
@@ -75,7 +75,7 @@ pub enum StartError {
 
 /// Starts a relay on the current runtime, from the files that its configuration names.
 pub fn start(config: Config) -> Result<Relay, StartError> {
-    let uplink = Uplink::following(&config.network, config.source, &config.data)?;
+    let uplink = Uplink::following(&config.network, config.uplink_source(), &config.data)?;
     let key = files::read_key(&config.key)?;
     let head = config.data.join("head");
     let relay = start_with(config, key.clone(), uplink.clone(), RelayHooks::default())?;
@@ -120,7 +120,7 @@ pub fn start_with(
     let Server { tasks, scheduler, identity, .. } = &*server;
     let sources = Arc::new(Sources {
         id,
-        is_exit: config.exit.enabled,
+        config: config.clone(),
         uplink: uplink.clone(),
         registration: registration.subscribe(),
         status: status.subscribe(),
@@ -148,12 +148,14 @@ pub fn start_with(
         on_paid: hooks.on_paid,
     };
     tasks.spawn(claimed.claim_after_losses(key.clone(), uplink.clone()));
+    let mapper = port_mapper(&config, &key, address.port());
     let host = Host {
         config: config.clone(),
         key,
         uplink: uplink.clone(),
         server: server.clone(),
         checks: CheckLimit::new().into(),
+        mapper: mapper.clone(),
     };
 
     tasks.spawn(scheduler.clone().run());
@@ -192,14 +194,15 @@ pub fn start_with(
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
     let disk_done = CancellationToken::new();
-    let disk =
-        tasks.spawn(maintenance::persist(store, uplink, sessions, earnings, disk_done.clone()));
+    let persist = maintenance::persist(store, uplink, sessions, earnings, disk_done.clone());
+    let disk = tasks.spawn(maintenance::report_disk_failure(persist, status.clone()));
     Ok(Relay {
         sources,
         status,
         claim,
         local_contact: identity.info().contact(id, address),
         api_address,
+        mapper,
         drain: Duration::from_secs(config.drain_seconds),
         disk,
         disk_done,
@@ -216,6 +219,7 @@ pub struct Relay {
     /// With the address that it listens on.
     local_contact: Contact,
     api_address: Option<SocketAddr>,
+    mapper: Arc<PortMapper>,
     drain: Duration,
     disk: JoinHandle<Option<Result<(), FileError>>>,
     disk_done: CancellationToken,
@@ -284,7 +288,9 @@ impl Relay {
         }
         earnings.count_carried();
         self.disk_done.cancel();
-        self.disk.await.ok().flatten().unwrap_or(Ok(()))
+        let saved = self.disk.await.ok().flatten().unwrap_or(Ok(()));
+        self.mapper.release().await;
+        saved
     }
 
     /// A stream ends here when its last byte is queued, well before a slow user has it. Receipts

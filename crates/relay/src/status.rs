@@ -15,6 +15,8 @@ pub(crate) struct Status {
     pub has_heard_ledger: bool,
     /// It answered the last time that it was asked.
     pub is_ledger_reachable: bool,
+    /// A write to the data folder has failed, and none is tried any more.
+    pub has_disk_failed: bool,
 }
 
 /// Changes the status, and wakes its watchers if that made a difference.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use tollgate_app::output::Output;
-use tollgate_platform::{files, process};
+use tollgate_platform::{files, process, text};
 use tollgate_relay::Config;
 
 /// Carry users' traffic, and be paid for it.
@@ -96,7 +96,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
 
 fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
     // Editing the document keeps the operator's comments, and the paths as they were written.
-    let mut document: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
+    let mut document: toml_edit::DocumentMut = text::read(path)?.parse()?;
     Config::load(path)?;
     let generation = tollgate_relay::new_secret_generation();
     document["secret_generation"] = toml_edit::value(i64::from(generation));

@@ -11,7 +11,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::IpPrefix;
 use tollgate_uplink::Backoff;
 
-use super::{Host, Mapping, Way, standby};
+use super::{Host, Way, standby};
 
 /// Resolves when a way that is open has been lost.
 type Lasting = BoxFuture<'static, ()>;
@@ -69,6 +69,6 @@ async fn reopen(relay: &Host, way: Way) -> Option<Lasting> {
     if let Some(rendezvous) = way.via {
         return standby::start(relay.clone(), rendezvous).await.ok().map(FutureExt::boxed);
     }
-    let mapping = Mapping::request(&relay.config, way.port, IpPrefix::of(way.address.ip())).await?;
-    (mapping.address == way.address).then(|| mapping.last().boxed())
+    let outside = relay.mapper.map(IpPrefix::of(way.address.ip())).await?;
+    (outside == way.address).then(|| relay.mapper.clone().keep(outside).boxed())
 }

@@ -6,6 +6,7 @@
 
 mod holder;
 mod mapping;
+mod router;
 mod standby;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use holder::Holder;
-use mapping::Mapping;
+pub(crate) use mapping::PortMapper;
 use serde::{Deserialize, Serialize};
 pub(crate) use standby::CheckLimit;
 use tokio::time::{Instant, timeout};
@@ -90,13 +91,15 @@ pub async fn check_reachability(
 ) -> Result<Reachability, CallError> {
     let sightings = uplink.sightings(key.id()).await?;
     let ip_prefix = observed_prefix(uplink, config, &sightings, last_prefix(config)).await?;
-    if config.public_address.is_some() || own_address(config, config.listen, ip_prefix).is_some() {
+    let listening = port::listen(config, key).ok().and_then(|listener| listener.local_addr().ok());
+    let listening = listening.unwrap_or(config.listen);
+    if config.public_address.is_some() || own_address(config, listening, ip_prefix).is_some() {
         return Ok(Reachability::Direct);
     }
-    let listening = port::listen(config, key).ok().and_then(|listener| listener.local_addr().ok());
-    let port = listening.unwrap_or(config.listen).port();
-    let mapping = Mapping::request(config, port, ip_prefix).await;
-    Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
+    let mapper = PortMapper::new(Arc::new(config.clone()), key.clone(), listening.port(), None);
+    let mapped = mapper.map(ip_prefix).await;
+    mapper.release().await;
+    Ok(mapped.map_or(Reachability::Punched, |_| Reachability::Mapped))
 }
 
 /// The IP prefix that validators see this machine on, given one sighting from each that answered.
@@ -140,6 +143,14 @@ pub(crate) struct Host {
     /// Takes the connections that come by punched holes.
     pub server: Arc<Server>,
     pub checks: Arc<CheckLimit>,
+    pub mapper: Arc<PortMapper>,
+}
+
+/// The mapper of a relay that listens on this port. It asks first for the outside port of the last run.
+pub(crate) fn port_mapper(config: &Arc<Config>, key: &SecretKey, port: u16) -> Arc<PortMapper> {
+    let saved = Way::load(config).filter(|way| way.is_mapped_to(port));
+    let saved_port = saved.map(|way| way.address.port());
+    Arc::new(PortMapper::new(config.clone(), key.clone(), port, saved_port))
 }
 
 /// How users reach the relay. It is kept on disk, since their contacts name it.
@@ -152,27 +163,45 @@ struct Way {
     port: u16,
 }
 
+impl Way {
+    const FILE: &str = "ingress";
+    const FORMAT: u32 = 2;
+
+    fn load(config: &Config) -> Option<Self> {
+        files::load(&config.data.join(Self::FILE), Self::FORMAT).ok()?
+    }
+
+    fn is_mapped_to(&self, port: u16) -> bool {
+        self.reachability == Reachability::Mapped && self.port == port
+    }
+}
+
 /// A [`Way`] that is held open, and opened again whenever it fails, until this is dropped.
 pub(crate) struct Ingress {
     pub contact: Contact,
     way: Way,
     /// When the better ways were last tried.
     tested: Option<Instant>,
+    /// How long that test holds, unless it holds for as long as the way is open.
+    retest_after: Option<Duration>,
     /// A direct way needs none.
     holder: Option<Holder>,
 }
 
 impl Ingress {
-    const FILE: &str = "ingress";
-    const FORMAT: u32 = 2;
+    /// A router that has just started may route before it maps. So a relay that has lost its port tries
+    /// again this soon, and then waits twice as long each time.
+    const FIRST_RETEST: Duration = Duration::from_secs(15);
+    const LONGEST_RETEST: Duration = Duration::from_secs(3600);
+    /// For a port that is open though the relay was not told of it. It may be a lease that nobody renews.
+    const UNEXPLAINED_PORT_RETEST: Duration = Duration::from_secs(600);
 
     /// Opens the mapped port or the rendezvous of the last run again, without asking the ledger.
     pub fn restore(relay: &Host, listening: SocketAddr) -> Option<Self> {
         let config = &relay.config;
-        let way: Way = files::load(&config.data.join(Self::FILE), Self::FORMAT).ok()??;
+        let way = Way::load(config)?;
         let fits = IpPrefix::of(way.address.ip()) == last_prefix(config)
-            && (way.via.is_some()
-                || (way.reachability == Reachability::Mapped && way.port == listening.port()));
+            && (way.via.is_some() || way.is_mapped_to(listening.port()));
         let holder = fits.then(|| Holder::start(relay, way, None))?;
         Some(Self { tested: None, ..Self::new(relay, way, Some(holder)) })
     }
@@ -199,6 +228,9 @@ impl Ingress {
         if config.public_address.is_some() && stated.is_none() {
             return Err(RegistrationError::WrongAddress(ip_prefix.first_address()));
         }
+        if stated.is_none() && listening.is_ipv4() && ip_prefix.first_address().is_ipv6() {
+            return Err(RegistrationError::WrongFamily);
+        }
         let known = stated.or(own_address(config, listening, ip_prefix));
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
             return Ok(direct(address));
@@ -208,28 +240,52 @@ impl Ingress {
         let address = known.unwrap_or(address);
         let punched =
             previous.filter(|old| old.way.address.ip() == address.ip() && old.way.via.is_some());
-        // With nobody to ask, an ingress that ought to be open is taken to be. A guess is not.
-        let ought_to_be = known.is_some() && punched.is_none();
-        if is_open(relay, &helpers, address.port()).await.unwrap_or(ought_to_be) {
-            return Ok(direct(address));
+        let was_direct = Way::load(config)
+            .is_some_and(|way| way.reachability == Reachability::Direct && way.address == address);
+        // With nobody to ask, a port that ought to be open is taken to be. A guess is not.
+        let ought_to_be = (known.is_some() || was_direct) && punched.is_none();
+        let try_direct = async || {
+            let retest_after = known.is_none().then_some(Self::UNEXPLAINED_PORT_RETEST);
+            let is_open = is_open(relay, &helpers, address.port()).await.unwrap_or(ought_to_be);
+            is_open.then(|| Self { retest_after, ..direct(address) })
+        };
+        // Otherwise mapping comes first, or the relay's own lease would pass for a forwarded port.
+        let is_direct_first = known.is_some() || was_direct;
+        if is_direct_first && let Some(ingress) = try_direct().await {
+            return Ok(ingress);
         }
         if known.is_none()
-            && let Some(mapping) = Mapping::request(config, listening.port(), ip_prefix).await
-            && is_open(relay, &helpers, mapping.address.port()).await.unwrap_or(true)
+            && let Some(outside) = relay.mapper.map(ip_prefix).await
         {
-            return Ok(held(mapping.address, None, Reachability::Mapped, mapping.last().boxed()));
+            if is_open(relay, &helpers, outside.port()).await.unwrap_or(true) {
+                let lasting = relay.mapper.clone().keep(outside).boxed();
+                return Ok(held(outside, None, Reachability::Mapped, lasting));
+            }
+            relay.mapper.release().await;
         }
+        if !is_direct_first && let Some(ingress) = try_direct().await {
+            return Ok(ingress);
+        }
+        let retest_after = Some(match previous {
+            Some(old) if old.way.via.is_none() => Self::FIRST_RETEST,
+            Some(Self { retest_after: Some(last), .. }) => Self::LONGEST_RETEST.min(*last * 2),
+            _ => Self::LONGEST_RETEST,
+        });
         if let Some(previous) = punched
             && previous.is_open().await
         {
-            return Ok(Self::new(relay, previous.way, previous.holder.clone()));
+            return Ok(Self {
+                retest_after,
+                ..Self::new(relay, previous.way, previous.holder.clone())
+            });
         }
         let (candidates, reachability) =
             classify_nat(config, helpers).await.unwrap_or((Vec::new(), Reachability::Punched));
         for rendezvous in candidates {
             match standby::start(relay.clone(), rendezvous).await {
                 Ok(standby) => {
-                    return Ok(held(address, Some(rendezvous), reachability, standby.boxed()));
+                    let ingress = held(address, Some(rendezvous), reachability, standby.boxed());
+                    return Ok(Self { retest_after, ..ingress });
                 }
                 Err(error) => {
                     tracing::debug!(%error, "a rendezvous relay would not have the relay")
@@ -243,13 +299,11 @@ impl Ingress {
         self.way.reachability
     }
 
-    /// Whether to keep it. Punching is a last resort, so the other ways are tried again every hour.
+    /// Whether to keep it. Punching is a last resort, so the other ways are tried again at least hourly.
     pub async fn still_serves(&self, ip_prefix: IpPrefix) -> bool {
-        let is_stale = match self.tested {
-            Some(at) => self.way.via.is_some() && at.elapsed() > Duration::from_secs(3600),
-            // A port that is open only while it is mapped would pass for a forwarded one.
-            None => self.way.reachability != Reachability::Mapped,
-        };
+        let is_due =
+            |tested: Instant| self.retest_after.is_some_and(|wait| tested.elapsed() > wait);
+        let is_stale = self.tested.is_none_or(is_due);
         IpPrefix::of(self.way.address.ip()) == ip_prefix && !is_stale && self.is_open().await
     }
 
@@ -267,7 +321,7 @@ impl Ingress {
 
     /// Keeps it for the next start.
     pub fn save(&self, config: &Config) {
-        if let Err(error) = files::save(&config.data.join(Self::FILE), Self::FORMAT, &self.way) {
+        if let Err(error) = files::save(&config.data.join(Way::FILE), Way::FORMAT, &self.way) {
             tracing::warn!(%error, "the way to the relay was not saved");
         }
     }
@@ -275,7 +329,7 @@ impl Ingress {
     fn new(relay: &Host, way: Way, holder: Option<Holder>) -> Self {
         let contact = relay.server.identity.info().contact(relay.key.id(), way.address);
         let contact = Contact { via: way.via, ..contact };
-        Self { contact, way, tested: Some(Instant::now()), holder }
+        Self { contact, way, tested: Some(Instant::now()), retest_after: None, holder }
     }
 
     async fn is_open(&self) -> bool {

@@ -286,7 +286,10 @@ async fn a_relay_with_no_quota_left_takes_nobody() {
     drop(relay);
     let config = tollgate_relay::Config { monthly_quota_gb: Some(0), ..world.config(0) };
     let relay = world.start(0, config, Default::default()).await;
-    until("the rest", || relay.overview().notices.pop()).await;
+    until("the rest", || relay.overview().resting).await;
+    let overview = relay.overview();
+    assert_eq!(overview.state(), "resting");
+    assert!(overview.notices.iter().any(|notice| notice.what.contains("a tenth of its quota")));
     let refusal = world.attach(&relay, &funding).await.unwrap_err();
     assert!(matches!(refusal, TunnelError::Rejected(Rejection::Resting)), "{refusal}");
 }

@@ -83,7 +83,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let stake = network.params().relay_stake;
 
     let progress = spinner("asking the validators");
-    let uplink = Uplink::direct(network, &endpoints, None);
+    let uplink = Uplink::direct(network, &endpoints, settings.uplink_source());
     let account = uplink.account(id.account()).await.context(REMEDY)?;
     // Its users know only its last secret, and a censor may know the earlier ones.
     let mut last_generation = None;

@@ -13,7 +13,7 @@ use tollgate_relay::{Config, EpochRecord, Overview};
 pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
     let overview: Overview = ask(config, "/v1/status").await?;
     let Overview { id, clients, streams, claim_bps, month_bytes, stake, statement, .. } = &overview;
-    let state = if overview.health().is_ok() { "relaying" } else { "not earning yet" };
+    let state = overview.state();
     let speed = overview.traffic_bps.last().copied().unwrap_or_default();
     let mut text = format!(
         "relay     {id}\n\
@@ -102,6 +102,9 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
                     report.bps,
                     report.status.explanation()
                 )?;
+                if report.bps > measurement.claim_bps {
+                    write!(text, " in a short burst, which counts only up to the claim")?;
+                }
                 if let Some(pull) = report.pull_bps {
                     write!(text, "; {pull} in its long download")?;
                 }
