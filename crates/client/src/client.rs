@@ -31,8 +31,8 @@ use crate::status::{Locked, Status};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
 
-/// A third of the time after which systemd kills a service that is stopping.
-const LATE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// `TimeoutStopSec` in the client's systemd unit is longer.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A running client. Dropping it ends its tasks at once; [`Client::stop`] says goodbye first.
 pub struct Client {
@@ -327,13 +327,15 @@ impl Client {
         self.access.try_save().await
     }
 
-    /// Waits up to 30 s for the proxies' uploads whose sites have already answered in full, since their
-    /// applications could not be told of a cut. A stop begins with this, unless it has been called before.
+    /// Waits up to 5 minutes for the uploads that the proxies have taken, and takes no new connections.
+    /// A stop begins with this, unless it has been called before.
     pub async fn finish_uploads(&self) {
         let Some(finished) = self.dialer.tasks.delays() else { return };
-        tracing::info!("waiting up to {LATE_UPLOAD_TIMEOUT:?} for uploads to finish");
-        if tokio::time::timeout(LATE_UPLOAD_TIMEOUT, finished).await.is_err() {
-            tracing::warn!("an upload may be cut, though its application has had a whole answer");
+        tracing::info!("waiting up to {UPLOAD_TIMEOUT:?} for uploads to finish");
+        if tokio::time::timeout(UPLOAD_TIMEOUT, finished).await.is_err() {
+            tracing::warn!(
+                "an upload is cut; if its application has already closed, it cannot be told"
+            );
         }
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::Instant;
@@ -14,6 +14,8 @@ use tollgate_transport::{Stream, Target, TunnelError};
 use tracing::{Span, debug};
 
 use crate::path::{Route, Slot};
+use crate::proxy::upload::Upload;
+use crate::tasks::Tasks;
 
 /// A byte stream to a destination, through one relay or two.
 ///
@@ -28,6 +30,7 @@ pub struct Connection {
     opened: Instant,
     stopwatch: Stopwatch,
     received: u64,
+    upload: Option<Upload>,
     span: Span,
 }
 
@@ -71,12 +74,18 @@ impl Connection {
             opened: Instant::now(),
             stopwatch,
             received: 0,
+            upload: None,
             span: Span::current(),
         })
     }
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
         self.stream.connected().await
+    }
+
+    /// Has a stop wait for what is uploaded from now on.
+    pub(crate) fn linger(&mut self, tasks: &Tasks) -> Upload {
+        self.upload.insert(Upload::new(self.slot.tunnel.clone(), tasks.clone())).clone()
     }
 
     /// See [`Stream::gone`].
@@ -148,7 +157,11 @@ impl AsyncWrite for Connection {
         let received = ByteCount(self.slot.received.load(Relaxed));
         let transfer = self.stopwatch.handle_write(Instant::now(), received);
         self.record(transfer);
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        let written = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
+        if let Some(upload) = &self.upload {
+            upload.handle_write(written);
+        }
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -156,6 +169,9 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(upload) = &self.upload {
+            upload.handle_shutdown();
+        }
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
@@ -163,6 +179,9 @@ impl AsyncWrite for Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         debug!(parent: &self.span, received = self.received, lasted = ?self.opened.elapsed(), "closed");
+        if let Some(upload) = &self.upload {
+            upload.handle_close();
+        }
         let transfer = self.stopwatch.finish();
         self.record(transfer);
     }

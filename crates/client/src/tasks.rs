@@ -42,9 +42,16 @@ impl Tasks {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task));
     }
 
-    /// Runs a task that should finish before a stop begins.
+    /// Runs a task that should finish before a stop begins, unless a stop is already waiting.
     pub fn delay_stop(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.serve(self.delays.track_future(task));
+        if !self.is_stop_delayed() {
+            self.serve(self.delays.track_future(task));
+        }
+    }
+
+    /// Whether a stop has begun to wait for those tasks.
+    pub fn is_stop_delayed(&self) -> bool {
+        self.delays.is_closed()
     }
 
     /// Waits for those tasks. It returns `None` if there are none, or if it has been called before.

@@ -19,33 +19,37 @@ use tokio::io::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::late_upload::LateUpload;
 use crate::connection::Connection;
 use crate::tasks::Tasks;
 
 /// What a site may send after its answer before it is reset. Nobody wants it, and it is paid for.
 const MOST_STRAY_BYTES: u64 = 1 << 20;
+const MOST_HEADERS: usize = 1000;
 
 /// Sends a request, and returns its answer as soon as the head of that has come. `ended` tells when the
 /// application has finished sending.
 pub(super) async fn exchange(
     request: Request<Incoming>,
-    connection: Connection,
+    mut connection: Connection,
     ended: CancellationToken,
     tasks: &Tasks,
 ) -> hyper::Result<Response<Incoming>> {
     let (mut parts, content) = request.into_parts();
     let framing = take_framing(&mut parts.headers, &content);
-    let late_upload = LateUpload::of(&connection);
+    let lingering = connection.linger(tasks);
     let (from_site, mut to_site) = tokio::io::split(connection);
     let (head_writer, head_reader) = tokio::io::duplex(8 << 10);
     let (mut site, answer) = client::conn::http1::Builder::new()
         .preserve_header_case(true)
+        // Browsers take all of these.
+        .allow_spaces_after_header_name_in_responses(true)
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .ignore_invalid_headers_in_responses(true)
+        .max_headers(MOST_HEADERS)
         .handshake(TokioIo::new(tokio::io::join(from_site, head_writer)))
         .await?;
     let response = site.send_request(Request::from_parts(parts, Empty::<Bytes>::new()));
-    let tasks = tasks.clone();
-    tasks.clone().serve(async move {
+    tasks.serve(async move {
         let has_content = !content.is_end_stream();
         let mut answer = pin!(maybe_done(answer.without_shutdown()));
         {
@@ -57,7 +61,7 @@ pub(super) async fn exchange(
                     if !has_content {
                         return;
                     }
-                    tasks.delay_stop(late_upload.passed_on());
+                    lingering.handle_early_answer();
                     upload.await
                 }
             };

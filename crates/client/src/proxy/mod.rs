@@ -6,11 +6,11 @@ mod exchange;
 pub(crate) mod framing;
 pub(crate) mod http;
 mod http_socket;
-mod late_upload;
 mod pipe;
 pub(crate) mod socks;
 mod socks4;
 pub(crate) mod udp;
+pub(crate) mod upload;
 
 use std::io;
 use std::sync::Arc;
@@ -24,7 +24,6 @@ use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_transport::Target;
 
-use self::late_upload::LateUpload;
 use crate::connection::Connection;
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
@@ -51,6 +50,8 @@ pub(crate) async fn serve<F>(
             Err(_) => true,
             Ok(permit) => match listener.accept().await {
                 Err(error) => is_out_of_files(&error),
+                // A stop would not wait for what this one uploads.
+                Ok(_) if dialer.tasks.is_stop_delayed() => return,
                 Ok((application, _)) => {
                     watch_if_remote(&application);
                     let connection = handle(application, dialer.clone());
@@ -119,12 +120,11 @@ impl Accepted {
             writer.write_all(reply).await
         };
         let (connection, replied) = tokio::join!(dialled, replied);
-        let connection = replied.and(connection.map_err(io::Error::other))?;
+        let mut connection = replied.and(connection.map_err(io::Error::other))?;
         let (reader, already_sent) = early_data.into_parts();
         let (unsent, _) = reader.into_inner();
-        let on_late_upload = |connection: &Connection| {
-            dialer.tasks.delay_stop(LateUpload::of(connection).passed_on());
-        };
+        let upload = connection.linger(&dialer.tasks);
+        let on_late_upload = || upload.handle_early_answer();
         let taken = deadlock::taken_by;
         pipe::carry(application, taken, on_late_upload, connection, &already_sent, unsent).await
     }

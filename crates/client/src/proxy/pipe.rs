@@ -24,7 +24,7 @@ impl Connection {
     ///
     /// The socket is shut down only at the end of a whole download. After an error, reset it.
     pub async fn carry(self, application: impl AsyncRead + AsyncWrite) -> io::Result<()> {
-        carry(pin!(application), |_| None, |_| {}, self, &[], &[]).await
+        carry(pin!(application), |_| None, || {}, self, &[], &[]).await
     }
 }
 
@@ -34,7 +34,7 @@ impl Connection {
 pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
     application: A,
     taken: impl Fn(&A) -> Option<u64>,
-    on_late_upload: impl FnOnce(&Connection),
+    on_late_upload: impl FnOnce(),
     mut connection: Connection,
     already_sent: &[u8],
     unsent: &[u8],
@@ -62,7 +62,7 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
         } else if upload.written + upload.inspected as u64 > written_before_end + GOODBYE_BYTES
             && let Some(report) = on_late_upload.take()
         {
-            report(&connection);
+            report();
         }
         if written != (upload.written, download.written) {
             deadlock.stop();

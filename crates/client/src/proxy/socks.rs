@@ -1,4 +1,4 @@
-//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with no authentication. The same port takes [SOCKS4](socks4).
+//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with any password or none. The same port takes [SOCKS4](socks4).
 
 use std::io;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use crate::timers;
 
 const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
+const PASSWORD: u8 = 2;
+const PASSWORD_VERSION: u8 = 1;
 const NO_ACCEPTABLE_METHOD: u8 = 0xff;
 const CONNECT: u8 = 1;
 const UDP_ASSOCIATE: u8 = 3;
@@ -80,11 +82,7 @@ async fn read_request(
         socks4::VERSION => return Ok(Ok(Request::Socks4(socks4::read_request(stream).await?))),
         _ => return Err(io::ErrorKind::InvalidData.into()),
     }
-    if !read_counted(stream).await?.contains(&NO_AUTHENTICATION) {
-        stream.write_all(&[VERSION, NO_ACCEPTABLE_METHOD]).await?;
-        return Err(io::ErrorKind::Unsupported.into());
-    }
-    stream.write_all(&[VERSION, NO_AUTHENTICATION]).await?;
+    negotiate(stream).await?;
 
     let mut head = [0; 3];
     stream.read_exact(&mut head).await?;
@@ -97,6 +95,25 @@ async fn read_request(
         [VERSION, UDP_ASSOCIATE, _] => Ok(Request::Associate),
         _ => Err(Reply::UnsupportedCommand),
     })
+}
+
+/// Some applications offer only a password (RFC 1929) once they have been given one. Any will do.
+async fn negotiate(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
+    let methods = read_counted(stream).await?;
+    if methods.contains(&NO_AUTHENTICATION) {
+        return stream.write_all(&[VERSION, NO_AUTHENTICATION]).await;
+    }
+    if !methods.contains(&PASSWORD) {
+        stream.write_all(&[VERSION, NO_ACCEPTABLE_METHOD]).await?;
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    stream.write_all(&[VERSION, PASSWORD]).await?;
+    if stream.read_u8().await? != PASSWORD_VERSION {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let _name = read_counted(stream).await?;
+    let _password = read_counted(stream).await?;
+    stream.write_all(&[PASSWORD_VERSION, Reply::Succeeded as u8]).await
 }
 
 async fn associate(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
@@ -153,6 +170,14 @@ mod tests {
                 Ok(Request::Connect(Target::Host { host: host.into(), port: 443 }))
             );
         }
+    }
+
+    #[tokio::test]
+    async fn an_application_that_offers_only_a_password_gets_through() {
+        let sent = b"\x05\x01\x02\x01\x04user\x04word\x05\x03\x00\x01\0\0\0\0\0\0";
+        let mut replies = Vec::new();
+        let request = read_request(&mut tokio::io::join(&sent[..], &mut replies)).await;
+        assert_eq!((request.unwrap(), replies), (Ok(Request::Associate), vec![5, 2, 1, 0]));
     }
 
     #[tokio::test]

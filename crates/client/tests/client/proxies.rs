@@ -525,6 +525,27 @@ async fn a_pipelined_request_does_not_keep_a_socket_that_has_to_give_way() {
     assert_eq!(answers.matches("HTTP/1.1 502").count(), 1, "{answers}");
 }
 
+#[simulated]
+async fn untidy_headers_that_browsers_take_pass_the_http_proxy() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let cookies = "Set-Cookie: a=1\r\n".repeat(110);
+    for (sent, passed) in [
+        ("X-Frame-Options : DENY\r\n", "X-Frame-Options: DENY\r\n"),
+        ("Vary: a,\r\n b\r\n", "Vary: a, b\r\n"),
+        ("Cache Control: no-cache\r\n", ""),
+        (&cookies, &cookies),
+    ] {
+        let answer = |lines| format!("HTTP/1.1 200 OK\r\n{lines}Content-Length: 2\r\n\r\nok");
+        let (mut application, mut site, _) = ask(&client, "GET", "").await;
+        site.write_all(answer(sent).as_bytes()).await.unwrap();
+        application.shutdown().await.unwrap();
+        let mut got = String::new();
+        application.read_to_string(&mut got).await.unwrap();
+        assert_eq!(got, answer(passed));
+    }
+}
+
 /// More than an exit's socket takes in for a site that is not reading.
 const LATE_UPLOAD_BYTES: u64 = 1_500_000;
 
@@ -606,20 +627,80 @@ async fn a_stop_waits_for_an_answered_upload_whose_site_has_paused() {
     assert_eq!(whole, [true; 3]);
 }
 
-// An open bug: journal/bug-n202-a-stop-cuts-an-answered-upload.md.
 #[simulated]
-#[should_panic(expected = "the application was not told")]
-async fn an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload() {
-    let mut world = World::new(&[true]).await;
+async fn a_stop_delivers_the_upload_of_an_application_that_has_closed() {
+    // The site takes 100 s to read the longest.
+    for size in [2_000, 300_000, 2_000_000] {
+        for site_ends in [false, true] {
+            let world = World::new(&[true]).await;
+            let client = world.client(world.config(), 1).await;
+            let listener = listen();
+            let port = listener.local_addr().unwrap().port();
+            let (_, mut application) = socks(&client, port, b"").await;
+            let mut site = listener.accept().await.unwrap().0;
+            let upload = content(size);
+            let sending = async {
+                application.write_all(&upload).await.unwrap();
+                application.read_exact(&mut [0; OK.len()]).await.unwrap();
+                drop(application);
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                client.stop().await.unwrap();
+            };
+            let reading = async {
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                site.write_all(OK).await?;
+                if site_ends {
+                    site.shutdown().await?;
+                }
+                let mut arrived = Vec::new();
+                while (&mut site).take(20_000).read_to_end(&mut arrived).await? > 0 {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                std::io::Result::Ok(arrived == upload)
+            };
+            let ((), is_whole) = tokio::join!(sending, reading);
+            assert!(matches!(is_whole, Ok(true)), "{size}, site ends: {site_ends}: {is_whole:?}");
+        }
+    }
+}
+
+#[simulated]
+async fn an_endless_upload_does_not_hold_a_stop_and_both_its_ends_see_an_error() {
+    let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     let (mut application, mut site) = answered_early(&client, false).await;
-    world.relays[0].wire.is_deaf.send_replace(true);
-    application.write_all(&content(100_000)).await.unwrap();
-    application.shutdown().await.unwrap();
-    drop(client);
-    world.kill(0).await;
-    site.read_to_end(&mut Vec::new()).await.unwrap_err();
-    assert!(application.read(&mut [0]).await.is_err(), "the application was not told");
+    let mut endless = tokio::io::repeat(0);
+    let mut nowhere = tokio::io::sink();
+    application.write_all(&[0; 40_000]).await.unwrap();
+    site.read_exact(&mut [0; 40_000]).await.unwrap();
+    let (stopped, sent, read) = tokio::join!(
+        timeout(Duration::from_secs(30), client.stop()),
+        tokio::io::copy(&mut endless, &mut application),
+        tokio::io::copy(&mut site, &mut nowhere),
+    );
+    stopped.unwrap().unwrap();
+    assert!(sent.is_err() && read.is_err(), "{sent:?}, {read:?}");
+}
+
+// A limit: journal/bug-n202-a-stop-cuts-an-answered-upload.md.
+#[simulated]
+async fn an_answered_upload_that_a_kill_cuts_is_an_error_to_its_site_and_to_any_further_write() {
+    for has_finished in [true, false] {
+        let mut world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let (mut application, mut site) = answered_early(&client, false).await;
+        world.relays[0].wire.is_deaf.send_replace(true);
+        application.write_all(&content(100_000)).await.unwrap();
+        if has_finished {
+            application.shutdown().await.unwrap();
+        }
+        drop(client);
+        world.kill(0).await;
+        site.read_to_end(&mut Vec::new()).await.unwrap_err();
+        if !has_finished {
+            application.write_all(&content(10_000_000)).await.unwrap_err();
+        }
+    }
 }
 
 #[simulated]

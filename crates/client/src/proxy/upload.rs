@@ -1,0 +1,138 @@
+//! Makes a stop wait for uploads that the proxies have taken, like `SO_LINGER`.
+//!
+//! An application that has closed, or has read a clean end, hears no reset. Its close can be queued
+//! behind its upload, where the proxy cannot see it. So a stop waits for every upload.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tollgate_transport::Tunnel;
+
+use crate::tasks::Tasks;
+use crate::timers;
+
+/// Writes that are closer together than this are one burst.
+const PAUSE: Duration = Duration::from_secs(1);
+/// An exit's socket takes a smaller burst at once, whether or not the site is reading.
+const SMALLEST_UPLOAD: u64 = 32 << 10;
+/// More than the sockets between an application and a proxy hold. An application that sends this much
+/// during a stop is still writing, and so hears the reset.
+const MOST_DURING_STOP: u64 = 16 << 20;
+
+/// Follows what is written to one connection. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Upload {
+    progress: Arc<Mutex<Progress>>,
+    tunnel: Tunnel,
+    tasks: Tasks,
+}
+
+struct Progress {
+    burst_bytes: u64,
+    moved: Instant,
+    writer: Writer,
+    is_followed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Writer {
+    Open,
+    /// It goes on after a whole answer, so its pauses are waited out.
+    Answered,
+    Finished,
+    Reset,
+}
+
+impl Upload {
+    pub fn new(tunnel: Tunnel, tasks: Tasks) -> Self {
+        let progress = Progress {
+            burst_bytes: 0,
+            moved: Instant::now(),
+            writer: Writer::Open,
+            is_followed: false,
+        };
+        Self { progress: Arc::new(Mutex::new(progress)), tunnel, tasks }
+    }
+
+    pub fn handle_write(&self, bytes: usize) {
+        let mut progress = self.progress.lock();
+        let now = Instant::now();
+        if !progress.is_followed && now > progress.moved + PAUSE {
+            progress.burst_bytes = 0;
+        }
+        progress.burst_bytes += bytes as u64;
+        progress.moved = now;
+        if progress.burst_bytes >= SMALLEST_UPLOAD {
+            self.follow(&mut progress);
+        }
+    }
+
+    /// The site has answered in full, and the application has more to send.
+    pub fn handle_early_answer(&self) {
+        let mut progress = self.progress.lock();
+        if progress.writer == Writer::Open {
+            progress.writer = Writer::Answered;
+        }
+        self.follow(&mut progress);
+    }
+
+    pub fn handle_shutdown(&self) {
+        let mut progress = self.progress.lock();
+        progress.writer = Writer::Finished;
+        if progress.burst_bytes > 0 {
+            self.follow(&mut progress);
+        }
+    }
+
+    pub fn handle_close(&self) {
+        let mut progress = self.progress.lock();
+        if progress.writer != Writer::Finished {
+            progress.writer = Writer::Reset;
+        }
+    }
+
+    fn follow(&self, progress: &mut Progress) {
+        if !std::mem::replace(&mut progress.is_followed, true) {
+            self.tasks.delay_stop(self.clone().passed_on());
+        }
+    }
+
+    /// Waits until the exit has passed the burst on, or never will.
+    async fn passed_on(self) {
+        let mut least_backlog = u64::MAX;
+        let mut seen_bytes = 0;
+        let mut bytes_before_stop = 0;
+        loop {
+            sleep(PAUSE / 10).await;
+            let status = self.tunnel.status();
+            let mut progress = self.progress.lock();
+            if std::mem::replace(&mut seen_bytes, progress.burst_bytes) != progress.burst_bytes
+                || status.backlog.0 < least_backlog
+            {
+                least_backlog = status.backlog.0;
+                progress.moved = Instant::now();
+            }
+            if !self.tasks.is_stop_delayed() {
+                bytes_before_stop = seen_bytes;
+            }
+            let still = progress.moved.elapsed();
+            let is_passed_on = status.backlog.0 == 0 || seen_bytes < SMALLEST_UPLOAD;
+            let is_over = match progress.writer {
+                Writer::Open => is_passed_on && still > PAUSE,
+                Writer::Answered => false,
+                Writer::Finished => is_passed_on && !status.unconfirmed_end,
+                Writer::Reset => true,
+            };
+            if is_over
+                || status.ended.is_some()
+                || still > timers::STILL_UPLOAD
+                || seen_bytes > bytes_before_stop + MOST_DURING_STOP
+            {
+                progress.is_followed = false;
+                return;
+            }
+        }
+    }
+}
