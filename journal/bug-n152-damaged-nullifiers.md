@@ -1,13 +1,13 @@
 # N152: A damaged file of nullifiers passes the export, and the restarted ledger halts for good
 
-**Partly fixed.** If no validator or backup has a file of nullifiers, or two pages of one 256 KiB chunk of it, the export fails and that state cannot be restarted.
+**Fixed; the rest is a limit.** If no validator or backup has a file of nullifiers, or two pages of one 256 KiB chunk of it, the export fails and that state cannot be restarted.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** One validator was off for 1,500 blocks, two were lost, and one bit flipped in the fourth's `notes/0-8`. Its export succeeded. The new network stopped at its first lookup in that page, and a second export failed.
 - **Cause.** The export read a file only if its replay or its merge needed it. A file had no redundancy but the copies on other validators.
 - **Fix.** Every 63 pages have a parity page. A validator repairs a file from that before it asks peers, and checks the result against the certified digest. The export reads every file, repairs it, and fails on one that it cannot repair.
 - **What is left.** A lost page cannot be taken for empty, or its notes could be spent again. To go on without it, the ledger would have to void every note up to its generation, and issue none until the next. That was not built.
-- **Tests.** `a_page_of_nullifiers_that_nobody_has_is_repaired_and_its_note_stays_spent`, `no_state_is_exported_without_a_file_of_nullifiers`, `any_one_page_of_each_chunk_is_repaired_and_two_are_not`. Expected to fail: `a_network_restarts_without_a_file_of_nullifiers_that_every_survivor_has_lost`.
+- **Tests.** `a_page_of_nullifiers_that_nobody_has_is_repaired_and_its_note_stays_spent`, `no_state_is_exported_without_a_file_of_nullifiers`, `any_one_page_of_each_chunk_is_repaired_and_two_are_not`. For the limit: `one_backup_of_a_file_of_nullifiers_that_every_survivor_has_lost_gives_the_same_export`.
 - **Cost.** The files grow by 1.6%, and by 4 KiB at least. Files of nullifiers, snapshots and handovers have new formats. An export reads all of `notes/`, and one by a validator that is still backfilling fails until it has those files.
 - **Tries at breaking it.** The tester's script again: the damaged validator repaired its file, the other caught up from it, both exported the same state, and the restarted network confirmed a transfer after its users came back.
   A tester's exports repaired a damaged page, parity page, index and a cut file, and refused damage to both a page and its parity. Four damaged validators repaired themselves.

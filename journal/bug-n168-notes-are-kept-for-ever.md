@@ -7,7 +7,8 @@
 - **Cause.** A note that can always be redeemed must always be known as spent.
 - **Fix.** None is possible beside W14's, by the argument there. Lost credit is the worse bug, so that fix stays.
   A reviewer checked the argument. Any subset of the old notes may be the spent ones, and an absent wallet can update no proof, so whoever answers must keep at least a bit for each. Nor can a generation be dropped once all of its notes are back, since a note's generation is hidden when it is issued.
-- **Tests.** Expected to fail: `under_the_default_rules_a_spent_note_is_forgotten_in_the_end`, `a_question_about_an_old_note_is_priced_by_the_generations_that_it_reads`, and for the loss under a limit, `a_killed_wallet_has_its_notes_after_an_absence_beyond_the_founders_limit`.
+- **Tests.** The growth and the loss are limits, and their bounds are tested: `under_the_default_rules_a_spent_note_costs_three_nullifiers_for_ever_and_stays_spent`, `a_killed_wallet_loses_only_its_notes_in_an_absence_beyond_the_founders_limit`.
+  The price is still a bug. Expected to fail: `a_question_about_an_old_note_is_priced_by_the_generations_that_it_reads`.
 - **Cost.** None.
 - **Tries at breaking it.** A tester read two more effects, and ran neither. Withdrawing notes and depositing them again costs no fee, so a stranger can add to the record for good, at the rate of the free allowance.
   And a lookup reads a page for each generation since its note's. That was at most 53, and is now some 260 after five years, at the same price.

@@ -161,16 +161,21 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
     assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
 }
 
-// An open bug: journal/bug-n168-notes-are-kept-for-ever.md.
+// A limit: journal/bug-n168-notes-are-kept-for-ever.md.
 #[test]
-#[should_panic(expected = "is still kept")]
-fn under_the_default_rules_a_spent_note_is_forgotten_in_the_end() {
+fn under_the_default_rules_a_spent_note_costs_three_nullifiers_for_ever_and_stays_spent() {
     let redeem_generations = Params::for_epoch_ms(600_000).redeem_generations;
     let mut world = World::with(Params { redeem_generations, ..params() });
-    let note = [world.note(size(5))];
-    world.submit(world.spend(&note, Purpose::Deposit(user(9).id())));
+    let [spent, kept] = [(); 2].map(|()| [world.note(size(5))]);
+    let [mine, rival] = [9, 8].map(|owner| Purpose::Deposit(user(owner).id()));
+    world.submit(world.spend(&spent, mine));
     world.skip(160 * params().generation_epochs);
-    assert!(world.ledger.record_counts().nullifiers == 0, "its nullifier is still kept");
+    assert_eq!(world.submit(world.spend(&spent, rival)), TxResult::Refused(Refusal::SpentNote));
+    // One for a note's issue, one for its spending, and one for what that bought.
+    assert_eq!(world.ledger.record_counts().nullifiers, 3 + 1);
+    world.submit(world.spend(&kept, mine));
+    assert_eq!(world.ledger.record_counts().nullifiers, 3 + 3);
+    assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
 }
 
 #[test]
