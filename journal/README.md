@@ -282,7 +282,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N80](bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
 | [N81](bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | Fixed |
 | [N43](bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
-| [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | **Open** |
+| [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | A limit |
 | [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
 | [N67](bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | **Partly fixed** |
 | [N74](bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
@@ -376,7 +376,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N141](bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
 | [N150](bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
 | [N151](bug-n151-recovery-starts-too-late.md) | An old file's recovery misses what a copy bought beyond a lost order | Fixed |
-| [N152](bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | **Partly fixed** |
+| [N152](bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | Fixed, with a limit |
 | [N153](bug-n153-suspended-prober.md) | A prober that was suspended goes on with its old round, and relays keep what those probes cost | Fixed |
 | [N154](bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
 | [N166](bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
@@ -415,7 +415,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N199](bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
 | [N200](bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
 | [N201](bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |
-| [N202](bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | **Partly fixed** |
+| [N202](bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | Fixed, with a limit |
 | [N203](bug-n203-a-pipelined-request-keeps-its-socket.md) | A pipelined request keeps a socket that a full proxy needs | Fixed |
 | [N204](bug-n204-a-signal-ends-a-client-in-silence.md) | A signal ends a client without a word | Fixed |
 | [N205](bug-n205-void-search-begins-again.md) | The search of void generations begins again after each kill or outage | Fixed |
