@@ -39,6 +39,17 @@ Those that lost were reasoned, and not built.
 With real programs on a devnet, for 75 s: a client was killed or stopped 21 times, beside three loops of equal `send`s, a loop of `gift --count 3`, and loops of `send --id` and `send-list` that were themselves killed at random and run again.
 110 sends succeeded and 110 arrived. So did 18 of 18 payments with ids, 25 of 25 lines and 42 of 42 gifts, and no command failed.
 
+A list of 100 lines beside a running client, with one `send` begun 0.5 s after it. The two versions ran in turn on a busy machine, and every payee's total was right.
+
+| | The list, s | The `send`, s |
+| --- | --- | --- |
+| e217baac | 12.3, 12.5, 12.2 | 11.8, 12.0, 11.7 |
+| bb4cfca2 | 5.1, 4.9, 5.2 | 0.20, 0.16, 0.13 |
+
+A line now takes its nonce from the last line's answer, and so one block where it took two. The second commit has other changes too.
+
+A `send` of e217baac was killed after it had run and before its answer, and the network was upgraded. The same `send` then paid nothing more, and a second one paid again.
+
 ## What is left
 
 - A relay has no wallet, and signs its own registration, which is safe to repeat. If it takes a command's nonce, the outbox signs again.
