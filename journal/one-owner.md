@@ -53,5 +53,5 @@ A `send` of e217baac was killed after it had run and before its answer, and the 
 ## What is left
 
 - A relay has no wallet, and signs its own registration, which is safe to repeat. If it takes a command's nonce, the outbox signs again.
-- The named pipe has not been run.
+- The named pipe has been neither compiled for Windows nor run.
 - The history is read whole by each owner, and is never compacted.
