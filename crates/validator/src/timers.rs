@@ -23,7 +23,7 @@ pub const FRESH_READ: Duration = Duration::from_millis(2500);
 
 // Peers.
 
-/// How often a validator tells its peers how it stands.
+/// How often a validator looks at its standing, and tells its peers of any backlog.
 pub const TICK: Duration = Duration::from_millis(100);
 /// How long a peer's word about its backlog stands unless it is repeated.
 pub const BACKLOG_WORD: Duration = TICK.saturating_mul(10);
