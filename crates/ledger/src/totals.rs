@@ -24,7 +24,6 @@ state! {
         relays: Arc<BTreeMap<RelayId, Sums>>,
     }
 
-    #[derive(Default)]
     struct Sums {
         all: RelayTotals,
         /// Signed for since each of the `month_starts`.
@@ -42,7 +41,7 @@ impl Totals {
         Some((sums.all, months))
     }
 
-    /// Adds the next epoch's rows, and forgets every relay unless it `is_kept`.
+    /// Adds the next epoch's rows, and forgets every relay without one unless it `is_kept`.
     pub fn add(
         &mut self,
         params: &Params,
@@ -59,15 +58,20 @@ impl Totals {
                 relays.values_mut().for_each(|sums| sums.months[zone] = ByteCount::ZERO);
             }
         }
-        let none_yet = RelayTotals { since: summary.epoch, ..RelayTotals::default() };
-        for row in rows {
-            let sums = relays
-                .entry(row.relay)
-                .or_insert_with(|| Sums { all: none_yet, ..Sums::default() });
+        // Every payout waits for this, so it is one merge of two sorted lists.
+        let mut rows = rows.iter().peekable();
+        let mut firsts = Vec::new();
+        relays.retain(|&relay, sums| {
+            firsts.extend(std::iter::from_fn(|| rows.next_if(|row| row.relay < relay)));
+            let Some(row) = rows.next_if(|row| row.relay == relay) else { return is_kept(relay) };
             sums.all = sums.all.followed_by(RelayTotals::of(summary.epoch, row));
             sums.months = sums.months.map(|bytes| bytes.saturating_add(row.signed_bytes));
+            true
+        });
+        for row in firsts.into_iter().chain(rows) {
+            let all = RelayTotals::of(summary.epoch, row);
+            relays.insert(row.relay, Sums { all, months: [row.signed_bytes; ZONES] });
         }
-        relays.retain(|&relay, _| is_kept(relay));
     }
 }
 
