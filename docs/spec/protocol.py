@@ -177,7 +177,7 @@ class Network:
                 check(merkle_root(row, value.row, value.path) == (summary.payouts if row == "Payout" else summary.probes), text)
             case ["Absence", row]:
                 summary = value.summary.statement
-                check(are_adjacent(row, value.below, value.above, summary.payouts if row == "Payout" else summary.probes), text)
+                check(are_adjacent(row, value.below.value, value.above.value, summary.payouts if row == "Payout" else summary.probes), text)
             case ["DrawProof"]:
                 check(H("tollgate/roster/3", "Roster", value.roster) == value.beacon.statement.roster, text)
 
