@@ -201,7 +201,7 @@ impl Payouts {
         const LEAST_NAP: Duration = Duration::from_millis(200);
         /// News of the ledger's clock can come with any answer.
         const LONGEST_NAP: Duration = Duration::from_secs(1);
-        let mut first = None;
+        let mut first = self.earnings.accounts.lock().next_epoch();
         let mut has_waited = false;
         loop {
             let mut nap = LEAST_NAP;
@@ -209,7 +209,7 @@ impl Payouts {
                 let time = ledger_time(&self.uplink);
                 let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
                 let oldest = oldest.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
-                let wanted = self.earnings.accounts.lock().next_epoch(first).max(oldest);
+                let wanted = first.max(oldest);
                 if wanted < time.current_epoch() {
                     if has_waited {
                         sleep(pause).await;
