@@ -54,6 +54,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [restart](restart.md) | How does a network go on when its quorum is lost for good? |
 | [upgrades](upgrades.md) | How do the rules change while the network runs? |
 | [format-2](format-2.md) | How does a validator's disk from e217baac come through, when the rules, the wire and the state all change? |
+| [epochs-by-root](epochs-by-root.md) | How does a validator, or an auditor, know that an old epoch's file is the right one, or is gone? |
+| [totals-on-the-ledger](totals-on-the-ledger.md) | How does a relay get its statement and its quota back, when old rows are pruned or denied? |
 | [committee](committee.md) | Who becomes a validator, and what does a third of the votes cost? |
 | [spreading](spreading.md) | Should receipts travel in the leader's blocks, or in everyone's batches? |
 | [admission](admission.md) | Who gets into the log when everybody wants to? **Partly superseded:** when an epoch may close by [end-of-an-epoch](end-of-an-epoch.md), and who pays by [fees](fees.md). |
@@ -284,7 +286,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N43](bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
 | [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | A limit |
 | [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
-| [N67](bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | **Partly fixed** |
+| [N67](bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | Fixed |
 | [N74](bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
 | [N50](bug-n50-nearly-spent-path.md) | Without the ledger, a download begins on a path that is nearly spent | Fixed |
 | [N51](bug-n51-end-of-a-deposit.md) | Bytes lost in a broken connection keep the end of a deposit from being spent | Fixed |
@@ -348,7 +350,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N137](bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
 | [N138](bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
 | [N139](bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
-| [N142](bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | **Partly fixed** |
+| [N142](bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | Fixed |
 | [N143](bug-n143-relays-folder-on-another-network.md) | A relay runs on the data folder of another network | Fixed |
 | [N155](bug-n155-verify-takes-one-validators-word.md) | `verify` takes a cut-off validator's word for where the epochs end | Fixed |
 | [N156](bug-n156-page-states-a-stale-balance.md) | The page's forms state a balance that the ledger has not borne out | Fixed |
@@ -371,7 +373,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
 | [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
 | [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
-| [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | **Partly fixed** |
+| [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
 | [N140](bug-n140-return-in-an-outage.md) | An invited user's client exits if it starts in an outage with lost or damaged data | Fixed |
 | [N141](bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
 | [N150](bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
@@ -426,7 +428,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N210](bug-n210-two-clicks-two-gifts.md) | Without scripts, a double click pays for two gifts and shows one | Fixed |
 | [N211](bug-n211-an-early-answer-loses-its-end.md) | The HTTP proxy drops the end of an early answer, and closes in good order | Fixed |
 | [N212](bug-n212-one-validator-hides-a-denial.md) | One validator that is catching up stops a relay from reading its quota back | Fixed |
-| [N213](bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | **Partly fixed** |
+| [N213](bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | Fixed |
 | [N214](bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | Fixed |
 | [N215](bug-n215-burned-pay-shown-as-held.md) | A relay that returns long after its pay was burned shows it as held | Fixed |
 | [N217](bug-n217-key-overwritten-by-a-join.md) | A client that was joining overwrote a key that had appeared meanwhile | Fixed |
@@ -435,8 +437,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N220](bug-n220-empty-wallet-and-a-spent-invitation.md) | A restored wallet with no credit could not join with a spent invitation | Fixed |
 | [N221](bug-n221-history-beside-a-damaged-record.md) | `wallet history` failed if the wallet's record was damaged | Fixed |
 | [N222](bug-n222-a-vanished-device.md) | The proxies never notice a device that has vanished | Fixed |
-| [N223](bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | **Open** |
-| [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | **Partly fixed** |
+| [N223](bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | Fixed |
+| [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | Fixed |
 | [N225](bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
 | [N226](bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
 
