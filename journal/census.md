@@ -60,3 +60,33 @@ Considered and not built:
 | 20% | 10 | 1.814 | 2.095 | 2.324 | 0.883, 0.954 |
 
 Systematic sampling has a price. All of a ring's links are lucky together, so single censuses vary however large the ring is. In 10 prefixes, over 1 in 20 passes 1.5.
+
+## What runs showed
+
+| Run | Result |
+| --- | --- |
+| Simulated links of 5 Mbps, real relays and probers, a lying tenth of the stake | Honest relays are dealt their whole scores. Two identities that skip places are dealt 1.18 to 1.20 of their link (3 seeds). |
+| `small-census.toml`, full form | Score 8.84 of the link, dealt 1.04. Honest 5th percentile 0.935, for both. |
+| `honest-tail.toml`, live, half of the relays behind NAT, while other work starved the host | All 24 relays fed all 48 places. The starved census was void. In each of the next two, 23 were dealt their whole scores, and one 0.88 and 0.85. |
+| `many-prefixes.toml`, live, at half scale on a host that was 96% busy (a void run) | Score 6.75, dealt 0.84, probe traffic 5.8 link-seconds. **But half of the honest relays were cut to nearly nothing**: see below. |
+| A devnet with 60 s epochs, and a user who fills the link | 9.83 Mbps in other epochs, and 9.37 in the census's: 0.953. The same loss for 16 s in 600 would be 0.975. |
+
+The ledger, with 200,000 relays and 2,000 probers on 4 shared cores (`examples/census.rs`, 3 runs, no signatures checked):
+
+| Step | Time | Bytes |
+| --- | --- | --- |
+| Totals | 188 to 244 ms | 70 MB |
+| Every relay's read | 772 to 982 ms | 12 MB |
+| Every relay's appeal, against a tenth of the stake | 305 to 356 ms | 291 MB |
+| The census's part of settling its epoch, which takes 1.5 s in all | 69 to 82 ms, and up to 35 ms for the Merkle tree | 43 MB more of rows |
+| The same in an epoch with none, and no figures | 10 to 13 ms | |
+
+## Wrong guesses
+
+- **That the roster's expected rate was enough to pace by.** A figure lasts 16 epochs, and a young score rises. In the simulation a relay on 5 Mbps showed 3.7. So a relay now sends up to half as much again, if it has seen its link carry that.
+  In the starved live run, scores still outgrew their figures by up to 1.8 times. So that also brings on a second census, when it happens to 1/4 of the relays. A single relay still waits.
+- **That the relay's defence against an overrun link would do no harm.** It holds sockets back, and three identities on one link together showed 0.46, 0.76 and 0.52 of it. With no hold during a census they show 0.72 to 0.74.
+- **That after two outages in a row the third census should count.** In the void run above, a different quarter of the relays sent one chunk to each sink in each census, probably for lack of a processor.
+  A spoilt census then counted, and the next two, which would have raised its victims, were void because its winners fell short. Now an outage voids any number while figures stand, and a census that shows more in all is never one.
+  A network's first figures can still come from a spoilt census, since a ring looks the same.
+- **That appeals could be admitted like reports.** A validator could have replayed a relay's appeal to use up its quota for claims. A report that would change nothing is now stale.

@@ -118,17 +118,19 @@ impl CensusStandings {
     /// Whether so many relays fell short that the fault is probably not theirs: over 1/4 of those that
     /// answered their last committee, or over 1/2 of all that had figures.
     ///
-    /// Relays weigh what the last census gave them, so a ring's identities add nothing. With no census
-    /// in force each weighs the same, and a ring can stage an outage. So then only one census in a row is
-    /// void for that, and otherwise two.
+    /// Relays weigh what the last census gave them, so a ring's identities add nothing. If together they
+    /// have shown more than then, it is no outage: a poor census must not outlast a better one.
+    ///
+    /// With no census in force each weighs the same, and a ring can stage an outage. So then only one
+    /// census in a row is void for that.
     fn is_outage(&self, roster: &Roster, rows: &[Measurement], shown: &[Rate]) -> bool {
         let has_figures = self.status.in_force.is_some();
-        let before = self.status.void.filter(|void| void.cause == VoidCause::Outage);
-        if before.is_some_and(|void| void.run > u8::from(has_figures)) {
+        if !has_figures && self.status.void.is_some_and(|void| void.cause == VoidCause::Outage) {
             return false;
         }
         let mut all = Weights::default();
         let mut answering = Weights::default();
+        let mut shown_together = 0;
         for ((relay, row), shown) in roster.relays.iter().zip(rows).zip(shown) {
             let (due, weight) = if has_figures {
                 let due = row.census.figure_bps.unwrap_or_default().min(relay.expected);
@@ -137,10 +139,16 @@ impl CensusStandings {
                 (relay.expected, u64::from(!relay.newcomer))
             };
             let is_short = *shown < nearly(due);
+            if row.census.figure_bps.is_some() {
+                shown_together += u128::from(relay.expected.min(*shown).0);
+            }
             all.add(weight, is_short);
             if row.before.majority_bps > Rate::ZERO {
                 answering.add(weight, is_short);
             }
+        }
+        if has_figures && shown_together >= all.whole {
+            return false;
         }
         4 * answering.short > answering.whole || (has_figures && 2 * all.short > all.whole)
     }

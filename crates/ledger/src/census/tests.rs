@@ -138,14 +138,25 @@ fn a_ring_with_most_identities_delays_the_first_census_by_one_epoch_and_no_later
 }
 
 #[test]
-fn an_outage_cuts_nobody_until_it_has_lasted_for_three_censuses() {
+fn an_outage_cuts_nobody_until_it_has_lasted_for_three_periods() {
     let mut world = World::counted(10);
     let outage = |relay| if relay < 3 { 20 } else { 90 };
-    for _ in 0..2 {
+    let lapses = world.roster.epoch.plus(48);
+    while world.roster.epoch < lapses {
         let rows = world.census(outage);
         assert_eq!((cause(&rows), dealt(&rows)), (Some(VoidCause::Outage), vec![WHOLE; 10]));
     }
     assert_eq!(dealt(&world.census(outage))[2..4], [Some(24), WHOLE]);
+}
+
+#[test]
+fn a_poor_census_does_not_outlast_a_better_one() {
+    let mut world = World::new(10);
+    for _ in 0..2 {
+        world.census(|relay| if relay < 3 { 90 } else { 1 });
+    }
+    let rows = world.census(|relay| if relay == 0 { 1 } else { 90 });
+    assert_eq!((cause(&rows), &dealt(&rows)[1..]), (None, &[WHOLE; 9][..]));
 }
 
 #[test]
