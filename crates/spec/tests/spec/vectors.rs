@@ -127,6 +127,18 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Ending", &zeroed_variants::<Ending>()),
         vec![
             vector("RowAnswer<Payout>", &no_row),
+            vector(
+                "RelayRecord",
+                &RelayRecord {
+                    unsettled: EPOCH.next(),
+                    unsettled_bytes: ByteCount(17),
+                    totals: Some(RelayTotals::of(EPOCH, &rows[0])),
+                    months: vec![MonthTotal {
+                        start_ms: Timestamp(18),
+                        signed_bytes: rows[0].signed_bytes,
+                    }],
+                },
+            ),
             vector("AccountState", &account),
             vector("SinkTicket", &sink_ticket(examples)),
             vector("CensusRecord", &census_record()),
