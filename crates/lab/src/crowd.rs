@@ -2,8 +2,7 @@
 //!
 //! Each is the real wallet. It takes a gift, opens channels and buys a pass, in sealed requests that a relay
 //! forwards. Meanwhile regular users' wallets go on replacing channels, and collect the change of each.
-//! There are no receipts. The validators ask for no proof of work, since the load could not do a million
-//! users' proofs.
+//! There are no receipts.
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -83,6 +82,9 @@ struct Size {
     /// How many witnesses cosign their log. They are as far away as another validator.
     #[arg(long, default_value_t = 0)]
     witnesses: usize,
+    /// Validators' `all_work_us_per_s`, beyond which requests need a proof of work.
+    #[arg(long)]
+    allowance_us_per_s: Option<NonZeroU32>,
     /// The round trip from a user to a validator, by way of its relay.
     #[arg(long, default_value_t = 200)]
     user_rtt_ms: u64,
@@ -136,7 +138,7 @@ impl Crowd {
                 preload.account(account, amount);
             }
         })?;
-        rig.lift_allowances()?;
+        size.allowance_us_per_s.map(|us_per_s| rig.set_allowance(us_per_s)).transpose()?;
         rig.appoint(&keys.witnesses(size.witnesses))?;
         let mut report = Report::default();
         let runtime = tokio::runtime::Runtime::new()?;

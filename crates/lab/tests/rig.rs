@@ -92,6 +92,14 @@ fn three_generators_and_a_host_for_each_validator_make_one_world() {
 }
 
 #[test]
+fn newcomers_get_in_by_waiting_out_their_proofs_of_work() {
+    let size = "--newcomers-per-s 2 --regulars-per-s 0 --seconds 4 --allowance-us-per-s 1";
+    let report = lab(&Vec::from_iter(["crowd"].into_iter().chain(size.split(' '))));
+    assert_eq!(report.measures.get("stocked_share"), Some(1.0));
+    assert!(report.measures.get("proof_of_work_share").unwrap() > 0.0);
+}
+
+#[test]
 fn every_newcomer_of_a_small_crowd_on_two_hosts_gets_channels_and_relays() {
     let size = "--newcomers-per-s 2 --regulars-per-s 2 --seconds 4 --warm-up-s 2 --validators 4";
     let report = lab_on_hosts(6, &Vec::from_iter(["crowd"].into_iter().chain(size.split(' '))));

@@ -287,7 +287,7 @@ impl<Relay: Route> Oblivious<Relay> {
         let mut denial = None;
         for skip in first..Genesis::MAX_VALIDATORS as u8 {
             let send = |request| self.ask_validator(request, skip);
-            let reply = match work::send_and_pay(request.clone(), send).await {
+            let reply = match work::send_and_pay(&self.relay, request.clone(), send).await {
                 Ok(reply) => reply,
                 Err(RpcError::WorkRequired(_)) => continue,
                 Err(error) => return Err(denial.unwrap_or(error)),

@@ -16,8 +16,8 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    Checkpoint, Endpoint, Epoch, Network, Sealed, Timestamp, Transaction, UpgradeNotice,
-    ValidatorId, Version,
+    Challenge, Checkpoint, Endpoint, Epoch, Network, ProofOfWork, Sealed, Timestamp, Transaction,
+    UpgradeNotice, ValidatorId, Version,
 };
 
 use crate::clock::LedgerClock;
@@ -35,6 +35,11 @@ pub trait Route: Send + Sync + 'static {
     /// It is `None` from a route that leads to only one.
     async fn exchange_after(&self, _skip: u8, _request: Bytes) -> Option<Result<Bytes, RpcError>> {
         None
+    }
+
+    /// Does a proof of work that was asked for on this route. A load generator cannot do all its users' proofs.
+    async fn solve(&self, challenge: Challenge) -> ProofOfWork {
+        work::solve(challenge).await
     }
 
     /// The validator at its other end, if only that one can answer.
@@ -464,6 +469,10 @@ impl Route for Skipping {
         }
         self.route.exchange_after(self.skip, request).await.unwrap_or(Err(RpcError::Unreachable))
     }
+
+    async fn solve(&self, challenge: Challenge) -> ProofOfWork {
+        self.route.solve(challenge).await
+    }
 }
 
 /// Each node has an order of its own. Otherwise all who used a failed validator would turn to the same next one.
@@ -490,6 +499,6 @@ pub async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, Cal
         let reply = tokio::time::timeout(Uplink::TIMEOUT, route.exchange(request)).await;
         reply.unwrap_or(Err(RpcError::Unreachable))
     };
-    let reply = work::send_and_pay(request, send).await?;
+    let reply = work::send_and_pay(route, request, send).await?;
     Ok(rpc::decode_reply(&reply).map_err(|_| CallError::Forged)??)
 }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Challenge, ProofOfWork};
 
+use crate::Route;
+
 /// A proof goes stale if the validator restarts, or if the price rises while it is made.
 const PROOFS_PER_REQUEST: usize = 2;
 /// About 8 ms. A search stops this soon after its caller has been answered by somebody else.
@@ -12,6 +14,7 @@ const NONCES_AT_ONCE: u64 = 1 << 18;
 /// Sends an encoded request to one validator, and again with a proof of work if it asks for no more
 /// than the request can cost. A demand that is not met comes back as an error.
 pub(crate) async fn send_and_pay<Sent: Future<Output = Result<Bytes, RpcError>>>(
+    route: &dyn Route,
     request: Bytes,
     send: impl Fn(Bytes) -> Sent,
 ) -> Result<Bytes, RpcError> {
@@ -23,7 +26,7 @@ pub(crate) async fn send_and_pay<Sent: Future<Output = Result<Bytes, RpcError>>>
             return Err(RpcError::WorkRequired(challenge));
         }
         proofs += 1;
-        reply = send(rpc::with_proof(&request, solve(challenge).await).into()).await?;
+        reply = send(rpc::with_proof(&request, route.solve(challenge).await).into()).await?;
     }
     Ok(reply)
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::Serialize;
 use tollgate_engine::Engine;
 use tollgate_protocol::{
-    Endpoint, Epoch, Timestamp, UnknownVersion, UpgradeNotice, ValidatorId, Version, WitnessId,
+    Endpoint, Epoch, ProofOfWork, Timestamp, UnknownVersion, UpgradeNotice, ValidatorId, Version,
+    WitnessId,
 };
 
 use crate::admission::rate_limits::ReadLimits;
@@ -107,6 +108,11 @@ pub struct WitnessStatus {
 }
 
 impl Validator {
+    /// For load tests: takes some proofs of work though they solve nothing. Each must still be fresh and unused.
+    pub fn excuse_work(&self, is_excused: fn(&ProofOfWork) -> bool) {
+        self.admission.charges.challenges.is_excused.get_or_init(|| is_excused);
+    }
+
     /// Where it stands now.
     pub fn standing(&self) -> Standing {
         self.context.standing(self.archive.has_recent())

@@ -81,9 +81,6 @@ pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result
     let job = format!("{} {tuning:?} {control}", options.job);
     let cluster = Cluster::join(hosts, placement, scenario.size.settlement_nodes, &job)?;
     let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
-    if placement.no_proofs_of_work {
-        report.not_run.push("proofs of work, and validators' limits on free requests".to_owned());
-    }
     let [moved, moved_calmly, moved_truthfully] =
         [(); 3].map(|()| Arc::new(Goodput::new(scenario)));
     let act_control = |name: &str, beside, targets: &[&str], world: Scenario, moved| {

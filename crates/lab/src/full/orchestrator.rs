@@ -159,7 +159,7 @@ async fn create(
         ended: watch::Sender::new(0),
         counters: RunCounters::default(),
         network: rig.network.clone(),
-        attacker_connections: Connections::to(rig, &recorder),
+        attacker_connections: Connections::for_attackers(rig, &recorder),
         setup,
         recorder,
         own_record,

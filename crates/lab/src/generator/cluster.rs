@@ -59,7 +59,7 @@ impl Cluster {
         let generators = hosts.len() - validators;
         let coordinator = Arc::new(Coordinator::open(&hosts, here)?);
         coordinator.set_clock()?;
-        let job = format!("{job} {} {}", hosts.len(), placement.no_proofs_of_work);
+        let job = format!("{job} {}", hosts.len());
         let fresh = || Ok((job.clone(), format!("{:032x}", rand::random::<u128>())));
         let (agreed, secret) = coordinator.agree("job", fresh)?;
         ensure!(agreed == job, "the first host was given another scenario, or other options");

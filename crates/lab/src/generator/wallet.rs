@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::time::sleep;
 use tollgate_client::Treasury;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{ChannelTerms, Network, RelayId, SecretKey};
+use tollgate_protocol::{Challenge, ChannelTerms, Network, ProofOfWork, RelayId, SecretKey};
 use tollgate_uplink::{Backoff, CallError, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{ChannelSize, Gift, Pass, Wallet, WalletError};
 
@@ -152,5 +152,9 @@ impl<Pick: Fn() -> Option<Hop> + Send + Sync + 'static> Route for RelayRoute<Pic
         let reply = tollgate_relay::forward_request(&uplink, &request).await;
         sleep(round_trip / 2).await;
         Ok(rpc::encode(&reply).into())
+    }
+
+    async fn solve(&self, challenge: Challenge) -> ProofOfWork {
+        crate::rig::wait_out(challenge).await
     }
 }

@@ -11,10 +11,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_checker::Recorder;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Endpoint, Network, Refusal, ValidatorId};
+use tollgate_protocol::{Challenge, Endpoint, Network, ProofOfWork, Refusal, ValidatorId};
 use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
 
-use super::Rig;
+use super::{Rig, wait_out};
 
 /// Connections to every validator.
 #[derive(Clone)]
@@ -23,6 +23,8 @@ pub struct Connections {
     endpoints: Arc<[Endpoint]>,
     /// For each connection, a route to each validator.
     routes: Arc<[Vec<Arc<dyn Route>>]>,
+    /// Whether distant nodes do their proofs of work, and do not just [wait them out](wait_out).
+    does_work: bool,
 }
 
 /// The round trip from a node to the validator at some place just now, or `None` if they are cut off.
@@ -34,6 +36,11 @@ impl Connections {
     /// With all that passes over them on record.
     pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
         Self::wrapped(rig, |route| recorder.tap(&rig.network, route))
+    }
+
+    /// The same for attackers.
+    pub fn for_attackers(rig: &Rig, recorder: &Recorder) -> Self {
+        Self { does_work: true, ..Self::to(rig, recorder) }
     }
 
     /// For a load that is too heavy to record.
@@ -52,6 +59,7 @@ impl Connections {
         Self {
             network: rig.network.clone(),
             endpoints: rig.endpoints.as_slice().into(),
+            does_work: false,
             routes: (1..=Self::COUNT).map(line).collect(),
         }
     }
@@ -63,19 +71,26 @@ impl Connections {
 
     /// The routes of a node that is some way off.
     pub fn routes(&self, node: usize, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
-        delayed(self.routes[node % self.routes.len()].iter().cloned(), reach)
+        self.delayed(self.routes[node % self.routes.len()].iter().cloned(), reach)
     }
 
     /// The uplink of such a node over connections of its own, which are not recorded.
     pub fn own_uplink(&self, reach: &RoundTrip) -> Uplink {
         let dial = |endpoint| Arc::new(Direct::new(self.network.id(), endpoint, None)) as _;
-        Uplink::new(self.network.clone(), delayed(self.endpoints.iter().map(dial), reach))
+        Uplink::new(self.network.clone(), self.delayed(self.endpoints.iter().map(dial), reach))
     }
-}
 
-fn delayed(routes: impl Iterator<Item = Arc<dyn Route>>, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
-    let far = |(place, route)| Arc::new(DelayedRoute { route, place, reach: reach.clone() }) as _;
-    routes.enumerate().map(far).collect()
+    fn delayed(
+        &self,
+        routes: impl Iterator<Item = Arc<dyn Route>>,
+        reach: &RoundTrip,
+    ) -> Vec<Arc<dyn Route>> {
+        let does_work = self.does_work;
+        let far = |(place, route)| {
+            Arc::new(DelayedRoute { route, place, reach: reach.clone(), does_work }) as _
+        };
+        routes.enumerate().map(far).collect()
+    }
 }
 
 /// Calls until the ledger has answered, one way or the other.
@@ -97,6 +112,7 @@ struct DelayedRoute {
     route: Arc<dyn Route>,
     place: usize,
     reach: RoundTrip,
+    does_work: bool,
 }
 
 #[async_trait]
@@ -105,6 +121,10 @@ impl Route for DelayedRoute {
         self.travel().await?;
         let reply = self.route.exchange(request).await?;
         self.travel().await.map(|()| reply)
+    }
+
+    async fn solve(&self, challenge: Challenge) -> ProofOfWork {
+        if self.does_work { self.route.solve(challenge).await } else { wait_out(challenge).await }
     }
 
     fn validator(&self) -> Option<ValidatorId> {

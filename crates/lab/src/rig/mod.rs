@@ -9,10 +9,12 @@ mod liar;
 mod meter;
 mod node;
 mod wan;
+mod work;
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpListener;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
@@ -34,6 +36,7 @@ pub use self::meter::{Meter, Reading};
 use self::node::Update;
 pub use self::node::{Machines, serve};
 pub use self::wan::Paths;
+pub use self::work::wait_out;
 use crate::api::{self, Status};
 use crate::attack::AttackEvent;
 use crate::disk::{self, Disk};
@@ -43,7 +46,7 @@ use crate::witnesses::WitnessKeys;
 
 /// Where the validators run.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Validators")]
+#[command(next_help_heading = "Validators on other hosts")]
 pub struct Placement {
     /// The validators' addresses. Run the same command on each, adding `--serve`.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...", requires = "secret")]
@@ -54,12 +57,6 @@ pub struct Placement {
     /// Be the validator at this place in the list, counted from 0, until stopped.
     #[arg(long, value_name = "PLACE", requires = "validators_at")]
     pub serve: Option<usize>,
-    /// Have validators ask for no proof of work, however many requests come.
-    // Off by default, since floods of free requests are then not held back. Users do their own proofs in life,
-    // and the load does them all here, at 30 times a request's cost. Turn it on when a run with no such
-    // flood is void for its proofs of work. See journal/spread-generator.md.
-    #[arg(long)]
-    pub no_proofs_of_work: bool,
     /// The first of the validators' ports, if it is not 7000.
     #[arg(skip)]
     pub first_port: Option<u16>,
@@ -142,7 +139,7 @@ impl Rig {
     const NETWORK: &str = "network.toml";
     const FOUNDING: &str = "founding";
     const GENESIS: &str = "genesis";
-    const UNLIMITED: &str = "unlimited";
+    const ALLOWANCE: &str = "allowance.json";
     const WITNESSES: &str = "witnesses.json";
     const MACHINES: &str = "machines.json";
 
@@ -193,7 +190,7 @@ impl Rig {
         let local = placement.validators_at.is_empty();
         let processes = founders.iter().map(|_| None).collect();
         let disks = (0..founders.len()).map(|place| Disk::new(node::home(&folder, place), None));
-        let rig = Self {
+        Ok(Self {
             meter: Meter::new(&endpoints, local),
             host_behind_ns: libc_shim::host_behind_ns(),
             disks: disks.collect::<Result<_, _>>()?,
@@ -204,11 +201,7 @@ impl Rig {
             served: placement.serve,
             folder,
             processes,
-        };
-        if placement.no_proofs_of_work {
-            rig.lift_allowances()?;
-        }
-        Ok(rig)
+        })
     }
 
     /// Where its network file is.
@@ -230,9 +223,9 @@ impl Rig {
         }
     }
 
-    /// Has validators that are started from now on ask for no proof of work, whatever the load.
-    pub fn lift_allowances(&self) -> std::io::Result<()> {
-        fs::write(self.folder.join(Self::UNLIMITED), [])
+    /// Sets how many microseconds of requests a second are free, at validators that are started from now on.
+    pub fn set_allowance(&self, us_per_s: NonZeroU32) -> std::io::Result<()> {
+        fs::write(self.folder.join(Self::ALLOWANCE), json(&us_per_s))
     }
 
     /// Gives validators that are started from now on less than the whole host.

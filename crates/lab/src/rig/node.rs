@@ -71,12 +71,9 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         },
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
     };
-    if folder.join(Rig::UNLIMITED).exists() {
-        let RateLimits { work_us_per_s, all_work_us_per_s, all_port_us_per_s, .. } =
-            &mut config.rate_limits;
-        for limit in [work_us_per_s, all_work_us_per_s, all_port_us_per_s] {
-            *limit = NonZeroU32::MAX;
-        }
+    if let Ok(allowance) = std::fs::read(folder.join(Rig::ALLOWANCE)) {
+        config.rate_limits.all_work_us_per_s = serde_json::from_slice(&allowance)?;
+        config.rate_limits.work_us_per_s = config.rate_limits.all_work_us_per_s;
     }
     if let Ok(witnesses) = std::fs::read(folder.join(Rig::WITNESSES)) {
         config.witnesses = serde_json::from_slice(&witnesses)?;
@@ -117,6 +114,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
             lying = Some((lies.fit(network, files::read_key(&config.key)?, &mut hooks), lies));
         }
         let validator = tollgate_validator::start(&config, hooks)?;
+        validator.validator().excuse_work(super::work::is_waited_out);
         if let Some((liar, lies)) = lying {
             tokio::spawn(lies.begin(liar, validator.validator().clone()));
         }

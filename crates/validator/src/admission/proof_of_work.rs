@@ -1,6 +1,7 @@
 //! The challenges that this validator has set, and the proofs of work that it has taken for them.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,6 +17,8 @@ pub struct Challenges {
     secret: [u8; 32],
     /// The seed that is handed out, and the one before it.
     seeds: Mutex<[Option<Seed>; 2]>,
+    /// Set only by a load test: the proofs that need not solve their challenge.
+    pub is_excused: OnceLock<fn(&ProofOfWork) -> bool>,
 }
 
 struct Seed {
@@ -28,7 +31,7 @@ struct Seed {
 impl Challenges {
     /// The secret must be new at each start, since the proofs taken before it are forgotten.
     pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret, seeds: Mutex::default() }
+        Self { secret, seeds: Mutex::default(), is_excused: OnceLock::new() }
     }
 
     pub fn issue(&self, hashes: u64, now: Duration) -> Challenge {
@@ -49,7 +52,8 @@ impl Challenges {
     /// Takes a proof, if it is worth so many hashes, and is fresh and unused.
     pub fn redeem(&self, proof: ProofOfWork, hashes: u64, now: Duration) -> bool {
         let ProofOfWork { challenge, nonce } = proof;
-        if challenge.hashes < hashes || !proof.is_valid() {
+        let is_excused = || self.is_excused.get().is_some_and(|is_excused| is_excused(&proof));
+        if challenge.hashes < hashes || !(proof.is_valid() || is_excused()) {
             return false;
         }
         self.seeds.lock().iter_mut().flatten().any(|seed| {
