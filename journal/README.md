@@ -114,7 +114,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | --- | --- |
 | [checker](checker.md) | How is a run held to the promises, by a judge that knows only the wire? |
 | [live-lab](live-lab.md) | How are thousands of real links made on one machine? |
-| [full-form](full-form.md) | How are two million users played against real validators? |
+| [full-form](full-form.md) | How are two million users played against real validators? **Partly superseded** by [spread-generator](spread-generator.md). |
+| [spread-generator](spread-generator.md) | How is that load shared among hosts and given real wallets, and how many hosts does it need? |
 | [attackers](attackers.md) | Are our cheats strong enough to prove anything? Its scores are from before [sustained-scores](sustained-scores.md). |
 | [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
 | [quick-tests](quick-tests.md) | Why did the tests take half an hour, and what runs them now? |
