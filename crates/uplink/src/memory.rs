@@ -54,12 +54,12 @@ impl Memory {
             return self;
         }
         let ended = network.genesis().predecessors.iter().find(|ended| ended.genesis == genesis);
-        let head = self.remembered.head.as_ref().map(Certified::unverified);
-        let is_lost = |head: &&Head| {
-            head.settled.zip(ended).is_some_and(|((epoch, _), ended)| epoch >= ended.unsettled)
-        };
-        let lost = head.filter(is_lost);
-        let went_back = lost.map(|head| WentBack { height: head.height(), time_ms: head.time });
+        let Remembered { head, checkpoint } = &self.remembered;
+        let settled = (head.as_ref().and_then(|head| Some(head.unverified().settled?.0)))
+            .max(checkpoint.as_ref().and_then(|checkpoint| checkpoint.unverified().settled));
+        let is_lost = ended.is_some_and(|ended| settled >= Some(ended.unsettled));
+        let lost = self.head().max(self.checkpoint()).filter(|_| is_lost);
+        let went_back = lost.map(|(height, time_ms)| WentBack { height, time_ms });
         Self { went_back, ..Self::default() }
     }
 
