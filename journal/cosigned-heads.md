@@ -54,4 +54,6 @@ The CPU cost is for each block, and not for each receipt. Nothing was measured w
 ## The checks
 
 The outside check that had failed 5 of its 8 trials passed all 8, with whole folders restored and with only `data`. In all of them the devnet had its four witnesses.
+With `--witnesses 0` nothing went back either, but 2 of the 8 trials stayed halted when the fourth validator returned, as did 5 of 5 shorter runs of such trials. In the two whose heights were read, the other three had
+certified 1 or 2 blocks after the fourth went down. Those were then on no disk, and only witnesses keep copies.
 `restores.rs` in the validator's simulation has the other cases, and a storm runs with a witness that lies, dies and forgets.

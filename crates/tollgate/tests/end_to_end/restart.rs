@@ -200,6 +200,11 @@ fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_node
     saved.retain(|channel, _| saved_at_backup.contains_key(channel));
     assert_ne!(saved, saved_at_backup);
     net.settle(3);
+    // An idle client would have seen nothing of those epochs.
+    let head = || fs::read(net.client().data.join("head")).ok();
+    let idle = head();
+    succeed(&["wallet", "balance", "--config", &net.client().command[4]]);
+    wait("the client to note that answer", || (head() != idle).then_some(()));
 
     // The user is gone, so she cannot send her receipt again.
     net.stop(&net.client(), Signal::KILL);
