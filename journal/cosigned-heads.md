@@ -29,6 +29,8 @@ Witnesses are appointed by signals in blocks, and not in the genesis or by a tra
 - **Copies are not taken back at once.** A member that is away may have one more final block than was ever cosigned, and would return to find itself on a dead branch. So they wait for every member, for up to 10 minutes.
 - **The first witness believed any certified head** (e53cc797). One lying member with a retired quorum's keys could have sent every witness a forged one, or a forged list of validators, and so halted a running ledger. Both now need more validators than may lie.
   A list that a stranger showed could likewise hold up the one restarted member that a log needed. It now counts only at a cold start.
+- **Cosignatures were at first kept only in memory.** A tester had one witness miss 20 s, cut all power, and left another witness down. Nobody could then lead the first forward, and the ledger stayed halted with every disk intact.
+  Validators now save them with each snapshot. Letting a witness jump on `g + 1` cosignatures would be unsafe: a liar and one witness that is behind can both sign a fork.
 - **A limit of 64 uncosigned blocks** is 1.6 s under load and 32 s at rest. The limit is 5 s instead.
 - **Making the mint wait for the tip** would have delayed each round twice, though a wallet asks only once its payment is certified. It waits only for the blocks that ordered those very notes.
 - **A flag to go on in place after a loss** would leave two certified versions of an epoch under one key, and notes that nobody had paid for. A declared loss is a restart, which changes the keys.

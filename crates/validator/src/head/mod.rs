@@ -3,5 +3,6 @@
 pub mod appointment;
 pub mod chain;
 mod copies;
+pub mod cosignatures;
 pub mod hearing;
 pub mod service;

@@ -14,6 +14,7 @@ use tollgate_protocol::{
 use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::head::copies::Copies;
+use crate::head::cosignatures;
 use crate::head::hearing::REMEMBERED_FILE;
 use crate::mempool::dissemination::Mempool;
 use crate::standing::Service;
@@ -67,6 +68,14 @@ impl Heads {
         });
         heads.context.spawn(heads.clone().hear());
         heads.context.spawn(heads.clone().chase_cosignatures(peers));
+        let saved = cosignatures::load(&heads.context);
+        let this = heads.clone();
+        heads.context.spawn(async move {
+            for cosignature in saved {
+                this.context.reach(cosignature.unverified().height).await;
+                this.take_cosignature(&cosignature);
+            }
+        });
         heads
     }
 

@@ -19,6 +19,8 @@ use tollgate_ledger::Snapshot;
 use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
 
 use crate::context::Context;
+use crate::head::chain::Chain;
+use crate::head::cosignatures;
 use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::SYNC_BYTES;
@@ -240,7 +242,12 @@ impl Snapshots {
         let context = &self.context;
         let host = &self.context.host;
         loop {
-            self.due.until(Option::is_some).await;
+            let later = context.chain.read(Chain::cosigned) + cosignatures::SAVE_EVERY_BLOCKS;
+            tokio::select! {
+                biased;
+                () = self.due.until(Option::is_some) => {}
+                () = context.cosigned(later) => cosignatures::save(context).await,
+            }
             let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
             let height = position.engine_state.height();
             let version = position.ledger.version();
@@ -269,6 +276,7 @@ impl Snapshots {
                 _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(LAST_CALL)) } => continue,
             };
             unfinished.keep();
+            cosignatures::save(context).await;
             if let Some(oldest) = self.finish(Manifest { seal, chunks }, flushed).await {
                 context.engine.prune(oldest);
                 let batches = batches.clone();

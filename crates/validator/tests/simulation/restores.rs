@@ -280,6 +280,20 @@ fn a_witness_that_was_away_for_longer_than_validators_remember_catches_up() {
 }
 
 #[test]
+fn a_witness_that_was_away_catches_up_after_a_power_cut_that_another_does_not_survive() {
+    with_witnesses(async |cluster, clients, all| {
+        all[0].is_down.set(true);
+        cluster.simulation.wait(Duration::from_secs(25)).await;
+        let head = newest_head(&cluster.hosts[0]).await;
+        all[1].is_down.set(true);
+        cluster.hosts.iter().for_each(|site| site.machine.cut_power());
+        all[0].is_down.set(false);
+        cut_power_and_testify(cluster, &head).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts[..3]).await;
+    });
+}
+
+#[test]
 fn without_a_quorum_of_witnesses_nothing_is_certified_until_a_quorum_of_operators_replaces_them() {
     with_witnesses(async |cluster, clients, all| {
         let simulation = &cluster.simulation;
