@@ -184,8 +184,8 @@ impl Application for Smuggler {
 
 /// A ledger under version 0, for which every transaction that exists is too new.
 fn before_the_first_version(network: &Network) -> Ledger {
-    // After the snapshot's header, and an absent checkpoint and root.
-    const PLACE_OF_VERSION: usize = 16 + 1 + 1;
+    // After the snapshot's header, and an absent checkpoint.
+    const PLACE_OF_VERSION: usize = 16 + 1;
     let mut bytes = Vec::new();
     Ledger::new(network).snapshot().write(&mut bytes).unwrap();
     bytes[PLACE_OF_VERSION] = 0;
