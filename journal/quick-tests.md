@@ -14,11 +14,14 @@ Every figure here is from one run on a machine that was busy with other work.
 | --- | --- |
 | 4 tests for each core, with no other limit | Nothing bounds memory: each of the simulation's 22 tests starts processes of its own. Slots are now also at most one for each GiB. |
 | 3 slots for a devnet, and 2 for four validators | A wrong guess. They take 650 MB, and only two tests passed 1 GB (1.7 at most). The heavy tests also tended to start last. |
+| 6 of the simulation's tests at once, on any machine | On 2 cores, tests that only compute held nearly all 8 slots, and 41 tests ended in 14 minutes. Such tests now share one slot for each core. |
 | Files on disk | **The disk was the limit, not the cores.** 130 threads waited for syncs, and 14 or more devnets did not start in 90 s. |
 | Files in `/dev/shm` (chosen) | A test of the engine fell from 275 s to 10 s. Most of a run left 700 MB there. |
 
 The price is that a sync takes no time in most tests. Those that kill a process could never see a missing one, and those of power cuts, full disks and slow disks
 make their own. `TMPDIR=/var/tmp scripts/test` uses a disk, with at most 32 tests at once.
+
+With all of that, `--all` took 536 s on 32 cores at a load of over 200, before four long waits left the quick set.
 
 ## Virtual time
 
@@ -71,4 +74,4 @@ of cores, and `opt-level=1` for code in `tests/`. It no longer builds the exampl
 With one unit the workspace's own crates and tests took 36 CPU-minutes: 21 for libraries and programs, 9 for unit tests and 6 for `tests/`. The program shrank from 90 MB to 66.
 
 **Not done.** Merging the relay's two test programs would save under 25 s. Returning boxed futures from `Client::start` and the wallet's entry points should stop their
-code being compiled again in each user, but was not measured.
+code being compiled again in each user, but was not measured. HTTP/2 and the transport are 15% of the prober's code, and come again in each crate that dials a relay.
