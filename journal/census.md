@@ -66,6 +66,7 @@ Systematic sampling has a price. All of a ring's links are lucky together, so si
 | Run | Result |
 | --- | --- |
 | Simulated links of 5 Mbps, real relays and probers, a lying tenth of the stake | Honest relays are dealt their whole scores. Two identities that skip places are dealt 1.18 to 1.20 of their link (3 seeds). |
+| 24 unmodified relays behind `tc tbf`, with 9 probers and 90 s epochs | Four identities in four /16s, on one link of 20 Mbps, scored 52.4 Mbps together and were dealt 20.2. The other 20 were dealt their whole scores. |
 | `small-census.toml`, full form | Score 8.84 of the link, dealt 1.04. Honest 5th percentile 0.935, for both. |
 | `honest-tail.toml`, live, half of the relays behind NAT, while other work starved the host | All 24 relays fed all 48 places. The starved census was void. In each of the next two, 23 were dealt their whole scores, and one 0.88 and 0.85. |
 | `many-prefixes.toml`, live, at half scale on a host that was 96% busy (a void run) | Score 6.75, dealt 0.84, probe traffic 5.8 link-seconds. **But half of the honest relays were cut to nearly nothing**: see below. |
