@@ -53,5 +53,8 @@ A `send` of e217baac was killed after it had run and before its answer, and the 
 ## What is left
 
 - A relay has no wallet, and signs its own registration, which is safe to repeat. If it takes a command's nonce, the outbox signs again.
-- The named pipe has been neither compiled for Windows nor run.
+- The named pipe passes `cargo check` for Windows, and has not been run.
+- The independent check paid twice by two routes. A key that was first used through a passing link kept its outbox beside that link, and forgot it
+  silently with the link; new files now go beside the key itself, and a link that had files and is gone is an error. A zeroed outbox was read as an empty
+  one; a damaged line now stops payments that rely on an id. An older copy of the file still cannot be noticed, since the ledger keeps no ids.
 - The history is read whole by each owner, and is never compacted.

@@ -54,6 +54,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 const LOCK: &str = "lock";
 const SOCKET: &str = "sock";
+/// The files that cannot be rebuilt.
+const KEPT: [&str; 3] = ["history", "gifts", "dialled"];
 /// A symbolic link beside a key, to the name of that key beside which its files are.
 const POINTER: &str = "home";
 
@@ -86,9 +88,7 @@ impl Home {
 
     /// Becomes the owner, or fails with [`Problem::InUse`]. Where nothing can be written, the owner can still read.
     pub fn take(&self) -> Result<Ownership, FileError> {
-        let mut names: Vec<_> = self.names.iter().collect();
-        names.sort_by_key(|name| !name.with_added_extension(LOCK).exists());
-        let name = names.into_iter().find(|name| is_writable(files::parent(name)));
+        let name = self.ranked_names()?.into_iter().find(|name| is_writable(files::parent(name)));
         // Two folders that share a read-only key have nothing else in common.
         let mut locks = Vec::from_iter(os::open_key_to_lock(&self.key));
         if locks.iter().any(|key| matches!(key.try_lock(), Err(TryLockError::WouldBlock))) {
@@ -133,6 +133,31 @@ impl Home {
             }
         }
         None
+    }
+
+    /// A name that has had an owner comes first. A link may not last, so it comes before the key's own name only
+    /// if files are beside it already.
+    fn ranked_names(&self) -> Result<Vec<&PathBuf>, FileError> {
+        let was_owned = |name: &Path| name.with_added_extension(LOCK).exists();
+        let target = self.key.canonicalize().ok();
+        let is_preferred = |name: &Path| match name.is_symlink() {
+            true => KEPT.iter().any(|extension| name.with_extension(extension).exists()),
+            false => Some(in_real_folder(name)) == target,
+        };
+        let mut names: Vec<_> = self.names.iter().collect();
+        names.sort_by_key(|name| (!was_owned(name), !is_preferred(name)));
+        if let Some(pointer) = target.as_ref().map(|target| target.with_added_extension(POINTER))
+            && let Ok(gone) = fs::read_link(&pointer)
+            && gone.canonicalize().ok() != target
+            && !was_owned(names[0])
+        {
+            return Err(FileError::at(&pointer)(Problem::Invalid(format!(
+                "this key's payments and gifts are recorded beside {}, which no longer leads to it; make that link \
+                 again, or move those files beside the key and delete this one",
+                gone.display()
+            ))));
+        }
+        Ok(names)
     }
 
     fn point_to(&self, name: &Path) -> io::Result<()> {
@@ -274,6 +299,7 @@ mod tests {
             os::symlink("real.key", path("link.key")).unwrap();
             os::symlink("real.key", path("second.key")).unwrap();
             os::symlink("link.key", path("chained.key")).unwrap();
+            fs::write(path(first).with_extension("history"), "").unwrap();
             let take = |name| Home::of(&path(name), None).take();
             let owner = take(first).unwrap();
             assert!(NAMES.into_iter().all(|name| take(name).unwrap_err().is_in_use()));
@@ -282,6 +308,24 @@ mod tests {
                 assert_eq!(take(name).unwrap().file("gifts"), path(first).with_extension("gifts"));
             }
         }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_link_that_is_removed_takes_no_record_with_it_unnoticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().canonicalize().unwrap().join(name);
+        let history = |name| Home::of(&path(name), None).take().map(|own| own.file("history"));
+        for (key, link) in [("new.key", "passing.key"), ("moved.key", "old.key")] {
+            fs::write(path(key), "").unwrap();
+            os::symlink(key, path(link)).unwrap();
+        }
+        assert_eq!(history("passing.key").unwrap(), path("new.history"));
+
+        fs::write(path("old.history"), "").unwrap();
+        assert_eq!(history("old.key").unwrap(), path("old.history"));
+        fs::remove_file(path("old.key")).unwrap();
+        assert!(history("moved.key").unwrap_err().to_string().contains("old.key"));
     }
 
     /// A hard link stands for a read-only key: the two folders share the key's file and nothing else.

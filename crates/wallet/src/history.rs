@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::Ownership;
@@ -56,15 +57,20 @@ impl History {
             (entry.version, is_settled, !entry.is_unreported, entry.is_named)
         };
         let mut entries = BTreeMap::<Digest, Entry>::new();
+        let mut damage = None;
         for path in self.ownership.files(EXTENSION) {
             let bytes = std::fs::read(&path).map_err(FileError::at(&path))?;
-            for entry in bytes.split(|&byte| byte == b'\n').filter_map(|line| self.parse(line)) {
+            let lines = bytes.split(|&byte| byte == b'\n');
+            if let Some(place) = lines.clone().position(is_damaged) {
+                damage = Some(format!("line {} of {}", place + 1, path.display()));
+            }
+            for entry in lines.filter_map(|line| self.parse(without_zeros(line))) {
                 if entries.get(&entry.id).is_none_or(|known| rank(known) <= rank(&entry)) {
                     entries.insert(entry.id, entry);
                 }
             }
         }
-        Ok(Outbox::new(entries.into_values()))
+        Ok(Outbox::new(entries.into_values(), damage))
     }
 
     /// Returns once the entries would survive a power cut.
@@ -128,5 +134,88 @@ impl History {
             is_named: line.is_named,
             ..Entry::new(id, request, line.time_ms, line.event)
         })
+    }
+}
+
+/// A power cut can leave zeros in place of an append, and so at the end of the line before.
+fn without_zeros(line: &[u8]) -> &[u8] {
+    &line[..line.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+}
+
+/// A line that a crash cut short is not damage, since nothing was sent on its word.
+fn is_damaged(line: &[u8]) -> bool {
+    match without_zeros(line) {
+        [] => !line.is_empty(),
+        text => serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| !error.is_eof()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tollgate_platform::home::Home;
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Action, Amount, Params};
+
+    use super::*;
+    use crate::outbox::Origin;
+
+    const PAYEE: AccountId = AccountId([7; 32]);
+    const SENT: Event = Event::Sent { amount: Amount(5), to: PAYEE };
+
+    fn network() -> Network {
+        Authority::new(Params::for_epoch_ms(600_000), Vec::new()).network().clone()
+    }
+
+    fn open(network: &Network, key: &Path, account: u8) -> History {
+        let ownership = Home::of(key, None).take().unwrap();
+        History { ownership, network: network.clone(), account: AccountId([account; 32]) }
+    }
+
+    fn record(history: &History) {
+        let request = RequestId::random();
+        history.append(&[Entry::new(request.0, request, Timestamp(1), SENT)]).unwrap();
+    }
+
+    fn refusal(history: &History) -> Option<String> {
+        let action = Action::Transfer { to: PAYEE, amount: Amount(5) };
+        let request = RequestId::named("order");
+        let mut outbox = history.read().unwrap();
+        let step = outbox.handle_request(request, &action, SENT, Origin::KeepsId, Timestamp(2));
+        step.err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_key_has_none_of_the_history_of_another_with_a_like_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let network = network();
+        let one = open(&network, &folder.path().join("treasury.one"), 1);
+        let two = open(&network, &folder.path().join("treasury.two"), 2);
+        record(&one);
+        assert_eq!([one, two].map(|history| history.read().unwrap().entries().count()), [1, 0]);
+    }
+
+    #[test]
+    fn an_append_that_a_crash_cut_short_hides_no_other_line_and_stops_no_payment() {
+        for torn in [&b"\n{\"time_ms\":1,\"ev\xff"[..], b"\n{\"time\0\0", &[0; 40]] {
+            let folder = tempfile::tempdir().unwrap();
+            let history = open(&network(), &folder.path().join("wallet.key"), 1);
+            record(&history);
+            files::append(&history.ownership.file(EXTENSION), torn).unwrap();
+            record(&history);
+            assert_eq!(history.read().unwrap().entries().count(), 2);
+            assert_eq!(refusal(&history), None);
+        }
+    }
+
+    #[test]
+    fn a_payment_with_an_id_is_refused_while_a_line_is_damaged() {
+        for (damaged, line) in [(&[0; 400][..], "line 1 of"), (b"\n{\"time_ms\";1}", "line 2 of")] {
+            let folder = tempfile::tempdir().unwrap();
+            let history = open(&network(), &folder.path().join("wallet.key"), 1);
+            files::append(&history.ownership.file(EXTENSION), damaged).unwrap();
+            assert!(refusal(&history).unwrap().contains(line));
+        }
     }
 }

@@ -141,6 +141,8 @@ pub(crate) struct Outbox {
     unsaved: BTreeSet<Digest>,
     /// A request is here once for each caller who is waiting for it.
     awaited: Vec<RequestId>,
+    /// Where a saved entry could not be read. It may be any request's.
+    damage: Option<String>,
 }
 
 /// Signs an account's next transaction, which may run until `last` at the latest. No other code chooses a nonce.
@@ -204,8 +206,8 @@ impl Entry {
 
 impl Outbox {
     /// From the newest version of each saved entry.
-    pub fn new(saved: impl IntoIterator<Item = Entry>) -> Self {
-        let mut outbox = Self::default();
+    pub fn new(saved: impl IntoIterator<Item = Entry>, damage: Option<String>) -> Self {
+        let mut outbox = Self { damage, ..Self::default() };
         saved.into_iter().for_each(|entry| outbox.index(entry));
         outbox
     }
@@ -333,7 +335,14 @@ impl Outbox {
             };
             let Some(earlier) = self.abandoned().filter(answers).find(|entry| is_equal(entry))
             else {
-                return Ok(Step::Sign);
+                let is_paid_once = origin != Origin::Command && matches!(event, Event::Sent { .. });
+                return match self.damage.as_ref().filter(|_| is_paid_once) {
+                    Some(damage) => Err(PaymentError::MayRepeat(format!(
+                        "{damage} is damaged, and may have recorded this payment; ask the payee, and delete that \
+                         line to pay anyway"
+                    ))),
+                    None => Ok(Step::Sign),
+                };
             };
             if let Some(doubt) = earlier.doubt(now) {
                 self.change(earlier.id, |entry| entry.is_unreported = false);
