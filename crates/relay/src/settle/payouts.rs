@@ -114,7 +114,8 @@ impl Payouts {
             let record = EpochRecord { epoch, end_ms, payout, measurement };
             self.settle(|accounts| accounts.with_row(&record)).await;
             self.earnings.accounts.lock().keep(record);
-            if self.earnings.accounts.lock().is_behind() {
+            let needs_totals = |accounts: &Accounts| accounts.is_behind() || accounts.undercounts();
+            if needs_totals(&self.earnings.accounts.lock()) {
                 missed_row.notify_one();
             }
             self.update_limits();

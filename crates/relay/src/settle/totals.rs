@@ -1,7 +1,8 @@
 //! Restores a relay's statement and its month's count from the ledger's totals.
 //!
-//! It reads them at each start, since its disk may be old or empty, and whenever it has missed a row. It serves
-//! meanwhile. The ledger knows only what was signed for, so the rest of a lost count stays lost.
+//! It reads them at each start, since its disk may be old or empty, and whenever it has missed a row or
+//! counted less than the rows. It serves meanwhile. The ledger knows only what was signed for, so the rest of a
+//! lost count stays lost.
 
 use std::time::Duration;
 
