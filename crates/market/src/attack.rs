@@ -1,6 +1,9 @@
 //! What the colluding tenth of the relays does. It recognises every probe, so its scores are whatever
 //! its links allow. It can also read each client's memory, which no real relay can.
 
+/// The most that a census lets one link show, over what it carries.
+pub const CENSUS_GAIN: f64 = 1.5;
+
 /// The ring's links and conduct.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ring {
@@ -43,7 +46,7 @@ pub enum Tactic {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sybils {
-    /// Each is in its own IP prefix, and is scored for the whole link.
+    /// Each is in its own IP prefix, and shows the whole link, or as much as a census lets it.
     Shared,
     /// The same, and each pays itself for all that its score allows, to lift the knee.
     SelfDealing,
@@ -107,13 +110,13 @@ pub const ATTACKS: &[(&str, Ring)] = &[
     ("The same, with each scored for only its part", Ring::Sybils(Sybils::Split)),
 ];
 
-/// The rings by which dealing rules are compared. A census holds a link to 1.5 times itself.
+/// The rings by which dealing rules are compared.
 pub const RINGS: &[(&str, Ring)] = &[
     ("Honest relays", Ring::Honest(1.0)),
     ("Large links, in 1 prefix each", Ring::Crowd(1, 1.0)),
-    ("In 10 prefixes each", Ring::Crowd(10, 1.5)),
-    ("In 30 prefixes each", Ring::Crowd(30, 1.5)),
-    ("In 70 prefixes each", Ring::Crowd(70, 1.5)),
+    ("In 10 prefixes each", Ring::Crowd(10, CENSUS_GAIN)),
+    ("In 30 prefixes each", Ring::Crowd(30, CENSUS_GAIN)),
+    ("In 70 prefixes each", Ring::Crowd(70, CENSUS_GAIN)),
     ("In 70, each showing all of the link", Ring::Crowd(70, 70.0)),
     ("Large links on call", Ring::OnCall),
     ("Throttles to 0.3", Ring::Throttles(Tactic::All, 0.3)),

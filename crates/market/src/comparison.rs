@@ -67,8 +67,12 @@ mod tests {
 
     #[test]
     fn identities_on_one_fast_link_get_little_more_than_their_share() {
-        let traffic_ratio = 10.0 * Runs::of(SMALL, Ring::Sybils(Sybils::Shared), 4).ring_share();
-        assert!((1.0..1.3).contains(&traffic_ratio), "{traffic_ratio}");
+        for has_census in [false, true] {
+            let world = World { has_census, ..SMALL };
+            let traffic_ratio =
+                10.0 * Runs::of(world, Ring::Sybils(Sybils::Shared), 4).ring_share();
+            assert!((1.0..1.3).contains(&traffic_ratio), "{traffic_ratio}, census: {has_census}");
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
 use tollgate_protocol::{ByteCount, Digest, Rate, RelayId, RoutedPrefix};
 
-use crate::attack::{Ring, Sybils};
+use crate::attack::{CENSUS_GAIN, Ring, Sybils};
 use crate::world::World;
 
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
@@ -58,6 +58,7 @@ impl Relays {
                 Ring::OnCall => (number, own, largest),
                 Ring::Sybils(Sybils::Separate) => (number, part, part),
                 Ring::Sybils(Sybils::Split | Sybils::OnePrefix) => (shared, largest, part),
+                Ring::Sybils(_) if world.has_census => (shared, largest, CENSUS_GAIN * part),
                 Ring::Sybils(_) => (shared, largest, largest),
             };
             all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score });
