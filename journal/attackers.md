@@ -173,3 +173,17 @@ assumes what the live form found, and fails it too.
 `ring_net_gain` was a few megabytes above zero in runs with no self-dealing. It counted the probes of the epoch in which the run ends,
 which are never reported and never paid. Without them it is exactly zero, and the bytes that seats signed for match those that the
 ledger gave back.
+
+## One link in ten prefixes
+
+The lab's identities on one link used to do nothing if their addresses were apart. In short epochs their probes met by accident, and one void run showed only 1.9 times the link. These runs are of `many-prefixes.toml` with one link of
+18 Mbps, 15 honest relays and no census, one each. Builds kept the cores full, so the lab called both void. The second was never behind, and its honest relays scored 0.93.
+
+| The identities | Their scores, over the link |
+| --- | --- |
+| Each claim the whole link, join two an epoch, and give it to one probe or pull at a time | 2.3 at most, before the run was starved |
+| Each claim 0.7 of it, join one an epoch, let short probes interrupt pulls, and stall users for every probe (fa053d21) | **5.5** in epoch 8, with 8 of the 10 scored |
+
+In the first, a pull of 8 s outlasted the patience of the short probes behind it. Each low reading brought retries and more pulls, until the link was full of them. In a longer run of the second, with two links, all ten were scored, at **6.75** times the link.
+
+In a census they send nothing to friends, and give the link to those at which friends hold the most places. The ring's probers report nothing for honest relays, but still sign their tallies. [The census's entry](census.md) has the results.

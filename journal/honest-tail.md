@@ -44,3 +44,19 @@ Adding 1/20 to every reading would have met the target too, and raised every che
 
 A pull in the lab lasts 5 s, with 0.42 s allowed for its start. A real one lasts 34 s, with 1 s. So a slow start that costs a tenth here should cost under 2% there. That is arithmetic, and we changed nothing.
 A second visit after a low reading was not built: these readings are low for their path, and not by chance.
+
+## Before and after
+
+Commits e217baac and 285bf84b took turns on one machine of 32 cores, three times each, and ran both scenarios at once. Each run judges only one epoch, soon after the launch, with 40 relays. So the 5th percentile is the second worst relay.
+The second run of e217baac had to wait for its host's processors over three times as long as any other, and probably reads low for that.
+
+| | 5th percentile: before | After | Median: before | After |
+| --- | --- | --- | --- | --- |
+| `busy-honest --scale 0.5 --epochs 4` | 0.862, 0.665, 0.873 | 0.837, 0.886, 0.873 | 0.907, 0.889, 0.906 | 0.924, 0.918, 0.923 |
+| `far-and-slow --scale 0.4 --epochs 3`, with epochs of 75 s and 2 of warm-up | 0.798, 0.519, 0.715 | 0.834, 0.751, 0.853 | 0.898, 0.843, 0.882 | 0.910, 0.910, 0.913 |
+
+**The medians rose by about 0.02, and the target of 0.9 at the 5th percentile is missed.** `busy-honest`'s tail did not move beyond its noise. The second `far-and-slow` after the change missed its own 0.8, and paid 0.979. That scenario's
+probes took 12 to 13 link-seconds, against 13 to 15 before, since its one judged epoch still has the launch's pulls.
+
+What is left is mostly slow, busy links with queues of 400 ms, and distant ones with queues of 25 ms over TCP. In the first run's traces, several distant pulls ran flat at about 0.7 of the link for seconds. That looks like the relay's own
+5 s hold on a burst that has overrun the link, at a rate from an estimate that is still too low. We have not confirmed it.

@@ -6,6 +6,32 @@ A prefix weighs `min(capacity, K)`. [With K set by load](dealing.md), a quiet ne
 With no knee, a ring that rents a fast link for each measurement takes most users. No rule stops both: if splitting a link in `k` gains `a`, and showing `k` times a link gains `b`, then `a × b = k`.
 So rules are compared by the share of all bytes that the worst ring takes.
 
+## Three rules, in the model
+
+`tollgate-market rings driftway --seeds 1`: 200 relays with a mean of 105 Mbps, at 10% load, with the real dealer and clients. A census lets a link show 1.5 times itself. The rivals are in commit 785dfd0e, as
+`KNEE_MBPS=0` and `KNEE_MBPS=10000`, and so are the client's, as `BAR=own` and `BAR=capped`. Commit d4d252fa removes them. Each figure is from one seed.
+
+| Per cent of all bytes | K by load (20 Mbps) | **Balanced (150 Mbps)** | Linear |
+| --- | ---: | ---: | ---: |
+| A tenth of the capacity, as links of 1 Gbps in 1 prefix each | 1.3 | **2.2** | 9.3 |
+| In 10 prefixes each | 10.9 | **17.6** | 14.2 |
+| In 70 prefixes each | 46.8 | **19.2** | 15.5 |
+| A tenth of the prefixes, each with 1 Gbps on call | 9.4 | **15.3** | 42.2 |
+| *The worst of them* | 46.8 | **19.2** | 42.2 |
+| Mbps that each of the smallest quarter carries, with no ring | 8.05 | **2.95** | 2.39 |
+| Each of the largest quarter | 10.1 | **18.3** | 22.4 |
+| Transfer time at the 95th percentile, s | 3.84 | **3.64** | 3.60 |
+
+The balanced knee meets the target of 20%, narrowly. A ring that has both 70 prefixes to a link and links on call takes 62%. With no census in force, that is every splitter, so the knee then follows the load as before.
+
+**What it costs.**
+
+- Small volunteers lose almost two thirds of their income. They still earn 1.2 times the mean for each Mbps.
+- A link of 1 Gbps still earns 8 times as much in ten prefixes as in one.
+- A relay that favours probes gains more over its *truthful twin*, since the twin is now dealt by its small link. In the model of the lab, a throttle to 0.3 gains 1.51, where it gained 0.59. One to 0.1 gains 7.0, and a long pause 32.
+  So we expect `scenarios/market.toml` to miss its `cheater_gain` of 1.25. It has not been run live under this rule. Those throttlers earn 0.33, 0.13 and 0.18 of an honest share, and none of the six that we ran earned over 0.69.
+  We took that, because throttling loses money under either rule, and splitting took half of the network.
+
 ## Setting K without a founder's guess
 
 K should be about 1.5 times the mean honest link, but a ring moves the mean as it likes. These are the ring's shares of the *weight*, in per cent, by arithmetic on Driftway's links.
