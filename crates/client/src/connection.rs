@@ -29,7 +29,6 @@ pub struct Connection {
     is_udp: bool,
     opened: Instant,
     stopwatch: Stopwatch,
-    received: u64,
     upload: Option<Upload>,
     span: Span,
 }
@@ -73,7 +72,6 @@ impl Connection {
             is_udp,
             opened: Instant::now(),
             stopwatch,
-            received: 0,
             upload: None,
             span: Span::current(),
         })
@@ -135,7 +133,7 @@ impl AsyncBufRead for Connection {
             self.slot.report(ConnectionEvent::Answered);
         }
         let bytes = bytes as u64;
-        self.received += bytes;
+        self.slot.taken += ByteCount(bytes);
         let received = ByteCount(self.slot.received.fetch_add(bytes, Relaxed) + bytes);
         let transfer = self.stopwatch.handle_data(ByteCount(bytes), Instant::now(), received);
         self.record(transfer);
@@ -178,7 +176,7 @@ impl AsyncWrite for Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        debug!(parent: &self.span, received = self.received, lasted = ?self.opened.elapsed(), "closed");
+        debug!(parent: &self.span, received = self.slot.taken.0, lasted = ?self.opened.elapsed(), "closed");
         if let Some(upload) = &self.upload {
             upload.handle_close();
         }

@@ -252,7 +252,8 @@ impl Run {
             let is_over = download.left == 0.0 || seconds > GIVE_UP_S;
             if is_over {
                 events.extend(stopwatch.finish().map(ConnectionEvent::Timed));
-                events.push(ConnectionEvent::Succeeded);
+                let received = ByteCount((download.size - download.left) as u64);
+                events.push(ConnectionEvent::Succeeded(received));
                 user.downloads -= 1;
                 if download.size > TIMED_BYTES && download.asked_s >= judged_from_s {
                     self.outcome.transfer_times_s.push(seconds);

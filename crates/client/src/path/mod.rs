@@ -170,6 +170,7 @@ impl Paths {
             paths: self.clone(),
             assignment,
             is_success: false,
+            taken: ByteCount::ZERO,
         })
     }
 
@@ -492,6 +493,8 @@ pub(crate) struct Slot {
     pub received: Arc<AtomicU64>,
     /// Whether the connection, if it ended now, would be to the path's credit.
     pub is_success: bool,
+    /// What its own application has taken.
+    pub taken: ByteCount,
     paths: Arc<Paths>,
     assignment: Assignment,
 }
@@ -508,6 +511,7 @@ impl Slot {
 
     pub fn fail(&mut self, stall: Stall, asked: Instant) {
         self.is_success = false;
+        self.report(ConnectionEvent::Spoiled(self.taken));
         self.paths.record_failure(self.path(), stall, asked);
     }
 
@@ -519,7 +523,7 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         use ConnectionEvent::{Closed, Succeeded};
-        self.report(if self.is_success { Succeeded } else { Closed });
+        self.report(if self.is_success { Succeeded(self.taken) } else { Closed });
     }
 }
 

@@ -1,8 +1,10 @@
-//! Each destination goes to an exit whose policy allows it.
+//! Each destination goes to an exit whose policy allows it, and that does not keep sending junk.
 
 use std::time::Duration;
 
-use tollgate_client::ConnectError;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tollgate_client::{Client, ConnectError, Health};
+use tollgate_protocol::RelayId;
 use tollgate_testkit::simulated;
 use tollgate_transport::Denial;
 
@@ -66,4 +68,74 @@ async fn a_destination_is_reached_by_whichever_one_open_path_can() {
     }
     world.fetch(&client, 1000).await.unwrap_err();
     assert!(world.relays.iter().all(|relay| relay.conduct.targets.lock().len() == 1));
+}
+
+const PAGE: usize = 100_000;
+
+/// An application loads a page, and hangs up if it is wrong. Returns the exit, and whether it was right.
+async fn visit(world: &World, client: &Client, site: usize) -> (RelayId, bool) {
+    let connection = client.connect(&format!("site-{site}"), world.origin.port()).await.unwrap();
+    let exit = *connection.relays().last().unwrap();
+    let (mut application, socket) = tokio::io::duplex(16 << 10);
+    let load = async move {
+        application.write_u64(PAGE as u64).await.unwrap();
+        let mut page = vec![0; PAGE];
+        application.read_exact(&mut page).await.unwrap();
+        page == crate::world::content(PAGE as u64)
+    };
+    (exit, tokio::join!(connection.carry(socket), load).1)
+}
+
+fn junk() -> Act {
+    Act::Send(vec![0; 2 * PAGE])
+}
+
+/// Has an exit send junk on every third of its connections, and returns how many those were.
+async fn browse_past_a_cheat(world: &World, client: &Client, sites: usize) -> usize {
+    let cheat = world.exit_of(client);
+    let mut carried = 0;
+    let mut spoiled = 0;
+    for site in 0..sites {
+        *cheat.conduct.act.lock() = if carried % 3 == 2 { junk() } else { Act::Honest };
+        let (exit, is_right) = visit(world, client, site).await;
+        carried += usize::from(exit == cheat.id());
+        spoiled += usize::from(!is_right);
+    }
+    *cheat.conduct.act.lock() = Act::Honest;
+    spoiled
+}
+
+#[simulated]
+async fn an_exit_that_spoils_every_third_connection_loses_its_sites_and_is_only_a_last_resort() {
+    let world = World::new(&[true, true]).await;
+    let [cheat, honest] = &world.relays[..] else { unreachable!() };
+    honest.reachable.send_replace(false);
+    let client = world.client(world.config(), 1).await;
+    assert_eq!(browse_past_a_cheat(&world, &client, 36).await, 12);
+    for site in 0..12 {
+        assert_eq!(visit(&world, &client, site).await, (cheat.id(), true));
+    }
+    assert_eq!(client.status().paths[0].health, Health::Poor);
+
+    honest.reachable.send_replace(true);
+    crate::world::until("the other exit", || world.exit_of(&client).id() == honest.id()).await;
+    for site in 0..36 {
+        assert_eq!(visit(&world, &client, site).await, (honest.id(), true));
+    }
+}
+
+#[simulated]
+async fn an_honest_exit_is_not_left_for_dead_sites_or_for_one_that_keeps_sending_junk() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    for site in 1..=20 {
+        assert!(client.connect(&format!("site-dead-{site}"), 1).await.is_err());
+        *world.relays[0].conduct.act.lock() = junk();
+        assert!(!visit(&world, &client, 0).await.1);
+        *world.relays[0].conduct.act.lock() = Act::Honest;
+        for _ in 0..2 {
+            assert!(visit(&world, &client, site).await.1);
+        }
+    }
+    world.assert_nobody_is_blamed(&client);
 }

@@ -52,8 +52,10 @@ pub enum ConnectionEvent {
     Answered,
     /// Its [`Stopwatch`] has timed a download.
     Timed(Transfer),
-    /// It is over, and had been answered.
-    Succeeded,
+    /// It has brought this much, and then junk, or its application has hung up on it.
+    Spoiled(ByteCount),
+    /// It is over, and had been answered with this much.
+    Succeeded(ByteCount),
     /// It is over, and that says nothing of the path.
     Closed,
 }
@@ -188,6 +190,7 @@ impl Pool {
     /// Something has happened to a connection.
     pub fn handle_connection(&mut self, at: Assignment, event: ConnectionEvent, now: Instant) {
         let epoch = self.funds.epoch;
+        let day = self.day();
         let Some(session) = self.sessions.get_mut(&at.path) else { return };
         let Some(connection) = session.connections.get_mut(&at.connection) else { return };
         match event {
@@ -209,13 +212,19 @@ impl Pool {
                     self.relay_mut(relay).history.delivery.record_transfer(transfer, epoch);
                 }
             }
-            ConnectionEvent::Succeeded | ConnectionEvent::Closed => {
+            ConnectionEvent::Spoiled(received) => {
+                let site = connection.site.clone();
+                let relay = session.relay;
+                self.relay_mut(relay).waste.record_spoiled(&site, received, now, day);
+            }
+            ConnectionEvent::Succeeded(_) | ConnectionEvent::Closed => {
                 session.connections.remove(&at.connection);
                 if session.connections.is_empty() && session.status.remaining.0 > 0 {
                     session.since = now;
                 }
-                if event == ConnectionEvent::Succeeded {
+                if let ConnectionEvent::Succeeded(received) = event {
                     let relay = session.relay;
+                    self.relay_mut(relay).waste.record_success(received);
                     self.relay_mut(relay).history.delivery.record_outcome(true, epoch);
                 }
             }
@@ -342,6 +351,9 @@ impl Pool {
         }
         if !self.is_reliable(home) {
             return !self.is_reliable(best);
+        }
+        if self.is_wasteful(home) && self.is_good(best) {
+            return false;
         }
         if home == best || now < pin.settled_until || !self.is_good(best) {
             return true;

@@ -110,6 +110,10 @@ impl Pool {
         self.hops(path).any(|hop| self.sessions[&hop].status.is_credit_blocked)
     }
 
+    pub(super) fn is_wasteful(&self, path: SessionId) -> bool {
+        self.relay_of(path).waste.is_excessive()
+    }
+
     pub(super) fn is_good(&self, path: SessionId) -> bool {
         self.health(path) == Health::Good
     }
@@ -131,8 +135,10 @@ impl Pool {
         let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
         let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
         let reliability = self.relay_of(path).history.delivery.reliability();
-        let is_to_be_left =
-            self.is_displaced(path) || self.is_draining(path) || self.is_credit_blocked(path);
+        let is_to_be_left = self.is_displaced(path)
+            || self.is_draining(path)
+            || self.is_wasteful(path)
+            || self.is_credit_blocked(path);
         speed * reliability * if is_to_be_left { POOR } else { 1.0 }
     }
 
@@ -144,7 +150,9 @@ impl Pool {
             relay.candidate.score,
             ServiceRecord::conclusive_speed,
         );
-        speed * delivery.reliability() <= POOR || relay.candidate.is_displaced
+        speed * delivery.reliability() <= POOR
+            || relay.candidate.is_displaced
+            || relay.waste.is_excessive()
     }
 
     /// The slower hop's speed.
@@ -160,6 +168,7 @@ impl Pool {
             Some((_, stall)) if !self.is_reliable(id) && stall != Stall::Late => {
                 Closing::Failing(stall)
             }
+            _ if self.is_wasteful(id) => Closing::Failing(Stall::Abandoned),
             _ if self.sessions[&id].status.is_draining => Closing::Draining,
             _ if self.is_draining(id) || self.is_displaced(id) => Closing::Unneeded,
             _ => Closing::Slow,

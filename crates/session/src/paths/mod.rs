@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! quality = min(1, speed / min(best path's speed, sufficient speed))
-//!         × share of connections that went well × (1/2 if draining or credit-blocked)
+//!         × share of connections that went well × (1/2 if draining, wasteful or credit-blocked)
 //! ```
 //!
 //! A path is *good* if it answers pings, has money, and its quality is over 1/2. New connections go
@@ -32,6 +32,7 @@ mod plan;
 mod reroute;
 #[cfg(test)]
 mod tests;
+mod waste;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -53,6 +54,7 @@ use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
 pub use self::passes::PassPolicy;
+use self::waste::Waste;
 use crate::{Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.
@@ -299,6 +301,7 @@ struct Relay {
     /// Its last failure was a handshake through a first hop, which may have been that one's fault.
     was_out_of_reach: bool,
     banned_until: Option<Instant>,
+    waste: Waste,
 }
 
 #[derive(Debug)]
@@ -392,6 +395,7 @@ impl Pool {
                 backoff: Default::default(),
                 was_out_of_reach: false,
                 banned_until: None,
+                waste: Waste::default(),
             });
             if relay.candidate.address != candidate.address {
                 relay.backoff = Default::default();
@@ -511,7 +515,7 @@ impl Pool {
             }
             first.extension.fail(now, &mut self.random);
         }
-        let ban = self.epoch().saturating_mul(self.params.channel_epochs as u32);
+        let ban = self.day();
         let relay = self.back_off(&session, now);
         relay.was_out_of_reach = session.via.is_some() && session.connected.is_none();
         if fault == EndCause::Cheated {
@@ -530,6 +534,9 @@ impl Pool {
     /// Decides what to do, in the light of all that has been reported.
     pub fn handle_timeout(&mut self, now: Instant) {
         let clock = Clock::new(now);
+        for relay in self.relays.values_mut() {
+            relay.waste.expire(now);
+        }
         self.watch_sessions(&clock);
         let good_paths = self.paths().filter(|&path| self.is_good(path)).count();
         if good_paths < std::mem::replace(&mut self.good_paths, good_paths) {
@@ -700,6 +707,11 @@ impl Pool {
 
     fn epoch(&self) -> Duration {
         Duration::from_millis(self.params.epoch_ms)
+    }
+
+    /// The life of a channel.
+    fn day(&self) -> Duration {
+        self.epoch().saturating_mul(self.params.channel_epochs as u32)
     }
 
     fn take_id(&mut self) -> u64 {

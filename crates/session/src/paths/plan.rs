@@ -108,10 +108,9 @@ impl Pool {
     /// The standing goal, and then one for each waiting destination that needs another exit.
     fn goals(&self, clock: &Clock) -> Vec<Goal> {
         let most = self.settings.paths.max(2);
-        let day = self.epoch().saturating_mul(self.params.channel_epochs as u32);
         let wanted = if self.is_busy(clock) {
             most
-        } else if clock.now < self.used + day {
+        } else if clock.now < self.used + self.day() {
             2
         } else {
             1

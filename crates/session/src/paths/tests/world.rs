@@ -570,7 +570,7 @@ impl World {
             self.pool.handle_connection(at, ConnectionEvent::Timed(transfer), self.now);
         }
         if is_last {
-            self.pool.handle_connection(at, ConnectionEvent::Succeeded, self.now);
+            self.pool.handle_connection(at, ConnectionEvent::Succeeded(ByteCount::ZERO), self.now);
         }
     }
 
