@@ -15,3 +15,21 @@
   A later reader found one gap, and tried no code. The argument leaves out what the client could ask for itself: with a TLS handshake of its own, it could catch an exit that contacts no site at all.
   That would not stop the pay. The cheat would then pass each handshake on, and forge or drop only the records after it. The client sees only the lengths and times of those, and the cheat can make them an honest exit's.
   To check those records too, the client would need requests of its own that an exit cannot tell from the application's, to the same sites. It knows neither the application's requests nor its handshake's secrets, and a cheat can serve in full whatever looks different.
+
+## Leaving an exit that keeps doing it
+
+The share of failures has a half-life of 3 connections. Junk on every third peaks at 0.41, under the limit of 0.5, so such an exit was never left.
+The client now keeps an account for each exit (`crates/session/src/paths/waste.rs`), and avoids it for a day once spoiled connections pass 1 MiB plus 2% of the rest.
+
+| Option | Trouble |
+| --- | --- |
+| Count failed connections for longer | It counts those that cost nothing too. |
+| Count every byte of a spoiled connection | One cancelled download of 2 MB condemns an honest exit, and one site can chase a visitor from exit to exit. |
+| **The same, up to 128 KiB for each site** | Chosen. It takes 9 sites. The 2% is of counted bytes, so junk that an application reads for longer is undercounted. |
+| Ban the exit outright | Breaks promise 5 when it is the only one with a channel. It is a last resort instead. |
+
+On the simulated network, an exit that spoiled every third page of 100 kB was poor after 12 of them. It went on serving while it was alone, and got none of the next 36 once another exit was there.
+An honest exit kept its place through 20 dead sites and 20 junk answers from one site. Both tests are in `crates/client/tests/client/exits.rs`.
+
+Still open: dropped uploads; junk that fits in the application's socket, so that no write fails; junk for 8 sites or fewer; and plain HTTP through the HTTP proxy, which reports no hang-ups.
+A restart clears the account. A user who cancels downloads from 9 sites and completes little, or a page with 9 hostile domains, moves the client off an honest exit. How often real users do that was not measured.
