@@ -71,6 +71,7 @@ Systematic sampling has a price. All of a ring's links are lucky together, so si
 | `honest-tail.toml`, live, half of the relays behind NAT, while other work starved the host | All 24 relays fed all 48 places. The starved census was void. In each of the next two, 23 were dealt their whole scores, and one 0.88 and 0.85. |
 | `many-prefixes.toml`, live, at half scale on a host that was 96% busy (a void run) | Score 6.75, dealt 0.84, probe traffic 5.8 link-seconds. **But half of the honest relays were cut to nearly nothing**: see below. |
 | `honest-tail.toml` again, on a host that was 91% busy (a void run) | Two of three censuses were void. In the other, 23 of 24 were dealt their whole scores. With a census in 3 of its 5 judged epochs, probe traffic was 10.5 link-seconds; in the first run it was 6.9. |
+| `many-prefixes.toml` with 25 relays, one shared link and 7 epochs, on a host that was 79% busy | Score 4.06 with 6 identities scored, dealt 1.21, and 9% of the bytes. Honest 5th percentile 0.867, for both. Probe traffic 6.1 link-seconds. |
 | A devnet with 60 s epochs, and a user who fills the link | 9.83 Mbps in other epochs, and 9.37 in the census's: 0.953. The same loss for 16 s in 600 would be 0.975. |
 
 The ledger, with 200,000 relays and 2,000 probers on 4 shared cores (`examples/census.rs`, 3 runs, no signatures checked):

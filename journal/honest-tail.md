@@ -58,5 +58,8 @@ The second run of e217baac had to wait for its host's processors over three time
 **The medians rose by about 0.02, and the target of 0.9 at the 5th percentile is missed.** `busy-honest`'s tail did not move beyond its noise. The second `far-and-slow` after the change missed its own 0.8, and paid 0.979. That scenario's
 probes took 12 to 13 link-seconds, against 13 to 15 before, since its one judged epoch still has the launch's pulls.
 
+`honest-tail.toml` ran once before and once after, on 4 cores. Its 5th percentile went from 0.739 to 0.787, and its median from 0.870 to 0.893. The six exits behind NAT with short queues went from 0.73 to 0.84, to 0.82 to 0.92.
+Three idle relays now lost about 7% for failed probes in earlier epochs, when the host was 90% busy. We have not traced that.
+
 What is left is mostly slow, busy links with queues of 400 ms, and distant ones with queues of 25 ms over TCP. In the first run's traces, several distant pulls ran flat at about 0.7 of the link for seconds. That looks like the relay's own
 5 s hold on a burst that has overrun the link, at a rate from an estimate that is still too low. We have not confirmed it.

@@ -24,6 +24,9 @@ So rules are compared by the share of all bytes that the worst ring takes.
 
 The balanced knee meets the target of 20%, narrowly. A ring that has both 70 prefixes to a link and links on call takes 62%. With no census in force, that is every splitter, so the knee then follows the load as before.
 
+**Live,** only the balanced knee has figures. In `many-prefixes.toml` the ring took 9% of the bytes with 25 relays, and 16% in a void run with 50. Runs of the three rules side by side starved their 4 cores, and gave nothing.
+Those runs say little about the rule: with flat dealing and no census, the same attacker took only 15%, because it stalls its users for so many probes that they leave.
+
 **What it costs.**
 
 - Small volunteers lose almost two thirds of their income. They still earn 1.2 times the mean for each Mbps.
