@@ -201,6 +201,8 @@ async fn a_command_in_another_folder_dials_nothing_that_a_stopped_client_would_n
     files::write_key(&path("vault.key"), &world.key).unwrap();
     // This is in the way even for root, whom no permissions stop.
     std::fs::create_dir(path("vault.key.home")).unwrap();
+    // Her files are beside the link already, and so stay there.
+    std::fs::write(key_file(&world).with_extension("history"), "").unwrap();
     std::os::unix::fs::symlink(path("vault.key"), key_file(&world)).unwrap();
     let config = invited_to(&world, &[1], "command", Hops::Auto);
     let found = Access::find(&config.home().take().unwrap(), &config, None, None).await;
