@@ -100,7 +100,15 @@ async fn a_line_that_has_had_its_time_is_not_heard_and_a_proof_of_work_buys_only
             .await,
         0
     );
-    assert!((1..FLOOD).contains(&pay(|challenge| challenge.search(0..).unwrap().nonce).await));
+    // The validator waits 10 s for a proof. On a busy machine an unlucky search takes longer, and proves nothing.
+    let bought = loop {
+        let began = std::time::Instant::now();
+        let bought = pay(|challenge| challenge.search(0..).unwrap().nonce).await;
+        if bought > 0 || began.elapsed().as_secs() < 10 {
+            break bought;
+        }
+    };
+    assert!((1..FLOOD).contains(&bought), "{bought} pages");
     rig.finish().await;
 }
 
