@@ -2,7 +2,7 @@
 //!
 //! - [`Chain`] stands in for the validators. It runs the real ledger and directory, with no consensus.
 //! - [`net`] and [`machine`] stand in for the network and the operating system.
-//! - [`#[simulated]`](simulated) runs an async test on one such machine, on virtual time. Its nodes,
+//! - `#[simulated]` runs an async test on one such machine, on virtual time. Its nodes,
 //!   proxies and sites meet on that machine's [`loopback`].
 //!
 //! No program that people run depends on this crate.
