@@ -19,3 +19,9 @@
 - **Tries at breaking it.** Of the first fix, by its author: 2 MB at 20 kB/s was cut after 30 s, with the warning, and a second signal stopped the client at once. With a site that had not answered, the stop took 0.1 s and both ends were reset. No site saw a clean end of a cut upload.
   A tester found that the first fix gave up, with no warning, on an upload that had not moved for 10 s, as at a site that read 30 kB/s or had paused. It now gives up after 80 s. Run again, those uploads arrived whole.
   The tester also found that a stop does not wait in a tunnel whose site has answered and not ended its side, since the proxy cannot see that the answer is whole. An application that has closed hears no reset. Waiting for those too was not tried.
+- **Third fix.** A tester sent SIGTERM within milliseconds of an application's close. In 5 of 12 trials the upload was cut, and once the site read a clean end after 0 of 1000 bytes.
+  A stop waited only for uploads that it already knew of. It missed bytes unread in a proxy's socket, connections still being opened, and what had been sent before the exit's answer.
+  Now the proxies run on for 0.2 s, a connection holds a stop until 0.2 s after it has opened, so does a blocked write, and an upload found during the wait joins it.
+  The clean end was the exit's: it set its socket to reset only after connecting, so a dial that was cancelled just after the handshake closed cleanly. The socket is now set before.
+  Tests: `a_stop_delivers_an_upload_that_the_proxy_has_yet_to_read`, `a_dropped_attempt_is_reset_and_a_dropped_connection_is_not`.
+  Cost: 0.2 s on each stop, and a dial that hangs holds a stop until it times out. An idle application that writes and closes in the instant between the wait's end and the reset is still not told; its site sees a reset.

@@ -330,7 +330,16 @@ impl Client {
     /// Waits up to 5 minutes for the uploads that the proxies have taken, and takes no new connections.
     /// A stop begins with this, unless it has been called before.
     pub async fn finish_uploads(&self) {
-        let Some(finished) = self.dialer.tasks.delays() else { return };
+        let tasks = &self.dialer.tasks;
+        if tasks.draining.is_cancelled() {
+            return;
+        }
+        let drain = tasks.draining.clone().drop_guard();
+        if self.addresses.socks.or(self.addresses.http).is_some() {
+            tokio::time::sleep(crate::timers::UNREAD_UPLOAD).await;
+        }
+        drop(drain);
+        let Some(finished) = tasks.delays() else { return };
         tracing::info!("waiting up to {UPLOAD_TIMEOUT:?} for uploads to finish");
         if tokio::time::timeout(UPLOAD_TIMEOUT, finished).await.is_err() {
             tracing::warn!(

@@ -3,7 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::Instant;
@@ -155,11 +155,14 @@ impl AsyncWrite for Connection {
         let received = ByteCount(self.slot.received.load(Relaxed));
         let transfer = self.stopwatch.handle_write(Instant::now(), received);
         self.record(transfer);
-        let written = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
+        let written = Pin::new(&mut self.stream).poll_write(cx, bytes)?;
         if let Some(upload) = &self.upload {
-            upload.handle_write(written);
+            match written {
+                Poll::Ready(written) => upload.handle_write(written),
+                Poll::Pending => upload.handle_blocked_write(),
+            }
         }
-        Poll::Ready(Ok(written))
+        written.map(Ok)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

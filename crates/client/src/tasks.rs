@@ -10,6 +10,8 @@ use tokio_util::task::TaskTracker;
 /// Spawns tasks that end with the client. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Tasks {
+    /// Cancelled once the proxies take no new connections, ahead of a stop.
+    pub draining: CancellationToken,
     pub stopping: CancellationToken,
     dropped: CancellationToken,
     tracker: TaskTracker,
@@ -23,6 +25,7 @@ impl Tasks {
     pub fn new() -> (Self, DropGuard) {
         let dropped = CancellationToken::new();
         let tasks = Self {
+            draining: dropped.child_token(),
             stopping: dropped.child_token(),
             dropped: dropped.clone(),
             tracker: TaskTracker::new(),
@@ -42,21 +45,15 @@ impl Tasks {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task));
     }
 
-    /// Runs a task that should finish before a stop begins, unless a stop is already waiting.
+    /// Runs a task that should finish before a stop begins.
     pub fn delay_stop(&self, task: impl Future<Output = ()> + Send + 'static) {
-        if !self.is_stop_delayed() {
-            self.serve(self.delays.track_future(task));
-        }
+        self.serve(self.delays.track_future(task));
     }
 
-    /// Whether a stop has begun to wait for those tasks.
-    pub fn is_stop_delayed(&self) -> bool {
-        self.delays.is_closed()
-    }
-
-    /// Waits for those tasks. It returns `None` if there are none, or if it has been called before.
+    /// Waits for those tasks, and for any that join them. It returns `None` if there are none.
     pub fn delays(&self) -> Option<impl Future<Output = ()>> {
-        (self.delays.close() && !self.delays.is_empty()).then(|| self.delays.wait())
+        self.delays.close();
+        (!self.delays.is_empty()).then(|| self.delays.wait())
     }
 
     /// Tells the tasks to finish, and ends those that have not within `timeout`.

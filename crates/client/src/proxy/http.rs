@@ -23,6 +23,7 @@ use tollgate_transport::{Denial, Target, TunnelError};
 use super::Accepted;
 use super::exchange::exchange;
 use super::http_socket::{Ends, HttpSocket};
+use super::upload::Opening;
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
 use crate::timers;
@@ -121,7 +122,14 @@ async fn forward(
     dialer: Arc<Dialer>,
     ends: &Ends,
 ) -> Result<Answer, ConnectError> {
+    let has_content = !request.body().is_end_stream();
+    let opening = has_content.then(|| Opening::new(&dialer.tasks)).transpose()?;
+    // Requests on a kept connection could otherwise prolong a stop, one after another.
+    if opening.is_none() && dialer.tasks.draining.is_cancelled() {
+        return Err(ConnectError::Stopped);
+    }
     let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
+    drop(opening);
     *ends.site.lock() = Some(connection.gone());
     let uri = std::mem::take(request.uri_mut());
     *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();

@@ -24,6 +24,7 @@ use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_transport::Target;
 
+use self::upload::Opening;
 use crate::connection::Connection;
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
@@ -48,19 +49,20 @@ pub(crate) async fn serve<F>(
     loop {
         let is_full = match room.clone().try_acquire_owned() {
             Err(_) => true,
-            Ok(permit) => match listener.accept().await {
-                Err(error) => is_out_of_files(&error),
-                // A stop would not wait for what this one uploads.
-                Ok(_) if dialer.tasks.is_stop_delayed() => return,
-                Ok((application, _)) => {
-                    watch_if_remote(&application);
-                    let connection = handle(application, dialer.clone());
-                    dialer.tasks.serve(async move { drop((connection.await, permit)) });
-                    // It is answered before the next is looked for, which is seldom there.
-                    yield_now().await;
-                    continue;
+            Ok(permit) => {
+                match dialer.tasks.draining.run_until_cancelled(listener.accept()).await {
+                    None => return,
+                    Some(Err(error)) => is_out_of_files(&error),
+                    Some(Ok((application, _))) => {
+                        watch_if_remote(&application);
+                        let connection = handle(application, dialer.clone());
+                        dialer.tasks.serve(async move { drop((connection.await, permit)) });
+                        // It is answered before the next is looked for, which is seldom there.
+                        yield_now().await;
+                        continue;
+                    }
                 }
-            },
+            }
         };
         if is_full && Instant::now() >= next_eviction {
             next_eviction = Instant::now() + timers::EVICT_AFTER;
@@ -79,8 +81,14 @@ fn watch_if_remote(application: &TcpStream) {
     }
 }
 
-/// What has been done about a request by the time that the application is told of success.
-enum Accepted {
+/// A request whose application is about to be told of success.
+struct Accepted {
+    stage: Stage,
+    opening: Opening,
+}
+
+/// What has been done about it by then.
+enum Stage {
     Connected(Box<Connection>),
     Optimistic(Box<Target>),
 }
@@ -88,11 +96,14 @@ enum Accepted {
 impl Accepted {
     /// Even an optimistic reply waits for there to be a path, so an empty wallet still gets its error.
     async fn new(dialer: &Dialer, target: Target) -> Result<Self, ConnectError> {
-        if dialer.is_optimistic {
-            return dialer.ready().await.map(|()| Self::Optimistic(Box::new(target)));
-        }
-        let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
-        Ok(Self::Connected(Box::new(connection)))
+        let stage = if dialer.is_optimistic {
+            dialer.ready().await?;
+            Stage::Optimistic(Box::new(target))
+        } else {
+            let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
+            Stage::Connected(Box::new(connection))
+        };
+        Ok(Self { stage, opening: Opening::new(&dialer.tasks)? })
     }
 
     /// Carries the connection to its end. `early` was read from the application along with its
@@ -109,9 +120,9 @@ impl Accepted {
         let (reader, mut writer) = application.split();
         let mut early_data = EarlyData::new(early.chain(reader));
         let dialled = async {
-            match self {
-                Self::Connected(connection) => Ok(*connection),
-                Self::Optimistic(target) => dialer.dial(&target, &mut early_data).await,
+            match self.stage {
+                Stage::Connected(connection) => Ok(*connection),
+                Stage::Optimistic(target) => dialer.dial(&target, &mut early_data).await,
             }
         };
         // The request to the relay has much further to go, so it leaves first.
@@ -124,6 +135,8 @@ impl Accepted {
         let (reader, already_sent) = early_data.into_parts();
         let (unsent, _) = reader.into_inner();
         let upload = connection.linger(&dialer.tasks);
+        upload.handle_write(already_sent.len());
+        drop(self.opening);
         let on_late_upload = || upload.handle_early_answer();
         let taken = deadlock::taken_by;
         pipe::carry(application, taken, on_late_upload, connection, &already_sent, unsent).await

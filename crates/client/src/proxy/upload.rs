@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use tollgate_transport::Tunnel;
 
+use crate::error::ConnectError;
 use crate::tasks::Tasks;
 use crate::timers;
 
@@ -20,6 +22,26 @@ const SMALLEST_UPLOAD: u64 = 32 << 10;
 /// More than the sockets between an application and a proxy hold. An application that sends this much
 /// during a stop is still writing, and so hears the reset.
 const MOST_DURING_STOP: u64 = 16 << 20;
+
+/// Holds a stop while a connection opens, since its application may already have sent everything and closed.
+pub(super) struct Opening {
+    _hold: oneshot::Sender<()>,
+}
+
+impl Opening {
+    /// Fails if it is too late for a stop to wait.
+    pub fn new(tasks: &Tasks) -> Result<Self, ConnectError> {
+        if tasks.draining.is_cancelled() {
+            return Err(ConnectError::Stopped);
+        }
+        let (hold, released) = oneshot::channel();
+        tasks.delay_stop(async {
+            released.await.ok();
+            sleep(timers::UNREAD_UPLOAD).await;
+        });
+        Ok(Self { _hold: hold })
+    }
+}
 
 /// Follows what is written to one connection. Clones share it.
 #[derive(Clone)]
@@ -33,6 +55,7 @@ struct Progress {
     burst_bytes: u64,
     moved: Instant,
     writer: Writer,
+    is_blocked: bool,
     is_followed: bool,
 }
 
@@ -51,6 +74,7 @@ impl Upload {
             burst_bytes: 0,
             moved: Instant::now(),
             writer: Writer::Open,
+            is_blocked: false,
             is_followed: false,
         };
         Self { progress: Arc::new(Mutex::new(progress)), tunnel, tasks }
@@ -64,9 +88,17 @@ impl Upload {
         }
         progress.burst_bytes += bytes as u64;
         progress.moved = now;
+        progress.is_blocked = false;
         if progress.burst_bytes >= SMALLEST_UPLOAD {
             self.follow(&mut progress);
         }
+    }
+
+    /// The rest of an upload, and its close, may be unread behind this write.
+    pub fn handle_blocked_write(&self) {
+        let mut progress = self.progress.lock();
+        progress.is_blocked = true;
+        self.follow(&mut progress);
     }
 
     /// The site has answered in full, and the application has more to send.
@@ -114,12 +146,15 @@ impl Upload {
                 least_backlog = status.backlog.0;
                 progress.moved = Instant::now();
             }
-            if !self.tasks.is_stop_delayed() {
+            let is_draining = self.tasks.draining.is_cancelled();
+            if !is_draining {
                 bytes_before_stop = seen_bytes;
             }
             let still = progress.moved.elapsed();
             let is_passed_on = status.backlog.0 == 0 || seen_bytes < SMALLEST_UPLOAD;
             let is_over = match progress.writer {
+                Writer::Open if progress.is_blocked => false,
+                Writer::Open if seen_bytes < SMALLEST_UPLOAD => still >= PAUSE / 10,
                 Writer::Open => is_passed_on && still > PAUSE,
                 Writer::Answered => false,
                 Writer::Finished => is_passed_on && !status.unconfirmed_end,
@@ -130,7 +165,8 @@ impl Upload {
                 || still > timers::STILL_UPLOAD
                 || seen_bytes > bytes_before_stop + MOST_DURING_STOP
             {
-                progress.is_followed = false;
+                // One that a stop has given up is not followed again.
+                progress.is_followed = is_draining && !is_over;
                 return;
             }
         }

@@ -664,6 +664,53 @@ async fn a_stop_delivers_the_upload_of_an_application_that_has_closed() {
     }
 }
 
+#[simulated(and_real)]
+async fn a_stop_delivers_an_upload_that_the_proxy_has_yet_to_read() {
+    let arrives = async |way: &str, size: u64| {
+        let world = World::new(&[true]).await;
+        let client = world.client(Config { optimistic: true, ..world.config() }, 1).await;
+        let listener = listen();
+        let port = listener.local_addr().unwrap().port();
+        if way != "open" {
+            // The exit's answer comes well after the stop has begun.
+            *world.relays[0].wire.hiccup.lock() = Duration::from_secs(1);
+        }
+        let mut application = match way {
+            "open" | "socks" => socks(&client, port, b"").await.1,
+            _ => connect(client.addresses().http.unwrap()).await.unwrap(),
+        };
+        match way {
+            "open" => tokio::time::sleep(Duration::from_secs(2)).await,
+            "connect" => {
+                let head = format!("CONNECT localhost:{port} HTTP/1.1\r\n\r\n");
+                application.write_all(head.as_bytes()).await.unwrap();
+                application.read_exact(&mut [0; b"HTTP/1.1 200 OK\r\n\r\n".len()]).await.unwrap();
+            }
+            "plain" => {
+                let line = format!("PUT http://localhost:{port}/ HTTP/1.1");
+                let head = format!("{line}\r\nContent-Length: {size}\r\n\r\n");
+                application.write_all(head.as_bytes()).await.unwrap();
+            }
+            _ => {}
+        }
+        let upload = content(size);
+        application.write_all(&upload).await.unwrap();
+        drop(application);
+        client.stop().await.unwrap();
+        let mut arrived = Vec::new();
+        let reading = async { listener.accept().await?.0.read_to_end(&mut arrived).await };
+        let read = timeout(Duration::from_secs(10), reading).await;
+        let is_whole = matches!(read, Ok(Ok(_))) && arrived.ends_with(&upload);
+        (!is_whole).then(|| format!("{way}: {} of {size} bytes, {read:?}", arrived.len()))
+    };
+    let mut faults = Vec::new();
+    for way in ["open", "socks", "connect", "plain"] {
+        let (short, long) = tokio::join!(arrives(way, 1000), arrives(way, 40_000));
+        faults.extend(short.into_iter().chain(long));
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
 #[simulated]
 async fn an_endless_upload_does_not_hold_a_stop_and_both_its_ends_see_an_error() {
     let world = World::new(&[true]).await;
