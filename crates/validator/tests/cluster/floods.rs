@@ -87,7 +87,7 @@ async fn a_line_that_has_had_its_time_is_not_heard_and_a_proof_of_work_buys_only
     assert!(pages(call(&rig, FLOODER).await, FLOOD).await < FLOOD);
     assert_eq!(pages(call(&rig, FLOODER).await, 1).await, 0);
 
-    let pay = async |nonce: fn(Challenge) -> u64| {
+    let pay = async |nonce: &dyn Fn(Challenge) -> u64| {
         let mut stream = call(&rig, FLOODER).await;
         let mut challenge = [0; Challenge::BYTES];
         stream.write_u8(Challenge::ASK).await.unwrap();
@@ -96,18 +96,27 @@ async fn a_line_that_has_had_its_time_is_not_heard_and_a_proof_of_work_buys_only
         pages(stream, FLOOD).await
     };
     assert_eq!(
-        pay(|challenge| (0..).find(|&nonce| !ProofOfWork { challenge, nonce }.is_valid()).unwrap())
-            .await,
+        pay(&|challenge| (0..)
+            .find(|&nonce| !ProofOfWork { challenge, nonce }.is_valid())
+            .unwrap())
+        .await,
         0
     );
     // The validator waits 10 s for a proof. On a busy machine an unlucky search takes longer, and proves nothing.
-    let bought = loop {
+    let was_late = std::cell::Cell::new(false);
+    let search = |challenge: Challenge| {
         let began = std::time::Instant::now();
-        let bought = pay(|challenge| challenge.search(0..).unwrap().nonce).await;
-        if bought > 0 || began.elapsed().as_secs() < 10 {
-            break bought;
-        }
+        let nonce = challenge.search(0..).unwrap().nonce;
+        was_late.set(began.elapsed().as_secs() >= 9);
+        nonce
     };
+    let mut bought = 0;
+    for _ in 0..5 {
+        bought = pay(&search).await;
+        if bought > 0 || !was_late.get() {
+            break;
+        }
+    }
     assert!((1..FLOOD).contains(&bought), "{bought} pages");
     rig.finish().await;
 }
