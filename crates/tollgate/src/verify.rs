@@ -103,6 +103,13 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         "the first {epochs} epochs are sound, but no quorum confirmed that they are the last: \
          the ledger has halted, or this machine is cut off from it"
     );
+    if let Some(epoch) = verdict.lost_epochs.first() {
+        ensure!(
+            verdict.silent_validators == 0,
+            "no validator that answered has epoch {epoch}, and {} did not answer; every epoch that was found is sound",
+            verdict.silent_validators
+        );
+    }
     output.show(&verdict, verdict.text())
 }
 

@@ -569,9 +569,17 @@ fn verify_accepts_a_restart_whose_only_survivor_has_lost_an_epoch() {
         }
     };
     let founders = restart_from_one(&mut net, "recent_epochs = 2", lose);
-    let verdict = succeed(&["verify", "--network", &file(&founders[0], "restart/network.toml")]);
+    founders.iter().for_each(|founder| drop(founder.read("/v1/supply")));
+    let verify = ["verify", "--network", &file(&founders[0], "restart/network.toml")];
+    let verdict = succeed(&verify);
     assert_eq!(verdict["lost_epochs"], serde_json::json!([1]));
     assert_eq!(verdict["pruned_epochs"], 0, "more than that epoch was left unchecked");
+
+    // One that is down may have the epoch.
+    net.stop(&founders[3], Signal::KILL);
+    let done = tollgate(&verify);
+    let said = String::from_utf8_lossy(&done.stderr);
+    assert!(!done.status.success() && said.contains("1 did not answer"), "{said}");
 }
 
 #[test]
