@@ -856,7 +856,8 @@ fn assert_files_go_to_the_keys_owner_in_a_folder_of(user: u32) {
     let (friend, target) = home_with_a_linked_key(&mut net);
     let link = &text(&wallet(&friend, &["gift", "1GB", "--invite"])["link"]);
     net.stop(&net.client(), Signal::KILL);
-    // With this link gone, the key's files are beside the key itself.
+    // With these links gone, the key's files are beside the key itself.
+    fs::remove_file(target.with_extension("key.home")).unwrap();
     fs::remove_file(net.client().data.with_file_name("wallet.key")).unwrap();
     chown(&target, Some(SERVICE), Some(SERVICE)).expect("this test needs root");
     chown(target.with_file_name(""), Some(user), Some(user)).unwrap();
