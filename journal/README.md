@@ -150,298 +150,298 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 
 | Entry | The bug | State |
 | --- | --- | --- |
-| [W21](bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | Fixed |
-| [W1](bug-w1-gift-of-a-whole-account.md) | A gift of a whole account cannot be taken, and locks the wallet that tries | Fixed |
-| [W3](bug-w3-hidden-notes.md) | One lying validator makes a restore succeed without the wallet's notes | Fixed |
-| [W4](bug-w4-list-pays-twice.md) | `send-list`, interrupted and resumed as it advises, pays a line twice | Fixed |
-| [W15](bug-w15-nothing-was-changed.md) | "Nothing was changed" is said of a transfer that ran, or that still can | Fixed |
-| [W10](bug-w10-gift-shown-before-it-is-taken.md) | A gift is shown as taken while its giver can still take it back | Fixed |
-| [W5](bug-w5-cut-streams.md) | A cut download or upload ends as if whole | Fixed |
-| [W19](bug-w19-second-devices-notes.md) | A running wallet never finds the notes that a second device withdrew | Fixed |
-| [W14](bug-w14-notes-expire.md) | Notes expire after a clean stop, and after a kill | Fixed |
-| [W12](bug-w12-void-generation.md) | A restore misses what a busy wallet parked, once that generation is void | Fixed |
-| [W13](bug-w13-change-of-a-pass.md) | The change of every pass is left behind | Fixed |
-| [W16](bug-w16-two-sends-at-once.md) | Two equal sends at once both say "Sent", and one is paid | Fixed |
-| [W17](bug-w17-gift-without-its-link.md) | A gift whose answer is lost is paid for, and its link never shown | Fixed |
-| [W18](bug-w18-backup-to-a-full-disk.md) | `wallet backup` exits with 0 when it could not write the phrase | Fixed |
-| [K21](bug-k21-stranded-deposit.md) | A lost copy's deposit stays in an account that the survivor has finished with | Fixed |
-| [P11](bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | Fixed |
-| [C3](bug-c3-empty-wallet-with-credit.md) | A client with credit goes on saying "empty wallet" | Fixed |
-| [C4](bug-c4-status-of-another-relay.md) | `relay status` shows another relay's state and account | Fixed |
-| [W20](bug-w20-key-in-the-way.md) | A key whose gift got no answer blocks restoring a phrase on the page | Fixed |
-| [K15b](bug-k15b-empty-directory.md) | An honest, empty directory is reported as forgery | Fixed |
-| [K1](bug-k1-probe-money.md) | Any relay can keep the money of every probe, and its score | Fixed |
-| [L1](bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | Fixed |
-| [R9](bug-r9-spent-channels-served-again.md) | After a long halt, spent channels are served again for nothing | Fixed |
-| [L6](bug-l6-late-routine-pull.md) | A routine pull that is disclosed late is not refunded | Fixed |
-| [P9](bug-p9-prober-loses-its-disk.md) | A relay is paid for probes when their prober loses its disk | Fixed |
-| [O2](bug-o2-probe-channel-opens-late.md) | A probe's channel that opens late loses its fee, and is locked for two days | Fixed |
-| [R13](bug-r13-receipt-on-disk-never-claimed.md) | A receipt that is on disk is never claimed | Fixed |
-| [L9](bug-l9-debt-behind-held-pay.md) | A relay that always has pay held never repays a late probe | Fixed |
-| [L7](bug-l7-neighbours-take-turns.md) | A neighbour cuts an honest score to a third, for as long as it likes | **Partly fixed** |
-| [L3](bug-l3-borrowed-prefixes.md) | One address is dealt users as ten prefixes, with borrowed certificates | Fixed |
-| [L8](bug-l8-strangers-order-pulls.md) | A stranger spends any prefix's budget of pulls | Fixed |
-| [L5](bug-l5-verify-passes-false-books.md) | `tollgate verify` passes books that rob or overpay a relay | Fixed |
-| [L4](bug-l4-verify-after-pruning.md) | `tollgate verify` fails for good once rows are pruned | Fixed |
-| [P10](bug-p10-false-losses.md) | A statement reports losses and receipts that never were | Fixed |
-| [R14](bug-r14-statement-and-quota.md) | The statement is wrong after a day off, and a wrong clock resets the quota | Fixed |
-| [L10](bug-l10-genesis-rules.md) | A genesis may have rules that wedge the network or rob a relay | Fixed |
-| [V1](bug-v1-private-batches.md) | One validator of four stops all receipts and settlement | Fixed |
-| [V2](bug-v2-echoed-batches.md) | One validator makes the honest ones drop their answers | Fixed |
-| [V3](bug-v3-batches-kept-for-ever.md) | A lying leader fills every honest disk, for ever | Fixed |
-| [O1](bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | Fixed |
-| [T1](bug-t1-reads-never-recover.md) | After a short pause, a validator that is read steadily goes on answering 503 | Fixed |
-| [V4](bug-v4-dripped-blocks.md) | A liar that drips old blocks keeps a returning validator out | Fixed |
-| [V6](bug-v6-repeated-batch.md) | A leader has one small batch executed without end | Fixed |
-| [V5](bug-v5-log-cut-short.md) | A log file that is cut short stops the validator at every start | Fixed |
-| [K9](bug-k9-clocks-ahead.md) | Clocks that were briefly ahead stop all epochs for up to a day | Fixed |
-| [L2](bug-l2-leaving-lowers-f.md) | Leaving can lower `f`, and a nominee that never joins blocks leaving | Fixed |
-| [K11](bug-k11-approvals-never-expire.md) | Approvals never expire, so waiting nominees can become a third | Fixed |
-| [K14](bug-k14-restart-trusts-one-file.md) | A restart of the network trusts one survivor's file | Fixed |
-| [K17](bug-k17-snapshot-overtaken.md) | A wiped validator may never finish a large snapshot | Fixed |
-| [K12](bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | Fixed |
-| [V7](bug-v7-slow-backfill.md) | A slow liar stalls the backfill of old epochs | Fixed |
-| [O3](bug-o3-copies-are-charged.md) | Each copy of a good payment is charged | Fixed |
-| [V8](bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
-| [C6](bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
-| [C7](bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
-| [K13](bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
-| [S1](bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
-| [K3](bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
-| [S2](bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |
-| [K4](bug-k4-long-halt.md) | 12 to 36 hours into a halt, relays close funded channels | Fixed |
-| [S4](bug-s4-hiccup-ends-session.md) | A hiccup during a page load ends the whole session | Fixed |
-| [S5](bug-s5-shrinking-link.md) | When a crowded link shrinks, users get nothing for up to 75 s | **Partly fixed** |
-| [S6](bug-s6-bursts-starve-users.md) | Probes, and users who are taken for probes, starve everyone else | Fixed |
-| [R6](bug-r6-one-validator-moves-a-relay.md) | One lying validator, or an honest split, changes a relay's secret | Fixed |
-| [W2](bug-w2-no-pass-after-a-restart.md) | After a restart of the network, a client never buys another pass | Fixed |
-| [S7](bug-s7-blocked-uploads.md) | Two blocked uploads freeze every connection on the path | Fixed |
-| [S8](bug-s8-prepaid-exits-given-up.md) | A two-hop client gives up prepaid channels in a partition | Fixed |
-| [W11](bug-w11-start-in-an-outage.md) | A restored client serves nothing for four minutes when it starts in an outage | Fixed |
-| [W7](bug-w7-invitation-evicts-relays.md) | One invitation evicts every relay that a client knows | Fixed |
-| [W6](bug-w6-invitation-with-a-new-address.md) | A new invitation cannot update a known relay's address | Fixed |
-| [C2](bug-c2-rotate-as-root.md) | `relay rotate` stops a relay that runs as a service from starting | Fixed |
-| [K18](bug-k18-vanished-site-off-linux.md) | Off Linux, a stream whose site has vanished hangs | Fixed |
-| [R1](bug-r1-one-fee-takes-a-relay.md) | One opening fee takes all of a relay's places and streams | Fixed |
-| [R2](bug-r2-files-run-out.md) | A client makes a relay exit, by using up its files | Fixed |
-| [R3](bug-r3-next-hop-fills-memory.md) | A next hop behind NAT fills its first hop's memory | Fixed |
-| [R8](bug-r8-relay-fills-client-memory.md) | A relay fills its client's or prober's memory | Fixed |
-| [W9](bug-w9-page-key.md) | Another user of the machine can get the seed phrase | Fixed |
-| [W8](bug-w8-commands-dial-exits.md) | With two hops, wallet commands show the user's address to her exits | Fixed |
-| [R7](bug-r7-next-hop-reaches-home.md) | A next hop reaches the relay's own machine, its LAN and third parties | **Partly fixed** |
-| [K10](bug-k10-rendezvous-as-exit.md) | A two-hop exit can be the rendezvous that saw the user's address | Fixed |
-| [P8](bug-p8-forgotten-dials.md) | A two-hop client that lost its `data` exits through relays that saw its address | **Partly fixed** |
-| [C1](bug-c1-call-holds-a-socket.md) | A caller holds a hidden relay's socket for 49 s | Fixed |
-| [K15](bug-k15-one-validator-deals.md) | One lying validator deals a newcomer only its friend | **Partly fixed** |
-| [K16](bug-k16-old-keys-and-lists.md) | After a start, old gateway keys and old lists of validators are believed | **Partly fixed** |
-| [R11](bug-r11-stranger-exceeds-the-limit.md) | A stranger pushes a relay over its speed limit, outside its quota | Fixed |
-| [C5](bug-c5-forged-check-reflected.md) | One forged datagram is reflected 47-fold | Fixed |
-| [R12](bug-r12-via-leads-home.md) | A descriptor's `via` leads callers into their own networks | Fixed |
-| [K19](bug-k19-padding-and-cover-site.md) | Padding can be turned off from the path, and an impostor can be the cover site | **Partly fixed** |
-| [T4](bug-t4-checker-passes-planted-violations.md) | The lab's checker passes 11 planted violations | Fixed |
-| [T3](bug-t3-lost-receipt-rule.md) | The rewritten `LostReceipt` rule misses two losses that the old one caught | Fixed |
-| [T7](bug-t7-tests-that-fail-under-load.md) | Seven tests fail on a loaded machine, through their own fault | Fixed |
-| [T6](bug-t6-tests-on-two-cores.md) | The README's test command fails on two cores | Fixed |
-| [T8](bug-t8-guards-that-said-less.md) | One guard was deleted, and three tests assert less than they are said to | Fixed |
-| [T5](bug-t5-false-alarm-at-a-windows-end.md) | A false alarm at the end of a claim window | Fixed |
-| [N1](bug-n1-rejoin-measure.md) | The lab times a node's recovery while churn still holds it down | Fixed |
-| [N2](bug-n2-offers-amplified.md) | One validator's offers are passed on to everyone, at any rate | Fixed |
-| [N3](bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | Fixed |
-| [N4](bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Partly fixed** |
-| [N5](bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
-| [N6](bug-n6-marker-charged-away.md) | A poor wallet's marker is charged away, or never placed | Fixed |
-| [N7](bug-n7-lost-order-hides-a-copy.md) | A wallet takes another copy's order for its own lost one | Fixed |
-| [N8](bug-n8-equal-lines.md) | `send-list` names equal lines as sent when only one was | Fixed |
-| [N9](bug-n9-closed-probe-forgotten.md) | A relay that closes a probe's channel halves the time to disclose it | Fixed |
-| [N10](bug-n10-empty-batches.md) | A liar's empty batches take every entry of every block | Fixed |
-| [N11](bug-n11-flood-test-hangs.md) | A flood's test now and then stops its own validator | Fixed |
-| [N12](bug-n12-slow-reader-loses-a-whole-answer.md) | The HTTP proxy resets a whole answer that its application reads slowly | Fixed |
-| [N13](bug-n13-junk-on-denied-streams.md) | A relay is paid for junk on streams that it denies | Fixed |
-| [N21](bug-n21-probe-of-a-first-hop.md) | A probe of a prober's own first hop is never disclosed late | Fixed |
-| [N23](bug-n23-replays-hold-up-a-disclosure.md) | Replays of a prober's old reports hold up its late disclosures | Fixed |
-| [N25](bug-n25-flood-holds-up-newcomers.md) | A flood from 3 addresses holds up a slow relay's newcomers and probers | Fixed |
-| [N26](bug-n26-locked-out-beside-prepaid-exits.md) | A two-hop user who can reach only her prepaid exits is locked out for good | Fixed |
-| [N27](bug-n27-last-exit-saw-the-address.md) | When every exit has been dialled, one is used that has seen the user's address | Fixed |
-| [N28](bug-n28-checker-counts-any-pull.md) | The lab's checker counts a stranger's long pull, and one pull twice | Fixed |
-| [N29](bug-n29-checker-misses-the-newest-epochs.md) | The lab's checker misses the loss of the newest epochs | Fixed |
-| [N30](bug-n30-false-alarm-with-honest-relays-down.md) | A false alarm when only cheats are up in a partition | Fixed |
-| [N31](bug-n31-receipt-shown-twice.md) | A statement counts a receipt twice while its acknowledgement is lost or late | Fixed |
-| [N32](bug-n32-survivors-never-agree.md) | A validator that missed an epoch cannot get its certificate without a quorum | Fixed |
-| [N33](bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
-| [N34](bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
-| [N35](bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | Fixed |
-| [N36](bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | Fixed |
-| [N37](bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | Fixed |
-| [N64](bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | Fixed |
-| [N73](bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
-| [N76](bug-n76-retired-secret-returns.md) | A relay that is restored from its key answers to a secret that it had retired | Fixed |
-| [N60](bug-n60-unbounded-reads.md) | One validator can keep another's disk, link and processor busy | Fixed |
-| [N61](bug-n61-writes-while-behind.md) | A liar fills the disk of a validator that cannot catch up | Fixed |
-| [N62](bug-n62-export-cut-off.md) | A survivor whose export was cut off takes another's handover on trust | Fixed |
-| [N63](bug-n63-handover-with-a-false-body.md) | A ceremony is held for a handover from which no validator can start | Fixed |
-| [N77](bug-n77-blocks-after-a-bad-one.md) | One flipped bit erases every later block, and a restart then loses confirmed transfers | Fixed |
-| [N78](bug-n78-two-validators-move.md) | Two validators that come back at new addresses never end a halt | Fixed |
-| [N79](bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
-| [N80](bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
-| [N81](bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | Fixed |
-| [N43](bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
-| [N44](bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | A limit |
-| [N45](bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
-| [N67](bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | Fixed |
-| [N74](bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
-| [N50](bug-n50-nearly-spent-path.md) | Without the ledger, a download begins on a path that is nearly spent | Fixed |
-| [N51](bug-n51-end-of-a-deposit.md) | Bytes lost in a broken connection keep the end of a deposit from being spent | Fixed |
-| [N65](bug-n65-spent-channel-shuts-the-next.md) | A spent channel shuts the next with what cancelled downloads left | Fixed |
-| [N66](bug-n66-requests-behind-uploads.md) | Requests wait behind uploads in a slow first hop | Fixed |
-| [N68](bug-n68-session-closed-under-an-upload.md) | A client closes a session whose exit is still passing an upload on | Fixed |
-| [N84](bug-n84-relay-stuck-at-a-pruned-epoch.md) | A relay that meets a pruned epoch stops following its pay, and is barred | Fixed |
-| [N92](bug-n92-closed-socket-reset.md) | An exit's kernel resets the end of an upload to a slow site | Fixed |
-| [N93](bug-n93-probed-twice-after-an-outage.md) | After an outage a prober probes twice on one allowance, and the relay is paid the excess | Fixed |
-| [N69](bug-n69-repeat-after-another-command.md) | An interrupted `send` pays twice if another command runs before its repeat | Fixed |
-| [N70](bug-n70-sent-but-not-recorded.md) | After a full disk, two sends succeed and one is paid | Fixed |
-| [N71](bug-n71-equal-sends-from-two-copies.md) | Equal sends from two copies of a key both succeed, and one is paid | Fixed |
-| [N72](bug-n72-probers-float-not-shown.md) | A prober's notes and channels are left out of its balance, and stranded when it leaves | Fixed |
-| [N75](bug-n75-another-networks-payments.md) | `send-list` and `wallet history` count payments made on another network | Fixed |
-| [N82](bug-n82-credit-given-away-is-shown.md) | A running client shows credit that a command has given away | Fixed |
-| [N47](bug-n47-backlog-behind-later-outages.md) | A backlog can wait over an epoch when more outages follow | **Open** |
-| [N83](bug-n83-ledger-time-falls-behind.md) | When the ledger's time falls behind, relays stop claiming and probers stop probing | Fixed |
-| [N96](bug-n96-batches-after-a-bad-length.md) | One flipped bit hides every later batch in its file, and a restart then loses confirmed transfers | Fixed |
-| [N85](bug-n85-early-answer-cuts-an-upload.md) | The HTTP proxy cuts an upload that its site has answered early | Fixed |
-| [N86](bug-n86-half-close-after-a-plain-request.md) | The HTTP proxy resets an application that half-closes after its request | Fixed |
-| [N87](bug-n87-port-out-of-range.md) | The HTTP proxy sends a request for a port out of range to port 80 | Fixed |
-| [N88](bug-n88-blocked-writer.md) | An application that is blocked in a write is never told that its site has gone | Fixed |
-| [N89](bug-n89-leaving-tls.md) | A connection that leaves TLS for plain text is reset | Fixed |
-| [N90](bug-n90-paused-downloads.md) | A few paused downloads starve their path's other connections | Fixed |
-| [N91](bug-n91-more-connections-than-streams.md) | A site's 256th connection waits for a stream while other paths are idle | Fixed |
-| [N94](bug-n94-connect-with-content.md) | A `CONNECT` with a `Content-Length` loses the first bytes of its tunnel | Fixed |
-| [N95](bug-n95-small-frames.md) | An upload in very small pieces ends its whole session | Fixed |
-| [N101](bug-n101-dead-end-takes-the-exits-tries.md) | A first hop that refuses every exit keeps a slower one from ever being paid | Fixed |
-| [N97](bug-n97-data-of-an-older-build.md) | A data folder of an older build is taken for damaged, or replayed by new rules | Fixed |
-| [N98](bug-n98-founder-without-stake-cannot-move.md) | A restart's founder cannot publish a new address | Fixed |
-| [N99](bug-n99-invitation-forgotten-in-a-halt.md) | A newcomer who is stopped while joining forgets the invitation | Fixed |
-| [N102](bug-n102-rendezvous-with-a-new-key.md) | A rendezvous that saw a user's address becomes her exit once its TLS key has changed | Fixed |
-| [N103](bug-n103-site-with-two-certificates.md) | A cover site with two certificates is taken for an impostor | Fixed |
-| [N104](bug-n104-restored-relay-loses-its-secret.md) | A relay that is restored from its key has a secret that its users do not know | Fixed |
-| [N105](bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
-| [N106](bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | Fixed |
-| [N108](bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
-| [N116](bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
-| [N110](bug-n110-reset-after-a-pause.md) | An exit's kernel resets the end of an upload to a site that had paused | Fixed |
-| [N107](bug-n107-unstaked-prober-and-pruned-epoch.md) | A prober that has left cannot disclose the probes of a pruned epoch | Fixed |
-| [N118](bug-n118-quota-on-one-validators-word.md) | One validator's denial of a row gives a relay a new quota | Fixed |
-| [N119](bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | Fixed |
-| [N109](bug-n109-refusal-that-leads-to-a-second-payment.md) | Following a list's refusal pays a line twice | Fixed |
-| [N111](bug-n111-copy-shows-live-notes.md) | `wallet balance` on a copy of a folder links the account to later channels | Fixed |
-| [N112](bug-n112-pending-payment-shown-as-credit.md) | A killed command's payment, or any in a prober's folder, is still shown as credit | Fixed |
-| [N113](bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
-| [N114](bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
-| [N117](bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
-| [N120](bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Partly fixed** |
-| [N121](bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | Fixed |
-| [N122](bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
-| [N123](bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
-| [N124](bug-n124-unread-downloads-in-tiny-pieces.md) | Unread downloads in very small pieces end their whole session | Fixed |
-| [N125](bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | Fixed |
-| [N126](bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
-| [N127](bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
-| [N128](bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
-| [N129](bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
-| [N130](bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
-| [N131](bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
-| [N137](bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
-| [N138](bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
-| [N139](bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
-| [N142](bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | Fixed |
-| [N143](bug-n143-relays-folder-on-another-network.md) | A relay runs on the data folder of another network | Fixed |
-| [N155](bug-n155-verify-takes-one-validators-word.md) | `verify` takes a cut-off validator's word for where the epochs end | Fixed |
-| [N156](bug-n156-page-states-a-stale-balance.md) | The page's forms state a balance that the ledger has not borne out | Fixed |
-| [N157](bug-n157-key-named-by-a-link.md) | `send-list` pays again if the key is named by a symbolic link | Fixed |
-| [N158](bug-n158-history-of-another-key.md) | Keys with like names share a history | Fixed |
-| [N159](bug-n159-late-gift-not-listed.md) | A gift that is pasted in an outage is missing from the history | Fixed |
-| [N160](bug-n160-second-start-replaces-the-page-key.md) | A second start replaces the running client's `page.key` | Fixed |
-| [N161](bug-n161-list-after-the-clock-is-set.md) | `send-list` pays again after the machine's clock is set | Fixed |
-| [N162](bug-n162-two-exits-refuse-for-three.md) | A site is unreachable if two exits of three refuse it | Fixed |
-| [N163](bug-n163-lock-left-by-root.md) | A wallet command that is run as root stops a service's page from giving credit | Fixed |
-| [N133](bug-n133-end-of-an-upload-dies-with-its-first-hop.md) | The end of an upload is cut when its first hop dies | Fixed |
-| [N134](bug-n134-streams-that-only-sites-keep-open.md) | Sites that never close use up a client's streams for good | Fixed |
-| [N144](bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | Fixed |
-| [N149](bug-n149-slow-sites-taken-for-deaf.md) | An exit resets uploads to a site that reads slowly but never stops | Fixed |
-| [N132](bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
-| [N135](bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
-| [N136](bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
-| [N148](bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
-| [N165](bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
-| [N145](bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
-| [N146](bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
-| [N147](bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
-| [N164](bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
-| [N140](bug-n140-return-in-an-outage.md) | An invited user's client exits if it starts in an outage with lost or damaged data | Fixed |
-| [N141](bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
-| [N150](bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
-| [N151](bug-n151-recovery-starts-too-late.md) | An old file's recovery misses what a copy bought beyond a lost order | Fixed |
-| [N152](bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | Fixed, with a limit |
-| [N153](bug-n153-suspended-prober.md) | A prober that was suspended goes on with its old round, and relays keep what those probes cost | Fixed |
-| [N154](bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
-| [N166](bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
-| [N167](bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
-| [N168](bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
-| [N174](bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
-| [N169](bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
-| [N170](bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
-| [N173](bug-n173-relays-wait-for-a-lost-epoch.md) | Relays waited for ever for an epoch that a restart had lost | Fixed |
-| [N171](bug-n171-uploads-to-sites-that-have-gone.md) | Uploads to sites that have gone freeze every connection on the path | Fixed |
-| [N172](bug-n172-close-dies-with-its-first-hop.md) | The close of an upload dies with its first hop | Fixed |
-| [N179](bug-n179-former-validators-crowd-out-an-honest-deal.md) | Former validators' answers crowd an honest one out of a newcomer's deal | Fixed |
-| [N175](bug-n175-abandoned-connections-use-up-files.md) | A hung site uses up a client's open files for good | Fixed |
-| [N176](bug-n176-prober-with-a-full-disk.md) | A prober with a full disk stays up | Fixed |
-| [N177](bug-n177-restart-of-a-log-that-is-ahead.md) | After a restart, a ledger that is ahead of the clocks settles no epoch | Fixed |
-| [N178](bug-n178-relay-behind-an-epoch-in-doubt.md) | A relay that waits for one past epoch is barred, and shows an old score | Fixed |
-| [N180](bug-n180-failed-read-of-an-epoch.md) | One failed read costs the only rows of an epoch | Fixed |
-| [N181](bug-n181-joined-client-with-a-spent-gift.md) | A client that joined in a halt never starts again, if its gift is then taken | Fixed |
-| [N182](bug-n182-no-link-to-the-page.md) | A client that cannot connect never prints the link to its page | Fixed |
-| [N183](bug-n183-root-beside-a-linked-key.md) | One command under `sudo` locks a service out, if its key is in a folder of root's | Fixed |
-| [N184](bug-n184-gifts-of-a-linked-key.md) | For a key with a link, `wallet history` names a file of gifts that is not there | Fixed |
-| [N185](bug-n185-close-behind-a-pipelined-request.md) | The HTTP proxy does not pass on a close that follows a pipelined request | **Partly fixed** |
-| [N186](bug-n186-forked-epochs-after-a-restart.md) | After a restart, one forked folder spreads the fork's epochs | Fixed |
-| [N187](bug-n187-recovery-across-generations.md) | A recovery that runs into a new generation throws away live notes | Fixed |
-| [N188](bug-n188-late-join-form.md) | The join form is ignored if the client has joined meanwhile | Fixed |
-| [N189](bug-n189-page-key-file.md) | The key in `data/page.key` does not open the page | Fixed |
-| [N190](bug-n190-failure-not-saved-at-a-stop.md) | A stop can save a relay that has just failed as untried | Fixed |
-| [N191](bug-n191-draw-of-a-lost-epoch.md) | Probers waited for a lost epoch's draw, and never disclosed its probes | Fixed |
-| [N192](bug-n192-restore-begins-again.md) | `wallet restore` ends at one lost connection, and its next run begins again | Fixed |
-| [N193](bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | Fixed |
-| [N194](bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
-| [N195](bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
-| [N196](bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
-| [N197](bug-n197-fork-beside-a-damaged-epoch.md) | A validator whose newest epoch is damaged takes a fork's snapshot | Fixed |
-| [N198](bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | **Open** |
-| [N199](bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
-| [N200](bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
-| [N201](bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |
-| [N202](bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | Fixed, with a limit |
-| [N203](bug-n203-a-pipelined-request-keeps-its-socket.md) | A pipelined request keeps a socket that a full proxy needs | Fixed |
-| [N204](bug-n204-a-signal-ends-a-client-in-silence.md) | A signal ends a client without a word | Fixed |
-| [N205](bug-n205-void-search-begins-again.md) | The search of void generations begins again after each kill or outage | Fixed |
-| [N206](bug-n206-page-blames-relays.md) | The page says "No relay is answering" when one is | Fixed |
-| [N207](bug-n207-command-reads-an-old-file.md) | Beside a running client, `wallet balance` counts credit that has been spent | Fixed |
-| [N208](bug-n208-invitation-not-saved.md) | A kill forgets an invitation that the page has confirmed | Fixed |
-| [N209](bug-n209-link-before-a-wide-comma.md) | A whole link is called damaged in an ordinary Chinese message | Fixed |
-| [N210](bug-n210-two-clicks-two-gifts.md) | Without scripts, a double click pays for two gifts and shows one | Fixed |
-| [N211](bug-n211-an-early-answer-loses-its-end.md) | The HTTP proxy drops the end of an early answer, and closes in good order | Fixed |
-| [N212](bug-n212-one-validator-hides-a-denial.md) | One validator that is catching up stops a relay from reading its quota back | Fixed |
-| [N213](bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | Fixed |
-| [N214](bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | Fixed |
-| [N215](bug-n215-burned-pay-shown-as-held.md) | A relay that returns long after its pay was burned shows it as held | Fixed |
-| [N217](bug-n217-key-overwritten-by-a-join.md) | A client that was joining overwrote a key that had appeared meanwhile | Fixed |
-| [N218](bug-n218-setting-erased-by-a-join.md) | A join erased settings that were made while it waited | Fixed |
-| [N219](bug-n219-two-links-in-a-message.md) | Of two links in one message, one was silently ignored | Fixed |
-| [N220](bug-n220-empty-wallet-and-a-spent-invitation.md) | A restored wallet with no credit could not join with a spent invitation | Fixed |
-| [N221](bug-n221-history-beside-a-damaged-record.md) | `wallet history` failed if the wallet's record was damaged | Fixed |
-| [N222](bug-n222-a-vanished-device.md) | The proxies never notice a device that has vanished | Fixed |
-| [N223](bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | Fixed |
-| [N224](bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | Fixed |
-| [N225](bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
-| [N226](bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
+| [W21](bugs/bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | Fixed |
+| [W1](bugs/bug-w1-gift-of-a-whole-account.md) | A gift of a whole account cannot be taken, and locks the wallet that tries | Fixed |
+| [W3](bugs/bug-w3-hidden-notes.md) | One lying validator makes a restore succeed without the wallet's notes | Fixed |
+| [W4](bugs/bug-w4-list-pays-twice.md) | `send-list`, interrupted and resumed as it advises, pays a line twice | Fixed |
+| [W15](bugs/bug-w15-nothing-was-changed.md) | "Nothing was changed" is said of a transfer that ran, or that still can | Fixed |
+| [W10](bugs/bug-w10-gift-shown-before-it-is-taken.md) | A gift is shown as taken while its giver can still take it back | Fixed |
+| [W5](bugs/bug-w5-cut-streams.md) | A cut download or upload ends as if whole | Fixed |
+| [W19](bugs/bug-w19-second-devices-notes.md) | A running wallet never finds the notes that a second device withdrew | Fixed |
+| [W14](bugs/bug-w14-notes-expire.md) | Notes expire after a clean stop, and after a kill | Fixed |
+| [W12](bugs/bug-w12-void-generation.md) | A restore misses what a busy wallet parked, once that generation is void | Fixed |
+| [W13](bugs/bug-w13-change-of-a-pass.md) | The change of every pass is left behind | Fixed |
+| [W16](bugs/bug-w16-two-sends-at-once.md) | Two equal sends at once both say "Sent", and one is paid | Fixed |
+| [W17](bugs/bug-w17-gift-without-its-link.md) | A gift whose answer is lost is paid for, and its link never shown | Fixed |
+| [W18](bugs/bug-w18-backup-to-a-full-disk.md) | `wallet backup` exits with 0 when it could not write the phrase | Fixed |
+| [K21](bugs/bug-k21-stranded-deposit.md) | A lost copy's deposit stays in an account that the survivor has finished with | Fixed |
+| [P11](bugs/bug-p11-stale-balance.md) | An old or empty disk, or a second copy, gives a wrong balance as a fact | Fixed |
+| [C3](bugs/bug-c3-empty-wallet-with-credit.md) | A client with credit goes on saying "empty wallet" | Fixed |
+| [C4](bugs/bug-c4-status-of-another-relay.md) | `relay status` shows another relay's state and account | Fixed |
+| [W20](bugs/bug-w20-key-in-the-way.md) | A key whose gift got no answer blocks restoring a phrase on the page | Fixed |
+| [K15b](bugs/bug-k15b-empty-directory.md) | An honest, empty directory is reported as forgery | Fixed |
+| [K1](bugs/bug-k1-probe-money.md) | Any relay can keep the money of every probe, and its score | Fixed |
+| [L1](bugs/bug-l1-committee-places.md) | A tenth of the stake can hold every committee, and have honest pay burned | Fixed |
+| [R9](bugs/bug-r9-spent-channels-served-again.md) | After a long halt, spent channels are served again for nothing | Fixed |
+| [L6](bugs/bug-l6-late-routine-pull.md) | A routine pull that is disclosed late is not refunded | Fixed |
+| [P9](bugs/bug-p9-prober-loses-its-disk.md) | A relay is paid for probes when their prober loses its disk | Fixed |
+| [O2](bugs/bug-o2-probe-channel-opens-late.md) | A probe's channel that opens late loses its fee, and is locked for two days | Fixed |
+| [R13](bugs/bug-r13-receipt-on-disk-never-claimed.md) | A receipt that is on disk is never claimed | Fixed |
+| [L9](bugs/bug-l9-debt-behind-held-pay.md) | A relay that always has pay held never repays a late probe | Fixed |
+| [L7](bugs/bug-l7-neighbours-take-turns.md) | A neighbour cuts an honest score to a third, for as long as it likes | **Partly fixed** |
+| [L3](bugs/bug-l3-borrowed-prefixes.md) | One address is dealt users as ten prefixes, with borrowed certificates | Fixed |
+| [L8](bugs/bug-l8-strangers-order-pulls.md) | A stranger spends any prefix's budget of pulls | Fixed |
+| [L5](bugs/bug-l5-verify-passes-false-books.md) | `tollgate verify` passes books that rob or overpay a relay | Fixed |
+| [L4](bugs/bug-l4-verify-after-pruning.md) | `tollgate verify` fails for good once rows are pruned | Fixed |
+| [P10](bugs/bug-p10-false-losses.md) | A statement reports losses and receipts that never were | Fixed |
+| [R14](bugs/bug-r14-statement-and-quota.md) | The statement is wrong after a day off, and a wrong clock resets the quota | Fixed |
+| [L10](bugs/bug-l10-genesis-rules.md) | A genesis may have rules that wedge the network or rob a relay | Fixed |
+| [V1](bugs/bug-v1-private-batches.md) | One validator of four stops all receipts and settlement | Fixed |
+| [V2](bugs/bug-v2-echoed-batches.md) | One validator makes the honest ones drop their answers | Fixed |
+| [V3](bugs/bug-v3-batches-kept-for-ever.md) | A lying leader fills every honest disk, for ever | Fixed |
+| [O1](bugs/bug-o1-retries-keep-validators-overloaded.md) | After a short stall, relays' retries keep validators overloaded | Fixed |
+| [T1](bugs/bug-t1-reads-never-recover.md) | After a short pause, a validator that is read steadily goes on answering 503 | Fixed |
+| [V4](bugs/bug-v4-dripped-blocks.md) | A liar that drips old blocks keeps a returning validator out | Fixed |
+| [V6](bugs/bug-v6-repeated-batch.md) | A leader has one small batch executed without end | Fixed |
+| [V5](bugs/bug-v5-log-cut-short.md) | A log file that is cut short stops the validator at every start | Fixed |
+| [K9](bugs/bug-k9-clocks-ahead.md) | Clocks that were briefly ahead stop all epochs for up to a day | Fixed |
+| [L2](bugs/bug-l2-leaving-lowers-f.md) | Leaving can lower `f`, and a nominee that never joins blocks leaving | Fixed |
+| [K11](bugs/bug-k11-approvals-never-expire.md) | Approvals never expire, so waiting nominees can become a third | Fixed |
+| [K14](bugs/bug-k14-restart-trusts-one-file.md) | A restart of the network trusts one survivor's file | Fixed |
+| [K17](bugs/bug-k17-snapshot-overtaken.md) | A wiped validator may never finish a large snapshot | Fixed |
+| [K12](bugs/bug-k12-free-accounts.md) | Accounts that validators keep for ever cost nothing | Fixed |
+| [V7](bugs/bug-v7-slow-backfill.md) | A slow liar stalls the backfill of old epochs | Fixed |
+| [O3](bugs/bug-o3-copies-are-charged.md) | Each copy of a good payment is charged | Fixed |
+| [V8](bugs/bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
+| [C6](bugs/bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
+| [C7](bugs/bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
+| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
+| [S1](bugs/bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
+| [K3](bugs/bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
+| [S2](bugs/bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |
+| [K4](bugs/bug-k4-long-halt.md) | 12 to 36 hours into a halt, relays close funded channels | Fixed |
+| [S4](bugs/bug-s4-hiccup-ends-session.md) | A hiccup during a page load ends the whole session | Fixed |
+| [S5](bugs/bug-s5-shrinking-link.md) | When a crowded link shrinks, users get nothing for up to 75 s | **Partly fixed** |
+| [S6](bugs/bug-s6-bursts-starve-users.md) | Probes, and users who are taken for probes, starve everyone else | Fixed |
+| [R6](bugs/bug-r6-one-validator-moves-a-relay.md) | One lying validator, or an honest split, changes a relay's secret | Fixed |
+| [W2](bugs/bug-w2-no-pass-after-a-restart.md) | After a restart of the network, a client never buys another pass | Fixed |
+| [S7](bugs/bug-s7-blocked-uploads.md) | Two blocked uploads freeze every connection on the path | Fixed |
+| [S8](bugs/bug-s8-prepaid-exits-given-up.md) | A two-hop client gives up prepaid channels in a partition | Fixed |
+| [W11](bugs/bug-w11-start-in-an-outage.md) | A restored client serves nothing for four minutes when it starts in an outage | Fixed |
+| [W7](bugs/bug-w7-invitation-evicts-relays.md) | One invitation evicts every relay that a client knows | Fixed |
+| [W6](bugs/bug-w6-invitation-with-a-new-address.md) | A new invitation cannot update a known relay's address | Fixed |
+| [C2](bugs/bug-c2-rotate-as-root.md) | `relay rotate` stops a relay that runs as a service from starting | Fixed |
+| [K18](bugs/bug-k18-vanished-site-off-linux.md) | Off Linux, a stream whose site has vanished hangs | Fixed |
+| [R1](bugs/bug-r1-one-fee-takes-a-relay.md) | One opening fee takes all of a relay's places and streams | Fixed |
+| [R2](bugs/bug-r2-files-run-out.md) | A client makes a relay exit, by using up its files | Fixed |
+| [R3](bugs/bug-r3-next-hop-fills-memory.md) | A next hop behind NAT fills its first hop's memory | Fixed |
+| [R8](bugs/bug-r8-relay-fills-client-memory.md) | A relay fills its client's or prober's memory | Fixed |
+| [W9](bugs/bug-w9-page-key.md) | Another user of the machine can get the seed phrase | Fixed |
+| [W8](bugs/bug-w8-commands-dial-exits.md) | With two hops, wallet commands show the user's address to her exits | Fixed |
+| [R7](bugs/bug-r7-next-hop-reaches-home.md) | A next hop reaches the relay's own machine, its LAN and third parties | **Partly fixed** |
+| [K10](bugs/bug-k10-rendezvous-as-exit.md) | A two-hop exit can be the rendezvous that saw the user's address | Fixed |
+| [P8](bugs/bug-p8-forgotten-dials.md) | A two-hop client that lost its `data` exits through relays that saw its address | **Partly fixed** |
+| [C1](bugs/bug-c1-call-holds-a-socket.md) | A caller holds a hidden relay's socket for 49 s | Fixed |
+| [K15](bugs/bug-k15-one-validator-deals.md) | One lying validator deals a newcomer only its friend | **Partly fixed** |
+| [K16](bugs/bug-k16-old-keys-and-lists.md) | After a start, old gateway keys and old lists of validators are believed | **Partly fixed** |
+| [R11](bugs/bug-r11-stranger-exceeds-the-limit.md) | A stranger pushes a relay over its speed limit, outside its quota | Fixed |
+| [C5](bugs/bug-c5-forged-check-reflected.md) | One forged datagram is reflected 47-fold | Fixed |
+| [R12](bugs/bug-r12-via-leads-home.md) | A descriptor's `via` leads callers into their own networks | Fixed |
+| [K19](bugs/bug-k19-padding-and-cover-site.md) | Padding can be turned off from the path, and an impostor can be the cover site | **Partly fixed** |
+| [T4](bugs/bug-t4-checker-passes-planted-violations.md) | The lab's checker passes 11 planted violations | Fixed |
+| [T3](bugs/bug-t3-lost-receipt-rule.md) | The rewritten `LostReceipt` rule misses two losses that the old one caught | Fixed |
+| [T7](bugs/bug-t7-tests-that-fail-under-load.md) | Seven tests fail on a loaded machine, through their own fault | Fixed |
+| [T6](bugs/bug-t6-tests-on-two-cores.md) | The README's test command fails on two cores | Fixed |
+| [T8](bugs/bug-t8-guards-that-said-less.md) | One guard was deleted, and three tests assert less than they are said to | Fixed |
+| [T5](bugs/bug-t5-false-alarm-at-a-windows-end.md) | A false alarm at the end of a claim window | Fixed |
+| [N1](bugs/bug-n1-rejoin-measure.md) | The lab times a node's recovery while churn still holds it down | Fixed |
+| [N2](bugs/bug-n2-offers-amplified.md) | One validator's offers are passed on to everyone, at any rate | Fixed |
+| [N3](bugs/bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | Fixed |
+| [N4](bugs/bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Partly fixed** |
+| [N5](bugs/bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
+| [N6](bugs/bug-n6-marker-charged-away.md) | A poor wallet's marker is charged away, or never placed | Fixed |
+| [N7](bugs/bug-n7-lost-order-hides-a-copy.md) | A wallet takes another copy's order for its own lost one | Fixed |
+| [N8](bugs/bug-n8-equal-lines.md) | `send-list` names equal lines as sent when only one was | Fixed |
+| [N9](bugs/bug-n9-closed-probe-forgotten.md) | A relay that closes a probe's channel halves the time to disclose it | Fixed |
+| [N10](bugs/bug-n10-empty-batches.md) | A liar's empty batches take every entry of every block | Fixed |
+| [N11](bugs/bug-n11-flood-test-hangs.md) | A flood's test now and then stops its own validator | Fixed |
+| [N12](bugs/bug-n12-slow-reader-loses-a-whole-answer.md) | The HTTP proxy resets a whole answer that its application reads slowly | Fixed |
+| [N13](bugs/bug-n13-junk-on-denied-streams.md) | A relay is paid for junk on streams that it denies | Fixed |
+| [N21](bugs/bug-n21-probe-of-a-first-hop.md) | A probe of a prober's own first hop is never disclosed late | Fixed |
+| [N23](bugs/bug-n23-replays-hold-up-a-disclosure.md) | Replays of a prober's old reports hold up its late disclosures | Fixed |
+| [N25](bugs/bug-n25-flood-holds-up-newcomers.md) | A flood from 3 addresses holds up a slow relay's newcomers and probers | Fixed |
+| [N26](bugs/bug-n26-locked-out-beside-prepaid-exits.md) | A two-hop user who can reach only her prepaid exits is locked out for good | Fixed |
+| [N27](bugs/bug-n27-last-exit-saw-the-address.md) | When every exit has been dialled, one is used that has seen the user's address | Fixed |
+| [N28](bugs/bug-n28-checker-counts-any-pull.md) | The lab's checker counts a stranger's long pull, and one pull twice | Fixed |
+| [N29](bugs/bug-n29-checker-misses-the-newest-epochs.md) | The lab's checker misses the loss of the newest epochs | Fixed |
+| [N30](bugs/bug-n30-false-alarm-with-honest-relays-down.md) | A false alarm when only cheats are up in a partition | Fixed |
+| [N31](bugs/bug-n31-receipt-shown-twice.md) | A statement counts a receipt twice while its acknowledgement is lost or late | Fixed |
+| [N32](bugs/bug-n32-survivors-never-agree.md) | A validator that missed an epoch cannot get its certificate without a quorum | Fixed |
+| [N33](bugs/bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
+| [N34](bugs/bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
+| [N35](bugs/bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | Fixed |
+| [N36](bugs/bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | Fixed |
+| [N37](bugs/bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | Fixed |
+| [N64](bugs/bug-n64-receipt-handed-over-late.md) | A receipt that a prober saves first, and hands over an epoch later, is shown twice | Fixed |
+| [N73](bugs/bug-n73-first-hop-refuses-exits.md) | A first hop that refuses every next hop keeps a two-hop user from trying another | Fixed |
+| [N76](bugs/bug-n76-retired-secret-returns.md) | A relay that is restored from its key answers to a secret that it had retired | Fixed |
+| [N60](bugs/bug-n60-unbounded-reads.md) | One validator can keep another's disk, link and processor busy | Fixed |
+| [N61](bugs/bug-n61-writes-while-behind.md) | A liar fills the disk of a validator that cannot catch up | Fixed |
+| [N62](bugs/bug-n62-export-cut-off.md) | A survivor whose export was cut off takes another's handover on trust | Fixed |
+| [N63](bugs/bug-n63-handover-with-a-false-body.md) | A ceremony is held for a handover from which no validator can start | Fixed |
+| [N77](bugs/bug-n77-blocks-after-a-bad-one.md) | One flipped bit erases every later block, and a restart then loses confirmed transfers | Fixed |
+| [N78](bugs/bug-n78-two-validators-move.md) | Two validators that come back at new addresses never end a halt | Fixed |
+| [N79](bugs/bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
+| [N80](bugs/bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
+| [N81](bugs/bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | Fixed |
+| [N43](bugs/bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
+| [N44](bugs/bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | A limit |
+| [N45](bugs/bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
+| [N67](bugs/bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | Fixed |
+| [N74](bugs/bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
+| [N50](bugs/bug-n50-nearly-spent-path.md) | Without the ledger, a download begins on a path that is nearly spent | Fixed |
+| [N51](bugs/bug-n51-end-of-a-deposit.md) | Bytes lost in a broken connection keep the end of a deposit from being spent | Fixed |
+| [N65](bugs/bug-n65-spent-channel-shuts-the-next.md) | A spent channel shuts the next with what cancelled downloads left | Fixed |
+| [N66](bugs/bug-n66-requests-behind-uploads.md) | Requests wait behind uploads in a slow first hop | Fixed |
+| [N68](bugs/bug-n68-session-closed-under-an-upload.md) | A client closes a session whose exit is still passing an upload on | Fixed |
+| [N84](bugs/bug-n84-relay-stuck-at-a-pruned-epoch.md) | A relay that meets a pruned epoch stops following its pay, and is barred | Fixed |
+| [N92](bugs/bug-n92-closed-socket-reset.md) | An exit's kernel resets the end of an upload to a slow site | Fixed |
+| [N93](bugs/bug-n93-probed-twice-after-an-outage.md) | After an outage a prober probes twice on one allowance, and the relay is paid the excess | Fixed |
+| [N69](bugs/bug-n69-repeat-after-another-command.md) | An interrupted `send` pays twice if another command runs before its repeat | Fixed |
+| [N70](bugs/bug-n70-sent-but-not-recorded.md) | After a full disk, two sends succeed and one is paid | Fixed |
+| [N71](bugs/bug-n71-equal-sends-from-two-copies.md) | Equal sends from two copies of a key both succeed, and one is paid | Fixed |
+| [N72](bugs/bug-n72-probers-float-not-shown.md) | A prober's notes and channels are left out of its balance, and stranded when it leaves | Fixed |
+| [N75](bugs/bug-n75-another-networks-payments.md) | `send-list` and `wallet history` count payments made on another network | Fixed |
+| [N82](bugs/bug-n82-credit-given-away-is-shown.md) | A running client shows credit that a command has given away | Fixed |
+| [N47](bugs/bug-n47-backlog-behind-later-outages.md) | A backlog can wait over an epoch when more outages follow | **Open** |
+| [N83](bugs/bug-n83-ledger-time-falls-behind.md) | When the ledger's time falls behind, relays stop claiming and probers stop probing | Fixed |
+| [N96](bugs/bug-n96-batches-after-a-bad-length.md) | One flipped bit hides every later batch in its file, and a restart then loses confirmed transfers | Fixed |
+| [N85](bugs/bug-n85-early-answer-cuts-an-upload.md) | The HTTP proxy cuts an upload that its site has answered early | Fixed |
+| [N86](bugs/bug-n86-half-close-after-a-plain-request.md) | The HTTP proxy resets an application that half-closes after its request | Fixed |
+| [N87](bugs/bug-n87-port-out-of-range.md) | The HTTP proxy sends a request for a port out of range to port 80 | Fixed |
+| [N88](bugs/bug-n88-blocked-writer.md) | An application that is blocked in a write is never told that its site has gone | Fixed |
+| [N89](bugs/bug-n89-leaving-tls.md) | A connection that leaves TLS for plain text is reset | Fixed |
+| [N90](bugs/bug-n90-paused-downloads.md) | A few paused downloads starve their path's other connections | Fixed |
+| [N91](bugs/bug-n91-more-connections-than-streams.md) | A site's 256th connection waits for a stream while other paths are idle | Fixed |
+| [N94](bugs/bug-n94-connect-with-content.md) | A `CONNECT` with a `Content-Length` loses the first bytes of its tunnel | Fixed |
+| [N95](bugs/bug-n95-small-frames.md) | An upload in very small pieces ends its whole session | Fixed |
+| [N101](bugs/bug-n101-dead-end-takes-the-exits-tries.md) | A first hop that refuses every exit keeps a slower one from ever being paid | Fixed |
+| [N97](bugs/bug-n97-data-of-an-older-build.md) | A data folder of an older build is taken for damaged, or replayed by new rules | Fixed |
+| [N98](bugs/bug-n98-founder-without-stake-cannot-move.md) | A restart's founder cannot publish a new address | Fixed |
+| [N99](bugs/bug-n99-invitation-forgotten-in-a-halt.md) | A newcomer who is stopped while joining forgets the invitation | Fixed |
+| [N102](bugs/bug-n102-rendezvous-with-a-new-key.md) | A rendezvous that saw a user's address becomes her exit once its TLS key has changed | Fixed |
+| [N103](bugs/bug-n103-site-with-two-certificates.md) | A cover site with two certificates is taken for an impostor | Fixed |
+| [N104](bugs/bug-n104-restored-relay-loses-its-secret.md) | A relay that is restored from its key has a secret that its users do not know | Fixed |
+| [N105](bugs/bug-n105-restart-in-a-halt.md) | A validator that restarts during a halt cannot help a relay that moves | **Partly fixed** |
+| [N106](bugs/bug-n106-many-dead-ends.md) | Each first hop that refuses the only exit costs a user up to 25 s | Fixed |
+| [N108](bugs/bug-n108-dial-beside-a-running-client.md) | A running two-hop client exits through a relay that a wallet command dialled beside it | Fixed |
+| [N116](bugs/bug-n116-export-without-a-recent-epoch.md) | A damaged epoch passes the export, and the restarted network waits for it | Fixed |
+| [N110](bugs/bug-n110-reset-after-a-pause.md) | An exit's kernel resets the end of an upload to a site that had paused | Fixed |
+| [N107](bugs/bug-n107-unstaked-prober-and-pruned-epoch.md) | A prober that has left cannot disclose the probes of a pruned epoch | Fixed |
+| [N118](bugs/bug-n118-quota-on-one-validators-word.md) | One validator's denial of a row gives a relay a new quota | Fixed |
+| [N119](bugs/bug-n119-serial-ahead-of-the-ledger.md) | After the ledger's time falls behind, a relay that moves with an empty disk is ignored | Fixed |
+| [N109](bugs/bug-n109-refusal-that-leads-to-a-second-payment.md) | Following a list's refusal pays a line twice | Fixed |
+| [N111](bugs/bug-n111-copy-shows-live-notes.md) | `wallet balance` on a copy of a folder links the account to later channels | Fixed |
+| [N112](bugs/bug-n112-pending-payment-shown-as-credit.md) | A killed command's payment, or any in a prober's folder, is still shown as credit | Fixed |
+| [N113](bugs/bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
+| [N114](bugs/bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
+| [N117](bugs/bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
+| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Partly fixed** |
+| [N121](bugs/bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | Fixed |
+| [N122](bugs/bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
+| [N123](bugs/bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
+| [N124](bugs/bug-n124-unread-downloads-in-tiny-pieces.md) | Unread downloads in very small pieces end their whole session | Fixed |
+| [N125](bugs/bug-n125-full-paths-ask-for-no-other.md) | Connections wait on full paths when another could be built | Fixed |
+| [N126](bugs/bug-n126-running-command-dials-the-exit.md) | A wallet command that is already running dials the client's exit, and the client goes on using it | Fixed |
+| [N127](bugs/bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
+| [N128](bugs/bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
+| [N129](bugs/bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
+| [N130](bugs/bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
+| [N131](bugs/bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
+| [N137](bugs/bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
+| [N138](bugs/bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
+| [N139](bugs/bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
+| [N142](bugs/bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | Fixed |
+| [N143](bugs/bug-n143-relays-folder-on-another-network.md) | A relay runs on the data folder of another network | Fixed |
+| [N155](bugs/bug-n155-verify-takes-one-validators-word.md) | `verify` takes a cut-off validator's word for where the epochs end | Fixed |
+| [N156](bugs/bug-n156-page-states-a-stale-balance.md) | The page's forms state a balance that the ledger has not borne out | Fixed |
+| [N157](bugs/bug-n157-key-named-by-a-link.md) | `send-list` pays again if the key is named by a symbolic link | Fixed |
+| [N158](bugs/bug-n158-history-of-another-key.md) | Keys with like names share a history | Fixed |
+| [N159](bugs/bug-n159-late-gift-not-listed.md) | A gift that is pasted in an outage is missing from the history | Fixed |
+| [N160](bugs/bug-n160-second-start-replaces-the-page-key.md) | A second start replaces the running client's `page.key` | Fixed |
+| [N161](bugs/bug-n161-list-after-the-clock-is-set.md) | `send-list` pays again after the machine's clock is set | Fixed |
+| [N162](bugs/bug-n162-two-exits-refuse-for-three.md) | A site is unreachable if two exits of three refuse it | Fixed |
+| [N163](bugs/bug-n163-lock-left-by-root.md) | A wallet command that is run as root stops a service's page from giving credit | Fixed |
+| [N133](bugs/bug-n133-end-of-an-upload-dies-with-its-first-hop.md) | The end of an upload is cut when its first hop dies | Fixed |
+| [N134](bugs/bug-n134-streams-that-only-sites-keep-open.md) | Sites that never close use up a client's streams for good | Fixed |
+| [N144](bugs/bug-n144-uplink-falls-beside-many-uploads.md) | When the uplink falls beside many uploads, a new connection waits for minutes | Fixed |
+| [N149](bugs/bug-n149-slow-sites-taken-for-deaf.md) | An exit resets uploads to a site that reads slowly but never stops | Fixed |
+| [N132](bugs/bug-n132-refused-export.md) | A refused export makes a survivor refuse its own handover | Fixed |
+| [N135](bugs/bug-n135-export-overtaken.md) | A restart from an export that the survivors have overtaken loses confirmed transfers | Fixed |
+| [N136](bugs/bug-n136-list-in-the-data-folder.md) | With a read-only network file, old data still forks the ledger | Fixed |
+| [N148](bugs/bug-n148-fork-adopted.md) | The one validator with the real log takes a longer fork's snapshot | Fixed |
+| [N165](bugs/bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
+| [N145](bugs/bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
+| [N146](bugs/bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
+| [N147](bugs/bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
+| [N164](bugs/bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
+| [N140](bugs/bug-n140-return-in-an-outage.md) | An invited user's client exits if it starts in an outage with lost or damaged data | Fixed |
+| [N141](bugs/bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
+| [N150](bugs/bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
+| [N151](bugs/bug-n151-recovery-starts-too-late.md) | An old file's recovery misses what a copy bought beyond a lost order | Fixed |
+| [N152](bugs/bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | Fixed, with a limit |
+| [N153](bugs/bug-n153-suspended-prober.md) | A prober that was suspended goes on with its old round, and relays keep what those probes cost | Fixed |
+| [N154](bugs/bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
+| [N166](bugs/bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
+| [N167](bugs/bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
+| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
+| [N174](bugs/bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
+| [N169](bugs/bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
+| [N170](bugs/bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
+| [N173](bugs/bug-n173-relays-wait-for-a-lost-epoch.md) | Relays waited for ever for an epoch that a restart had lost | Fixed |
+| [N171](bugs/bug-n171-uploads-to-sites-that-have-gone.md) | Uploads to sites that have gone freeze every connection on the path | Fixed |
+| [N172](bugs/bug-n172-close-dies-with-its-first-hop.md) | The close of an upload dies with its first hop | Fixed |
+| [N179](bugs/bug-n179-former-validators-crowd-out-an-honest-deal.md) | Former validators' answers crowd an honest one out of a newcomer's deal | Fixed |
+| [N175](bugs/bug-n175-abandoned-connections-use-up-files.md) | A hung site uses up a client's open files for good | Fixed |
+| [N176](bugs/bug-n176-prober-with-a-full-disk.md) | A prober with a full disk stays up | Fixed |
+| [N177](bugs/bug-n177-restart-of-a-log-that-is-ahead.md) | After a restart, a ledger that is ahead of the clocks settles no epoch | Fixed |
+| [N178](bugs/bug-n178-relay-behind-an-epoch-in-doubt.md) | A relay that waits for one past epoch is barred, and shows an old score | Fixed |
+| [N180](bugs/bug-n180-failed-read-of-an-epoch.md) | One failed read costs the only rows of an epoch | Fixed |
+| [N181](bugs/bug-n181-joined-client-with-a-spent-gift.md) | A client that joined in a halt never starts again, if its gift is then taken | Fixed |
+| [N182](bugs/bug-n182-no-link-to-the-page.md) | A client that cannot connect never prints the link to its page | Fixed |
+| [N183](bugs/bug-n183-root-beside-a-linked-key.md) | One command under `sudo` locks a service out, if its key is in a folder of root's | Fixed |
+| [N184](bugs/bug-n184-gifts-of-a-linked-key.md) | For a key with a link, `wallet history` names a file of gifts that is not there | Fixed |
+| [N185](bugs/bug-n185-close-behind-a-pipelined-request.md) | The HTTP proxy does not pass on a close that follows a pipelined request | **Partly fixed** |
+| [N186](bugs/bug-n186-forked-epochs-after-a-restart.md) | After a restart, one forked folder spreads the fork's epochs | Fixed |
+| [N187](bugs/bug-n187-recovery-across-generations.md) | A recovery that runs into a new generation throws away live notes | Fixed |
+| [N188](bugs/bug-n188-late-join-form.md) | The join form is ignored if the client has joined meanwhile | Fixed |
+| [N189](bugs/bug-n189-page-key-file.md) | The key in `data/page.key` does not open the page | Fixed |
+| [N190](bugs/bug-n190-failure-not-saved-at-a-stop.md) | A stop can save a relay that has just failed as untried | Fixed |
+| [N191](bugs/bug-n191-draw-of-a-lost-epoch.md) | Probers waited for a lost epoch's draw, and never disclosed its probes | Fixed |
+| [N192](bugs/bug-n192-restore-begins-again.md) | `wallet restore` ends at one lost connection, and its next run begins again | Fixed |
+| [N193](bugs/bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | Fixed |
+| [N194](bugs/bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
+| [N195](bugs/bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
+| [N196](bugs/bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
+| [N197](bugs/bug-n197-fork-beside-a-damaged-epoch.md) | A validator whose newest epoch is damaged takes a fork's snapshot | Fixed |
+| [N198](bugs/bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | **Open** |
+| [N199](bugs/bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
+| [N200](bugs/bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
+| [N201](bugs/bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |
+| [N202](bugs/bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | Fixed, with a limit |
+| [N203](bugs/bug-n203-a-pipelined-request-keeps-its-socket.md) | A pipelined request keeps a socket that a full proxy needs | Fixed |
+| [N204](bugs/bug-n204-a-signal-ends-a-client-in-silence.md) | A signal ends a client without a word | Fixed |
+| [N205](bugs/bug-n205-void-search-begins-again.md) | The search of void generations begins again after each kill or outage | Fixed |
+| [N206](bugs/bug-n206-page-blames-relays.md) | The page says "No relay is answering" when one is | Fixed |
+| [N207](bugs/bug-n207-command-reads-an-old-file.md) | Beside a running client, `wallet balance` counts credit that has been spent | Fixed |
+| [N208](bugs/bug-n208-invitation-not-saved.md) | A kill forgets an invitation that the page has confirmed | Fixed |
+| [N209](bugs/bug-n209-link-before-a-wide-comma.md) | A whole link is called damaged in an ordinary Chinese message | Fixed |
+| [N210](bugs/bug-n210-two-clicks-two-gifts.md) | Without scripts, a double click pays for two gifts and shows one | Fixed |
+| [N211](bugs/bug-n211-an-early-answer-loses-its-end.md) | The HTTP proxy drops the end of an early answer, and closes in good order | Fixed |
+| [N212](bugs/bug-n212-one-validator-hides-a-denial.md) | One validator that is catching up stops a relay from reading its quota back | Fixed |
+| [N213](bugs/bug-n213-epochs-fetched-from-a-fork.md) | A validator repairs its epochs from a fork | Fixed |
+| [N214](bugs/bug-n214-slow-clock-beside-a-dead-validator.md) | With one validator down and another's clock slow, no epoch settles | Fixed |
+| [N215](bugs/bug-n215-burned-pay-shown-as-held.md) | A relay that returns long after its pay was burned shows it as held | Fixed |
+| [N217](bugs/bug-n217-key-overwritten-by-a-join.md) | A client that was joining overwrote a key that had appeared meanwhile | Fixed |
+| [N218](bugs/bug-n218-setting-erased-by-a-join.md) | A join erased settings that were made while it waited | Fixed |
+| [N219](bugs/bug-n219-two-links-in-a-message.md) | Of two links in one message, one was silently ignored | Fixed |
+| [N220](bugs/bug-n220-empty-wallet-and-a-spent-invitation.md) | A restored wallet with no credit could not join with a spent invitation | Fixed |
+| [N221](bugs/bug-n221-history-beside-a-damaged-record.md) | `wallet history` failed if the wallet's record was damaged | Fixed |
+| [N222](bugs/bug-n222-a-vanished-device.md) | The proxies never notice a device that has vanished | Fixed |
+| [N223](bugs/bug-n223-second-fee-of-a-late-pull.md) | A prober that is killed after a long pull loses one opening fee | Fixed |
+| [N224](bugs/bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | Fixed |
+| [N225](bugs/bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
+| [N226](bugs/bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
 
 ## Old words
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Probes measure one IP prefix at a time. In the ledger's tests three identities on one link of 100 Mbps scored 300, and in a model ten scored 8.95 times their link ([N43](bug-n43-inflated-scores.md)).
+Probes measure one IP prefix at a time. In the ledger's tests three identities on one link of 100 Mbps scored 300, and in a model ten scored 8.95 times their link ([N43](bugs/bug-n43-inflated-scores.md)).
 The directory dealt by those scores, so income followed addresses. In the market's model, a ring with a tenth of the capacity, in 70 prefixes a link, took 55% of all bytes.
 No rule on those reports can help, since separate links give the same ones. Only loading all identities at one moment tells.
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-Three or four of four validators were given old copies of their folders, on a devnet with traffic. At e217baac a saved receipt was lost and a settled payout changed, 14 times in 14, while `/health` was 200 and `verify` passed ([N81](bug-n81-founders-begin-a-second-log.md)).
+Three or four of four validators were given old copies of their folders, on a devnet with traffic. At e217baac a saved receipt was lost and a settled payout changed, 14 times in 14, while `/health` was 200 and `verify` passed ([N81](bugs/bug-n81-founders-begin-a-second-log.md)).
 
 That entry argued that no rule can tell this from a power cut. The argument holds only if validators hear from nobody else. In those runs every relay, prober and client had been given certificates from the lost log.
 
@@ -14,7 +14,7 @@ That entry argued that no rule can tell this from a power cut. The argument hold
 | --- | --- |
 | Wait for every member | Halts a power cut with one dead, and still forks when all are restored |
 | Ask relays and probers at a cold start | **Kept**, since it needs nobody's action. It is not enough. The newest certificate may be with one wallet that is off, and an image of memory never starts. The wait must also end, since anyone can bond. |
-| Halt whenever anyone shows a later certificate | Gives any retired quorum ([K13](bug-k13-past-keys.md)) a switch that stops the network |
+| Halt whenever anyone shows a later certificate | Gives any retired quorum ([K13](bugs/bug-k13-past-keys.md)) a switch that stops the network |
 | Compare heights only | A fork outruns the lost log. So a head has a hash chain, and validators can certify that an old head is not theirs. |
 | Witnesses cosign before anything is certified | **Kept** |
 | Let witnesses take a head without a threshold certificate, to save one trip | Not built. A head that only one honest validator has on disk could then halt a power cut in which that one dies. |

@@ -3,10 +3,10 @@
 ## The problem
 
 A validator believed an epoch's file for its certificate, which a fork's file has too. It then walked the chain of summaries back from the ledger's one root, and moved aside what did not fit.
-Each fix added a state to that walk: `linked`, `unlinked`, `awaits_root`, `own_root`, `lost`, and three counts of peers without rows. [N213](bug-n213-epochs-fetched-from-a-fork.md) stayed open,
+Each fix added a state to that walk: `linked`, `unlinked`, `awaits_root`, `own_root`, `lost`, and three counts of peers without rows. [N213](bugs/bug-n213-epochs-fetched-from-a-fork.md) stayed open,
 because waiting for the walk made a wiped validator take 18.9 s for 58 epochs, not 1.3 s.
 
-The counting had a second cause. A pruned epoch was stored as a short file under the same name, so deciding that rows were gone was final, and had to be right ([N164](bug-n164-damaged-before-a-restart.md), [N180](bug-n180-failed-read-of-an-epoch.md)).
+The counting had a second cause. A pruned epoch was stored as a short file under the same name, so deciding that rows were gone was final, and had to be right ([N164](bugs/bug-n164-damaged-before-a-restart.md), [N180](bugs/bug-n180-failed-read-of-an-epoch.md)).
 
 ## The options
 

@@ -85,5 +85,5 @@ The cap on timeouts has a like effect: in the simulation, with syncs of 4 s on e
 
 ## 2.6 GiB in `bad-night`
 
-It was most likely [the lab's own memory](bug-n139-labs-memory-as-a-validators.md). At a quarter of its size, with every fault, validators peaked at 0.22 GiB (on a busy machine, so the run was void). We suspected that a garbled length was
+It was most likely [the lab's own memory](bugs/bug-n139-labs-memory-as-a-validators.md). At a quarter of its size, with every fault, validators peaked at 0.22 GiB (on a busy machine, so the run was void). We suspected that a garbled length was
 being allocated, but 140 starts from garbled disks all stayed under 0.17 GiB.

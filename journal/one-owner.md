@@ -3,7 +3,7 @@
 ## The problem
 
 A wallet command was a second wallet and a second dialler. It talked to a running client through files: two flags for the wallet's record, a flag for each exit, up to three logs of dials that everyone merged, and a history whose length the client watched.
-A review of e217baac traced 50 of 292 bugs to that, 13 of them found at the fix of another. Three were open: [N207](bug-n207-command-reads-an-old-file.md), [N193](bug-n193-a-running-copy-counts-spent-credit.md) and [N165](bug-n165-dial-log-and-a-linked-key.md).
+A review of e217baac traced 50 of 292 bugs to that, 13 of them found at the fix of another. Three were open: [N207](bugs/bug-n207-command-reads-an-old-file.md), [N193](bugs/bug-n193-a-running-copy-counts-spent-credit.md) and [N165](bugs/bug-n165-dial-log-and-a-linked-key.md).
 Account transactions were signed in three places in the wallet and its commands, and a gift was redeemed by two separate routines.
 
 ## The choice
@@ -22,9 +22,9 @@ Those that lost were reasoned, and not built.
 | --- | --- | --- | --- |
 | Where is the outbox? | In the wallet's record, as the review proposed | `data` may be wiped or restored, after which a list would be paid twice. A treasury's key has no record. And the record is rewritten whole, which for 100,000 gifts is quadratic. | `wallet.history`, appended to. The old lines are read as they are, so they need no migration. |
 | What is locked? | The folder | Founders keep many keys in one folder, and use them at once | A file named for the key, and on Unix the key's own file, which is all that two folders with a read-only key share |
-| How many logs of dials? | One | It would undo [P8](bug-p8-forgotten-dials.md) or leave a garbled log with no spare | Two, with one writer, and so no merging at a write |
+| How many logs of dials? | One | It would undo [P8](bugs/bug-p8-forgotten-dials.md) or leave a garbled log with no spare | Two, with one writer, and so no merging at a write |
 | A command with no client | Starts the whole wallet | A `send` would unpark and exchange every note, and a `balance` on a backup would take a running client's | Opens only the account |
-| A stopped client's balance | Asks about each note and channel, as before | It needed the boot id and an inode number to tell a copy ([N111](bug-n111-copy-shows-live-notes.md)), and gave nothing after a reboot | The saved figure and its date. One question still shows whether the account has bought notes since, which is all that could make the figure too low. |
+| A stopped client's balance | Asks about each note and channel, as before | It needed the boot id and an inode number to tell a copy ([N111](bugs/bug-n111-copy-shows-live-notes.md)), and gave nothing after a reboot | The saved figure and its date. One question still shows whether the account has bought notes since, which is all that could make the figure too low. |
 | Who may call? | The peer's user id | It does not cover `sudo` well, and any user can take a pipe's name on Windows | Each side proves that it has the key |
 | Lists | Ids alone, with no look at the last day | A list with one line added has a new digest, and would pay all the others again | Ids to go on, and the last day's payments to refuse |
 

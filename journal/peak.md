@@ -148,7 +148,7 @@ The next run should give the validators machines of their own, and not charge th
 ## A quarter of Driftway, after the fixes
 
 One run at 629298a7, with `--scale 0.25`, on 8 of 32 cores: the same load for each core as above. Other work kept the other 24 busy.
-**It recovered from the leader's kill, and the checker found no violation. It is void,** since the generator was late for 8.3% of its work, by up to 14 s. The whole scenario has not been run since [O1](bug-o1-retries-keep-validators-overloaded.md) was fixed.
+**It recovered from the leader's kill, and the checker found no violation. It is void,** since the generator was late for 8.3% of its work, by up to 14 s. The whole scenario has not been run since [O1](bugs/bug-o1-retries-keep-validators-overloaded.md) was fixed.
 
 | Epoch | Receipts | Relays scored, of 10,000 | Payout wait: 99%, longest | A validator's memory |
 | --- | ---: | ---: | --- | ---: |

@@ -226,8 +226,8 @@ A reviewer listed the tests that asked less at 45186bb than they once had. A sec
 | --- | --- |
 | At 40,000 relays a prober may leave out 1 in 20, where it was 1 in 50 (d45da69) | **Restored.** The test's eight probers now leave out none. |
 | An erratic relay's pulls, from 9 to 15, and a neighbour's, from 9 to 12 (027c014, cc23ca3) | The old bounds are wrong for the present rule. Each commit deepened the budget on purpose, so that a score can rise again after a bad spell, and [the page](../docs/measurement.md#who-pulls) gives 9 and 6 more. No bound is above that, and the rate of 2 in 24 epochs has not moved. |
-| `in_congestion_claims_that_came_late_count_too` (a8ae552) | The old test was right. It is back, as [an open bug's](bug-n3-late-claim-on-a-large-roster.md). |
-| The checker's `LostReceipt` rule | [Mended](bug-t3-lost-receipt-rule.md), with its [two false alarms](bug-t5-false-alarm-at-a-windows-end.md). |
+| `in_congestion_claims_that_came_late_count_too` (a8ae552) | The old test was right. It is back, as [an open bug's](bugs/bug-n3-late-claim-on-a-large-roster.md). |
+| The checker's `LostReceipt` rule | [Mended](bugs/bug-t3-lost-receipt-rule.md), with its [two false alarms](bugs/bug-t5-false-alarm-at-a-windows-end.md). |
 
 Not judged again: the simulation's excuses and its model, the full form's gentler attackers, `try-upgrade`'s drain, and what is skipped when a host is lost.
 
@@ -244,9 +244,9 @@ A reviewer who wrote none of the code ran the outside check, unchanged, on 9db95
 
 | Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
 | --- | ---: | ---: | --- | --- |
-| 27201 | 119 | 11,263, 2,073 | `STALE`: a balance too low for 2 s ([N35](bug-n35-balance-between-readings.md)) | `MONEY` |
+| 27201 | 119 | 11,263, 2,073 | `STALE`: a balance too low for 2 s ([N35](bugs/bug-n35-balance-between-readings.md)) | `MONEY` |
 | 27202 | 112 | 10,704, 1,971 | None | `MONEY`, `DIED`, `P5` |
-| 27203 | 116 | 11,526, 2,008 | `SHOWN`: receipts shown twice ([N31](bug-n31-receipt-shown-twice.md)). `WAIT`: 105 s on starved validators ([N34](bug-n34-starved-validators.md)). | `DIED` |
+| 27203 | 116 | 11,526, 2,008 | `SHOWN`: receipts shown twice ([N31](bugs/bug-n31-receipt-shown-twice.md)). `WAIT`: 105 s on starved validators ([N34](bugs/bug-n34-starved-validators.md)). | `DIED` |
 
 - **`MONEY`** is the alarm of the section above, which we judged again. The 119,918 and 118,900 units are exactly the two-hop wallets' change under 64 KiB, as they were in both earlier records. In 27203 those channels were still open, and there was no alarm.
 - **`DIED`.** A relay with a full disk drained, and exited with status 1 and that error, [as it should](../docs/relay.md#from-receipts-to-pay). The check stops excusing that 1.5 s after it frees the disk, and the drain alone may take 2 s.
@@ -258,7 +258,7 @@ The seven short checks passed: the main job, validators' crashes, one download w
 
 Two passes show less than they seem to:
 
-- The experiment on a two-hop client's lost folder passed only because the client warned. It exited through its former first hop, which is [N27](bug-n27-last-exit-saw-the-address.md). The check excused the same in 27202 and 27203.
+- The experiment on a two-hop client's lost folder passed only because the client warned. It exited through its former first hop, which is [N27](bugs/bug-n27-last-exit-saw-the-address.md). The check excused the same in 27202 and 27203.
 - The check skips a status that answers 503, as a client's now does until its wallet has caught up. So its rules for stalls do not see a client that starts during an outage.
 
 Code has changed since 9db95d9, and these runs say nothing of that.
@@ -266,16 +266,16 @@ Code has changed since 9db95d9, and these runs say nothing of that.
 ## Testers, and more seeds
 
 Three testers who wrote none of the code took the core, the clients and the operator's tools at 97a4abd. Others then took each batch of fixes. All ran the real programs as separate processes, with a control for each find.
-**They found over 50 bugs that no seed had shown,** among them a fork ([N81](bug-n81-founders-begin-a-second-log.md)) and three ways to lose confirmed transfers ([N77](bug-n77-blocks-after-a-bad-one.md), [N80](bug-n80-snapshots-deleted.md), [N96](bug-n96-batches-after-a-bad-length.md)).
+**They found over 50 bugs that no seed had shown,** among them a fork ([N81](bugs/bug-n81-founders-begin-a-second-log.md)) and three ways to lose confirmed transfers ([N77](bugs/bug-n77-blocks-after-a-bad-one.md), [N80](bugs/bug-n80-snapshots-deleted.md), [N96](bugs/bug-n96-batches-after-a-bad-length.md)).
 The last of them were still finding more. Each entry says who found it.
 
 The outside check ran unchanged, once for each seed, on four cores of a machine whose load was 50 to 280.
 
 | Seed | Commit | Bugs | False alarms |
 | --- | --- | --- | --- |
-| 29101 | 97a4abd | None but [N27](bug-n27-last-exit-saw-the-address.md), which it excuses | None |
+| 29101 | 97a4abd | None but [N27](bugs/bug-n27-last-exit-saw-the-address.md), which it excuses | None |
 | 29102 | 97a4abd | The same | `DIED` |
-| 29201 | daebf79 | `STALL`: 68 s behind an exit at 300 kbps ([N120](bug-n120-crawling-exit.md)) | None |
+| 29201 | daebf79 | `STALL`: 68 s behind an exit at 300 kbps ([N120](bugs/bug-n120-crawling-exit.md)) | None |
 | 29202 | 9f403a1 | None | `DIED`, `MONEY` |
 | 29203 | 20daef9 | None | `CUT` |
 | 29204 | e95df0a | None, but inconclusive | None |
@@ -293,8 +293,8 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 
 | Seed | Bugs | False alarms |
 | --- | --- | --- |
-| 30101 | `P5` twice ([N154](bug-n154-reset-without-a-revocation.md)). `P5` twice more for slow uploads, probably the limit on a relay whose pay is held, which was not isolated. | `STALL`, `MONEY` |
-| 30102 | `STALL` four times, for 33 to 49 s at 5% loss ([S5](bug-s5-shrinking-link.md), [N4](bug-n4-cancelled-queue.md), [N120](bug-n120-crawling-exit.md)) | None |
+| 30101 | `P5` twice ([N154](bugs/bug-n154-reset-without-a-revocation.md)). `P5` twice more for slow uploads, probably the limit on a relay whose pay is held, which was not isolated. | `STALL`, `MONEY` |
+| 30102 | `STALL` four times, for 33 to 49 s at 5% loss ([S5](bugs/bug-s5-shrinking-link.md), [N4](bugs/bug-n4-cancelled-queue.md), [N120](bugs/bug-n120-crawling-exit.md)) | None |
 
 Testers of that commit, and of each batch of fixes after it, found N132 to N174. Three more seeds, 30201 to 30203, were interrupted, and have no result.
 
@@ -306,7 +306,7 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 
 | Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
 | --- | ---: | ---: | --- | --- |
-| 33101 | 108 | 10,936, 2,665 | `STALL`: 36 s behind an exit at 400 kbps with 5% loss, beside an idle funded path ([N120](bug-n120-crawling-exit.md)) | `MONEY` |
+| 33101 | 108 | 10,936, 2,665 | `STALL`: 36 s behind an exit at 400 kbps with 5% loss, beside an idle funded path ([N120](bugs/bug-n120-crawling-exit.md)) | `MONEY` |
 | 33102 | 107 | 10,810, 2,038 | `STALE`: a second copy showed 1.2 MB too much, [a stated limit](../docs/client.md#limits) | `MONEY`, `DIED` |
 
 - **`MONEY`** is again the two-hop wallets' change, which went to the fees between the two readings: 60,061 and 60,030 in the first, and 59,903 and 59,893 in the second. Each pair is the alarm's sum, and the rise in the fees, to the unit.
@@ -334,7 +334,7 @@ Three testers and a reader of the changes found N175 to N196 at 7947c83, and thr
 | `behind-walls`, live | The same: first byte 3.2 s, recovery 5.0 s. Its share of honest pay was 1.005, which was not traced. |
 | `busy-honest`, live | **No verdict.** It was stopped before its control had ended, so the checker said nothing. The main run met the 8 targets that need no control. |
 
-At 7947c83 the validators' two simulations passed 1,000 fresh seeds each. With the data plane's last fixes, its simulation passed 400 fresh seeds, and 1 of 600 draws of `slowed-hop` [stalled](bug-s5-shrinking-link.md).
+At 7947c83 the validators' two simulations passed 1,000 fresh seeds each. With the data plane's last fixes, its simulation passed 400 fresh seeds, and 1 of 600 draws of `slowed-hop` [stalled](bugs/bug-s5-shrinking-link.md).
 
 ## Five seeds at 629298a7
 
@@ -346,11 +346,11 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 | --- | ---: | ---: | --- | --- |
 | 33201 | 105 | 10,457, 1,380 | `STALL`: 64 s, and 50 s with two hops, at 600 kbps with no added loss | None |
 | 33202 | 108 | 10,291, 1,543 | `STALL`: 34 s at 400 kbps with no added loss | None |
-| 33203 | 96 | 10,519, 2,068 | `STALL`: 67 and 31 s at 300 kbps with 5% loss. `STALE`: a second copy showed 4.1 MB too much ([N193](bug-n193-a-running-copy-counts-spent-credit.md)). | `DIED` |
+| 33203 | 96 | 10,519, 2,068 | `STALL`: 67 and 31 s at 300 kbps with 5% loss. `STALE`: a second copy showed 4.1 MB too much ([N193](bugs/bug-n193-a-running-copy-counts-spent-credit.md)). | `DIED` |
 | 33204 | 109 | 11,169, 2,165 | `STALL`: 65 and 46 s at 300 kbps with 5% loss | None |
 | 33205 | 107 | 10,230, 2,148 | `STALL`: 62 and 48 s at 400 kbps with 15% loss | None |
 
-- **The stalls** match [N120](bug-n120-crawling-exit.md), and [N4](bug-n4-cancelled-queue.md) for the two-hop user, but come on milder links than those were first seen on. Seven of the nine began before any of that user's applications had given up.
+- **The stalls** match [N120](bugs/bug-n120-crawling-exit.md), and [N4](bugs/bug-n4-cancelled-queue.md) for the two-hop user, but come on milder links than those were first seen on. Seven of the nine began before any of that user's applications had given up.
   There were more than at 7947c83, and no control was run. But the relay's code for carrying is unchanged, and no more transfers timed out in that trial: 24 to 44, against 36 and 56.
 - In the stall of 64 s, a second funded path stood idle. By our reading, a site stays on its exit, only a connection that has said nothing or a TLS hello is tried elsewhere, and an overloaded path counts as failing only once in 8 timeouts.
 - **`STALE`.** The copy did not count 8.9 MB that the other had spent on a channel which both knew.
@@ -367,12 +367,12 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 
 | Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
 | --- | ---: | ---: | --- | --- |
-| 34101 | 107 | 11,432, 2,600 | `WAIT`: 33 s, with five validators on 8% of a core ([N34](bug-n34-starved-validators.md)) | `MONEY` |
+| 34101 | 107 | 11,432, 2,600 | `WAIT`: 33 s, with five validators on 8% of a core ([N34](bugs/bug-n34-starved-validators.md)) | `MONEY` |
 | 34102 | 119 | 11,021, 1,381 | None | `MONEY`, `DIED` |
 
 - **`MONEY`** is again the two-hop wallets' change: 60,052 and 59,973, and 60,008 and 60,146. Each pair is the alarm's sum, and the rise in the fees, to the unit.
 - **`DIED`** is two relays whose disks had filled while the ledger was halted. Each exited with status 1 and that error, within 9 s of the fault's start.
-- Neither seed stalled for over 23 s on a funded path, at 600 and 400 kbps with 15% loss. The code is that of the five seeds above, so this does not clear [N120](bug-n120-crawling-exit.md).
+- Neither seed stalled for over 23 s on a funded path, at 600 and 400 kbps with 15% loss. The code is that of the five seeds above, so this does not clear [N120](bugs/bug-n120-crawling-exit.md).
 - The second judge found nothing new. Three transfers of one user failed in a long halt, as her only channel ran out. One reset reached its application's writer and not its reader.
 
 The check has no wrong clock, lying node, upgrade or restart of the network. So the first four of these trials were added to its load and its judge, in two runs. The rest had small networks of their own.
@@ -388,7 +388,7 @@ The check has no wrong clock, lying node, upgrade or restart of the network. So 
 | An exit's `allow_ports`, and `deny_hosts` under 13 spellings, by TCP and UDP | Nothing reached a forbidden address. |
 | Memory, over 69,000 connections in 200 s | The client and the relays stayed at 6 MB of anonymous memory. In the longer runs relays reached 24 MB and validators 177. Validators were still growing slowly, so this shows no bound for them. |
 
-The new bug, [N214](bug-n214-slow-clock-beside-a-dead-validator.md), broke rows 43 and 79 of [the list](../docs/promise-list.md), though the founding guide asks for clocks that are right to half a second.
+The new bug, [N214](bugs/bug-n214-slow-clock-beside-a-dead-validator.md), broke rows 43 and 79 of [the list](bugs/promise-list.md), though the founding guide asks for clocks that are right to half a second.
 By our reading, every block then needs the slow validator's vote, so only its own become final, and a grace needs `f + 1` leaders.
 
 The list lacks these promises:
@@ -431,16 +431,16 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 
 | Seed | Faults | Transfers, and those judged with the ledger hurt | Longest stall on a funded path | Bugs | False alarms |
 | --- | ---: | ---: | ---: | --- | --- |
-| 34201 | 103 | 10,700, 2,309 | 21 s | `STALE`: a second copy showed 532 MB too much, for about 2 s ([N193](bug-n193-a-running-copy-counts-spent-credit.md)) | `MONEY` |
+| 34201 | 103 | 10,700, 2,309 | 21 s | `STALE`: a second copy showed 532 MB too much, for about 2 s ([N193](bugs/bug-n193-a-running-copy-counts-spent-credit.md)) | `MONEY` |
 | 34202 | 102 | 10,954, 1,740 | 15 s | None | `MONEY` |
 | 34203 | 105 | 10,719, 1,748 | 25 s | None | `MONEY`, `CUT` |
 
-- **`STALE`** is a new case of N193, and breaks row 26 of [the list](../docs/promise-list.md). One copy returned 512 MiB of their notes to the account. The other then showed both the risen account and those notes, until it recovered.
+- **`STALE`** is a new case of N193, and breaks row 26 of [the list](bugs/promise-list.md). One copy returned 512 MiB of their notes to the account. The other then showed both the risen account and those notes, until it recovered.
   By our reading, a rise with no new nonce passes for a payment from outside, so an idle copy would stay wrong for longer. It was seen once, and not repeated.
 - **`MONEY`** is again the two-hop wallets' change: 59,878 and 59,966, 59,938 and 59,879, and 60,038 and 60,005. Each pair is the alarm's sum, and the rise in the fees, to the unit.
 - **`CUT`** is as in 29203. The check's own origin gave up after 90 s and closed cleanly, and the application got exactly the 421,400 bytes that it had sent.
   But that user's session stayed at about 2 kB/s for 33 s after the congestion had ended, while its relay served others fast. That breaks no row, and was not traced.
-- All three seeds drew 600 kbps for `congested`, two with 15% loss. The two seeds before, without [N120](bug-n120-crawling-exit.md)'s second fix, did not stall either, so this does not show that it works. In that trial 19, 14 and 9 transfers timed out, against 24 to 44 in the five seeds above.
+- All three seeds drew 600 kbps for `congested`, two with 15% loss. The two seeds before, without [N120](bugs/bug-n120-crawling-exit.md)'s second fix, did not stall either, so this does not show that it works. In that trial 19, 14 and 9 transfers timed out, against 24 to 44 in the five seeds above.
 - Relays waited at most 14 s for their pay with validators starved, and 8 s after outages in a row.
 
 The second judge found nothing new. Two downloads timed out when their exit's channel was spent with the ledger away. Five resets reached an end's writer and not its reader.
@@ -462,14 +462,14 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 | 34304 | 113 | 10,406, 1,790 | 21 s | None | None |
 | 34305 | 107 | 11,159, 1,509 | 18 s | None | None |
 
-- **`STALE`** breaks row 26 of [the list](../docs/promise-list.md). A killed client forgot its last 2.5 MB of receipts on one channel, [a stated limit](../docs/client.md#limits). But it still counted them as its own for over a minute after the ledger had them, until that channel closed. The ledger was halted for 36 s of that.
+- **`STALE`** breaks row 26 of [the list](bugs/promise-list.md). A killed client forgot its last 2.5 MB of receipts on one channel, [a stated limit](../docs/client.md#limits). But it still counted them as its own for over a minute after the ledger had them, until that channel closed. The ledger was halted for 36 s of that.
 - **`P5`** is the stream that is reset at once, and its cause is now shown. In 34303 a passive tap saw 8 bytes of the 12-byte request arrive, and the check's site reset the connection 0.6 ms later. That was the only short first segment of over 3,500. The one in 34301 looks the same, but came before the tap.
 - **`STUCK`** is a validator that left, as it had been told to, just as the check began to wait for every member's health. It followed the log, and rightly answered that it was no longer a validator. That wait cost the seed two minutes of random faults.
 - **`MONEY`** is again a two-hop wallet's change. Its 59,841 units are the alarm's sum, and the rise in the fees.
 - **`DIED`** is two relays whose disks had filled. Each exited with status 1 and that error, 7 s after the fault's start.
 - **`CUT`** is as in 29203. The check's own origin gave up after 90 s and closed cleanly, and both applications got exactly what it had sent.
   **But that user's session stayed at about 1 kB/s for 53 s after the congestion had ended,** while its relay carried 3 MB/s. Two small downloads in 34305 ended as late. That is within row 42's 60 s, though not by much, and was not traced.
-- Three seeds drew 300 kbps for `congested`, one 400 and one 600. At 629298a7 all five seeds stalled, on like links, so this supports [N120](bug-n120-crawling-exit.md)'s second fix. Still, 7 to 41 transfers timed out in that trial.
+- Three seeds drew 300 kbps for `congested`, one 400 and one 600. At 629298a7 all five seeds stalled, on like links, so this supports [N120](bugs/bug-n120-crawling-exit.md)'s second fix. Still, 7 to 41 transfers timed out in that trial.
 - Relays waited at most 6 s for their pay with validators starved, and 11 s after outages in a row.
 
 The second judge found nothing new. Eleven resets reached an end's writer and not its reader. The only statements that differed from their rows were those of relays whose disks had been wiped, garbled or rolled back.

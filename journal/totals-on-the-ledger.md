@@ -3,7 +3,7 @@
 ## The problem
 
 A relay rebuilt its statement and its quota from its rows: up to 4,464 of them, in order. A validator's "there is no such row" had no proof, so each caller counted votes by a rule of its own.
-That gave [N67](bug-n67-quota-after-a-lost-disk.md), [N118](bug-n118-quota-on-one-validators-word.md), [N173](bug-n173-relays-wait-for-a-lost-epoch.md) and [N178](bug-n178-relay-behind-an-epoch-in-doubt.md). Pruned rows were lost to the count for good.
+That gave [N67](bugs/bug-n67-quota-after-a-lost-disk.md), [N118](bugs/bug-n118-quota-on-one-validators-word.md), [N173](bugs/bug-n173-relays-wait-for-a-lost-epoch.md) and [N178](bugs/bug-n178-relay-behind-an-epoch-in-doubt.md). Pruned rows were lost to the count for good.
 
 ## What was built
 
@@ -61,4 +61,4 @@ It takes the overlap from its last 1,008 rows. If the overlap is older, it subtr
 - The first relay asked for its totals again every 3 s while the log was stalled: 55 reads in 2 minutes, where a test allows 24. It now waits until the ledger answers.
 - The totals could arrive before the relay had chosen its first row, and it then skipped the epochs that it had missed. Its sums were right, and its list of epochs was empty.
 - One follower for relay, prober and `verify` was planned. They give up for different reasons: a relay loses nothing, `verify` must not let a liar hide rows, and "this epoch had no draw" has no proof for a prober. They share the checked reads, and not the rule.
-- The totals were expected to close [N142](bug-n142-quota-is-never-paid.md). They do not: that is about caps, not counts.
+- The totals were expected to close [N142](bugs/bug-n142-quota-is-never-paid.md). They do not: that is about caps, not counts.

@@ -22,7 +22,7 @@ pub struct ExitConfig {
     /// certificate from the cover site. For test networks.
     // Off by default, since any user could then reach the operator's home network. It lets a whole
     // network run on one machine or LAN, and has no other gain to measure. Turn it on only there.
-    // See journal/exit-policies.md and journal/bug-k19-padding-and-cover-site.md.
+    // See journal/exit-policies.md and journal/bugs/bug-k19-padding-and-cover-site.md.
     pub allow_private: bool,
     /// If there are any, the only ports that it exits to.
     pub allow_ports: Vec<u16>,

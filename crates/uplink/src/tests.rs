@@ -262,7 +262,7 @@ async fn a_former_validator_that_replays_an_old_checkpoint_reads_only_an_empty_q
     assert_only_an_empty_query_is_read(5_000).await;
 }
 
-/// Open: journal/bug-k16-old-keys-and-lists.md. The device's clock shows the time of the old checkpoint.
+/// Open: journal/bugs/bug-k16-old-keys-and-lists.md. The device's clock shows the time of the old checkpoint.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it read the request")]
 async fn a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind() {
@@ -281,7 +281,7 @@ async fn a_former_validator_that_replays_an_old_checkpoint_reads_no_pass() {
     assert_no_pass_is_read(1).await;
 }
 
-/// Open: journal/bug-k16-old-keys-and-lists.md.
+/// Open: journal/bugs/bug-k16-old-keys-and-lists.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it read the pass")]
 async fn half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass() {

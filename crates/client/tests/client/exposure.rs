@@ -105,7 +105,7 @@ async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_e
     assert_a_dial_is_remembered(&world, "old").await;
 }
 
-/// Open: see `journal/bug-p8-forgotten-dials.md`.
+/// Open: see `journal/bugs/bug-p8-forgotten-dials.md`.
 #[simulated]
 #[should_panic(expected = "it saw the address")]
 async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {

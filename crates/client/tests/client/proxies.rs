@@ -366,7 +366,7 @@ async fn a_close_behind_a_pipelined_request_reaches_a_site_that_has_not_answered
     assert_close_reaches_the_site(1, Duration::from_secs(30)).await;
 }
 
-// An open bug: journal/bug-n185-close-behind-a-pipelined-request.md.
+// An open bug: journal/bugs/bug-n185-close-behind-a-pipelined-request.md.
 #[simulated]
 #[should_panic(expected = "the site was not told")]
 async fn a_close_behind_many_pipelined_requests_reaches_a_site_that_has_not_answered() {
@@ -729,7 +729,7 @@ async fn an_endless_upload_does_not_hold_a_stop_and_both_its_ends_see_an_error()
     assert!(sent.is_err() && read.is_err(), "{sent:?}, {read:?}");
 }
 
-// A limit: journal/bug-n202-a-stop-cuts-an-answered-upload.md.
+// A limit: journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md.
 #[simulated]
 async fn an_answered_upload_that_a_kill_cuts_is_an_error_to_its_site_and_to_any_further_write() {
     for has_finished in [true, false] {

@@ -326,7 +326,7 @@ mod tests {
         assert!(copied.keys().open(&all[0].identity).shares.is_some());
     }
 
-    // An open bug: journal/bug-k13-past-keys.md.
+    // An open bug: journal/bugs/bug-k13-past-keys.md.
     #[test]
     #[should_panic(expected = "former validators hold shares of the key that is in use")]
     fn validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key() {

@@ -146,7 +146,7 @@ fn the_last_of_several_outages_is_paid_within_an_epoch_of_its_end() {
     }
 }
 
-// An open bug: journal/bug-n47-backlog-behind-later-outages.md.
+// An open bug: journal/bugs/bug-n47-backlog-behind-later-outages.md.
 #[test]
 #[should_panic(expected = "a backlog waited over an epoch")]
 fn a_backlog_is_paid_within_an_epoch_though_more_outages_follow() {

@@ -204,7 +204,7 @@ fn an_erratic_relay_costs_its_prefix_a_bounded_number_of_pulls() {
     assert!(WEEK[&Tactic::Erratic].pull_ms() < 6_000);
 }
 
-/// The bound that the threat model states. The goal of 125% is missed: see journal/bug-n43-inflated-scores.md.
+/// The bound that the threat model states. The goal of 125% is missed: see journal/bugs/bug-n43-inflated-scores.md.
 #[test]
 fn a_fast_link_on_call_that_keeps_its_key_scores_at_most_220_percent_of_the_mean_link() {
     for tactic in on_call(WhenCaught::Stays) {

@@ -161,7 +161,7 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
     assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
 }
 
-// A limit: journal/bug-n168-notes-are-kept-for-ever.md.
+// A limit: journal/bugs/bug-n168-notes-are-kept-for-ever.md.
 #[test]
 fn under_the_default_rules_a_spent_note_costs_three_nullifiers_for_ever_and_stays_spent() {
     let redeem_generations = Params::for_epoch_ms(600_000).redeem_generations;
@@ -208,7 +208,7 @@ fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
     assert_eq!(world.submit(spend), TxResult::Refused(Refusal::ForgedNote));
 }
 
-// An open bug: journal/bug-k13-past-keys.md.
+// An open bug: journal/bugs/bug-k13-past-keys.md.
 #[test]
 #[should_panic(expected = "the forger has her money")]
 fn a_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid() {

@@ -582,7 +582,7 @@ fn a_channel_that_keeps_paying_outlasts_many_dead_connections() {
     }
 }
 
-// An open bug: journal/bug-n45-credit-window-discount.md.
+// An open bug: journal/bugs/bug-n45-credit-window-discount.md.
 #[test]
 #[should_panic(expected = "it paid for")]
 fn a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took() {

@@ -534,7 +534,7 @@ mod tests {
         assert_eq!(hidden.unwrap().flight[1..], plain.unwrap().flight[1..]);
     }
 
-    /// Open: see `journal/bug-k19-padding-and-cover-site.md`.
+    /// Open: see `journal/bugs/bug-k19-padding-and-cover-site.md`.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "he moved a record")]
     async fn someone_on_the_way_to_the_site_cannot_make_an_early_record_a_late_one() {

@@ -1,5 +1,5 @@
 //! A quorum of a past committee comes back with old or empty disks. See
-//! journal/bug-n81-founders-begin-a-second-log.md.
+//! journal/bugs/bug-n81-founders-begin-a-second-log.md.
 
 use std::fs;
 use std::path::Path;
@@ -117,7 +117,7 @@ async fn founders_with_old_disks_and_a_newer_list_wait_for_its_members() {
     assert_goes_on_from_the_last_state(rig, &channel).await;
 }
 
-/// See journal/bug-n129-height-of-the-saved-list.md.
+/// See journal/bugs/bug-n129-height-of-the-saved-list.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn founders_with_old_disks_that_move_still_find_the_members_of_their_list() {
     let (mut rig, channel) = rolled_back(true).await;
@@ -170,7 +170,7 @@ async fn members_that_have_heard_a_longer_forks_list_go_on_after_they_restart() 
     rig.finish().await;
 }
 
-/// See journal/bug-n136-list-in-the-data-folder.md.
+/// See journal/bugs/bug-n136-list-in-the-data-folder.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_that_cannot_write_beside_their_network_file_still_wait_after_losing_their_data() {
     let mut rig = Rig::started(2_000).await;

@@ -1,5 +1,5 @@
 //! A quorum comes back with old disks, beside one member whose disk is current. See
-//! journal/bug-n81-founders-begin-a-second-log.md.
+//! journal/bugs/bug-n81-founders-begin-a-second-log.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -77,7 +77,7 @@ fn old_disks_do_not_vote_while_they_fetch_the_snapshot_of_the_one_member_that_is
     });
 }
 
-/// See journal/bug-n148-fork-adopted.md.
+/// See journal/bugs/bug-n148-fork-adopted.md.
 #[test]
 fn the_one_member_with_the_real_log_keeps_it_when_a_fork_overtakes_it() {
     undo_a_fork(None);
@@ -133,7 +133,7 @@ fn undo_a_fork(new_blocks: Option<u64>) {
     });
 }
 
-/// See journal/bug-n197-fork-beside-a-damaged-epoch.md.
+/// See journal/bugs/bug-n197-fork-beside-a-damaged-epoch.md.
 #[test]
 fn the_one_member_with_the_real_log_keeps_it_though_its_epochs_are_damaged() {
     Simulation::run(0, async |simulation| {

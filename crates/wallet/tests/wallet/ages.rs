@@ -337,7 +337,7 @@ async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that
     assert!(listed.iter().all(|it| it.outcome != Done), "it believes a network that it has left");
 }
 
-/// Open: journal/bug-n198-recovery-begins-again.md.
+/// Open: journal/bugs/bug-n198-recovery-begins-again.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the balance does not stay known")]
 async fn a_recovery_that_is_slower_than_generations_pass_finishes() {

@@ -29,4 +29,4 @@ The ledger takes back no more than it has issued, so a forger makes no money. Bu
 
 With a new key for each committee, each certified by the last, a reader who has followed the chain past a committee can refuse that committee's word on anything later. Sitting validators are such readers, so old keys could no longer mint notes that the ledger takes, once the old mint's notes had been reissued or had expired.
 By default [none expires](bug-w14-notes-expire.md), so the old keys could still take the credit of every wallet that has been away since, unless those notes were proved by their blinding factors.
-It takes a fresh DKG at each change, a key number in every certificate, the chain in every proof that a relay or an invited client checks, and a mint key for each generation of notes. That is a new protocol version for every node. A [restart](../docs/operations.md#when-the-quorum-is-lost-for-good) makes such a rotation by hand today.
+It takes a fresh DKG at each change, a key number in every certificate, the chain in every proof that a relay or an invited client checks, and a mint key for each generation of notes. That is a new protocol version for every node. A [restart](../../docs/operations.md#when-the-quorum-is-lost-for-good) makes such a rotation by hand today.

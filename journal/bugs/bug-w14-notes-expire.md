@@ -12,7 +12,7 @@
   ever, so that is now the default of `redeem_generations`, which was 52. Founders who set a limit bring the loss back, for an absence that is longer.
 - **Tests.** `a_clean_stop_parks_the_notes_of_a_withdrawal_that_is_under_way`, `a_clean_stop_leaves_no_order_that_could_still_buy_notes`.
   `a_killed_wallet_has_its_notes_after_any_absence` ran under a limit of 2 generations, which stood for the default. It now takes the default itself, and stays off for 160.
-- **Cost.** A validator's disk no longer levels off. It grows by [about 6 TB a year](years-of-notes.md) at Driftway's peak, in one more file each week, and a question about a note
+- **Cost.** A validator's disk no longer levels off. It grows by [about 6 TB a year](../years-of-notes.md) at Driftway's peak, in one more file each week, and a question about a note
   reads a page of each file since that note's own. On reading, a file is opened only for each read, and adds 64 bytes to memory and to each snapshot, or 3.3 kB a year. A wiped validator has more to fetch, and may hold the index of each file until it has it.
   A restore from the phrase searches every generation, with 2 questions for each. A stop in mid-withdrawal takes a few more round trips.
 - **Tries at breaking it.** Read only: a stop during a withdrawal, a refusal or a recovery parks everything or warns. The argument holds. A note is unknown to

@@ -5,7 +5,7 @@
 - **Found by.** A tester of the operator's tools.
 - **How it showed.** With `monthly_quota_gb = 1`, a user got 2.0 GB in one month, and the relay's status said 1.0.
 - **Cause.** The month's count was only in the data folder.
-- **Fix.** At first a relay added up the month's rows, which missed those that were pruned. It now reads [its totals from the ledger](totals-on-the-ledger.md), and raises its count to those.
+- **Fix.** At first a relay added up the month's rows, which missed those that were pruned. It now reads [its totals from the ledger](../totals-on-the-ledger.md), and raises its count to those.
   It serves meanwhile, since promise 5 does not let it wait for a ledger that may be away.
 - **What is left, and why.** No rule can mend it. With an old disk and no ledger, a relay is in exactly the state of one that was stopped when that disk was copied, and has carried nothing since. Promise 5 makes that one serve, so this one serves too.
   Unsigned bytes were counted only on the lost disk. Guessing high would rest relays that have quota left.

@@ -1,6 +1,6 @@
 # N165: A command whose key is a symbolic link dials a two-hop client's exit
 
-**Fixed** by [one owner for each key](one-owner.md). Only a key's owner dials, and on Unix it locks the key's own file, so neither `sudo` nor another name gets past it (`no_command_or_second_client_can_dial_beside_a_client_by_any_name_of_its_key`). Two clients' folders that share only a read-only key, and run in turn, are two devices: that is [P8](bug-p8-forgotten-dials.md).
+**Fixed** by [one owner for each key](../one-owner.md). Only a key's owner dials, and on Unix it locks the key's own file, so neither `sudo` nor another name gets past it (`no_command_or_second_client_can_dial_beside_a_client_by_any_name_of_its_key`). Two clients' folders that share only a read-only key, and run in turn, are two devices: that is [P8](bug-p8-forgotten-dials.md).
 
 The rest tells how it stood before. If a two-hop client's key is in a read-only folder, a second client of that key with another data folder, or a command in that folder or under `sudo`, can dial the first one's exit, which then learns the user's address.
 

@@ -7,7 +7,7 @@
 - **Cause.** Only a restarted network followed the chain of roots, and the scrub did not look at the root of a file that it put back.
 - **Fix.** Every validator follows the chain, and keeps the roots. A damaged file waits for its root before it is replaced, and a file is put back only if it has that root, or else that of the file in its place.
 - **Second fix.** After the first, files that were missing altogether were still fetched ahead of the chain. Making them wait took a wiped validator 18.9 s for 58 epochs, not 1.3 s, and was not kept.
-  [The roots moved into the ledger](epochs-by-root.md), and the walk was deleted. The cost and the tries below are the first fix's.
+  [The roots moved into the ledger](../epochs-by-root.md), and the walk was deleted. The cost and the tries below are the first fix's.
 - **Tests.** `epochs_that_are_damaged_while_it_runs_are_not_repaired_from_a_fork`, `epochs_that_are_damaged_at_a_start_are_not_repaired_from_a_fork`, `a_forks_file_that_was_set_aside_as_damaged_is_not_put_back`, `epochs_that_are_missing_at_a_start_are_not_fetched_from_a_fork`.
   With real programs, a validator with 18 damaged summaries took no file from a fork that was over 1,000 blocks ahead. Before the fix it took 3.
 - **Cost.** Each start reads the head of every epoch's file, and each epoch's root stays in memory: 40 bytes and their place in a map, or some 4 MB a year. Files that are damaged at a start are repaired one after another: 37 took 10 s with real programs, where a wiped validator had 47 in 2.2 s.

@@ -1,6 +1,6 @@
 # N81: A past committee that comes back with old or empty disks begins a second log
 
-**Fixed** by [cosigned heads](cosigned-heads.md). What a network with no witnesses still risks is [a limit](../docs/witnesses.md#what-each-fault-comes-to). The rest of this entry is about the earlier fixes.
+**Fixed** by [cosigned heads](../cosigned-heads.md). What a network with no witnesses still risks is [a limit](../../docs/witnesses.md#what-each-fault-comes-to). The rest of this entry is about the earlier fixes.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** The committee had grown to seven, and three of the four founders started again from their keys. After 4 s they ran a new log from the genesis, with valid certificates. A balance of 96 GB was given as 0, and 36 GB was "Sent" that the real ledger never saw.
@@ -32,7 +32,7 @@ Waiting for every old member would give that promise up, and still fail when all
 A list that cannot be read used to count as none. It is a fault of its own, and `f` dead members beside it are more than the log promises to bear, so such a validator now waits for them: `a_past_quorum_with_old_disks_and_damaged_lists_waits_though_nobody_else_can_reach_it`.
 With real programs, three old disks with damaged lists did not vote in two starts, and four current ones went on and mended theirs. It does not wait for more than every member, or one damaged file that all of them share would halt the log.
 
-The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
+The 3 s could be longer, at that cost to every power cut. A fork that has begun does not heal by itself: stop those validators, empty their `data`, and [delete their lists](../../docs/operations.md). Members show the list only to sitting members, so a quorum that has wholly left depends on its own list, or on its `seeds`.
   After the two leads were fixed, a tester's three old disks beside a current one caught up within 25 s, and nine kills of three or four validators lost none of 701 transfers.
   The wait for every member at first outlasted the list's repair, which a tester found: `a_member_that_has_mended_its_list_waits_no_longer_for_one_that_is_dead`. Three old disks with empty lists neither voted nor answered in 100 s, nor after a second start.
   Another found that it still did so in a network's first term, whose lists have the height 0: `a_member_that_has_mended_its_list_in_the_first_term_waits_no_longer`.

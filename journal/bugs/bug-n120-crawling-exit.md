@@ -17,7 +17,7 @@
 - **An attempt that was not kept.** Two rules had a new connection avoid a path if there was another: one if a pong was 15 s overdue, and one if a connection had waited 4 s for its first answer with no payload on that path.
   They were simulated with 11 users of two exits that both crawl, the second blocked until 5 s after the fall: at two speeds, with and without cancelling, and with one site or several. No draw of 144 stalled for over 16 s, even with neither rule.
   Neither changed the mean of the longest stalls by over 0.3 s. Both move a site from its exit, and nothing showed that they help, so they were left out. The next step is to trace that choice on real programs.
-- **What the last check showed.** [Five seeds](promise-check.md#five-seeds-at-629298a7) had eight such stalls, of 31 to 67 s. Most began before the user had cancelled anything, which the expected failure does not show.
+- **What the last check showed.** [Five seeds](../promise-check.md#five-seeds-at-629298a7) had eight such stalls, of 31 to 67 s. Most began before the user had cancelled anything, which the expected failure does not show.
   By reading, three rules keep her off an idle path. A site stays on its exit (`Pool::should_stay`). Only a connection that has said nothing, or a TLS hello, is tried elsewhere (`Dialer::attempt`), and the check's are plain. And an overloaded path counts as failing only once in 8 timeouts. Changing those has not been tried.
   In runs of that trial alone, 7947c83 stalled in 2 of 9 and 629298a7 in 3 of 5. In one of those runs (seed 33205) a user was served only 88 s after all had healed, which was not traced.
 - **Second cause,** traced with `ss -ti` on real programs. When the link fell, the stalled sessions already had 30 to 200 kB in their sockets. Each was then held to an equal share, and got about 1.2 kB/s, like users with nothing queued.
@@ -47,4 +47,4 @@
   A client whose acknowledgements were delayed, or whose connection was reset every 3 s, got at most 1.6 times the others' bytes. Scores beside 16 idle sessions were unchanged, the check of shaped links passed in a run of 4 epochs, and nothing leaked.
   It has costs. On a full link of 400 kbps applications got 12 to 30% fewer bytes, though several times more small requests were answered. At 160 kB/s a first hop's overhead rose from 2.0 to 3.6%, which its user pays. Two-hop users' small requests still mostly went unanswered.
   One client that could reach only one relay of six stayed unconnected for 90 s, which was not traced or repeated.
-- **The check of the promises** then ran [eight seeds](promise-check.md#three-seeds-at-5bb23095), in which no funded user stalled for over 25 s. But two sessions stayed at 1 to 2 kB/s for 33 and 53 s after their links were mended, as some may have before this fix. That was not traced, and has no test.
+- **The check of the promises** then ran [eight seeds](../promise-check.md#three-seeds-at-5bb23095), in which no funded user stalled for over 25 s. But two sessions stayed at 1 to 2 kB/s for 33 and 53 s after their links were mended, as some may have before this fix. That was not traced, and has no test.

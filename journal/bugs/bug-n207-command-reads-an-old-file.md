@@ -1,6 +1,6 @@
 # N207: Beside a running client, `wallet balance` counts credit that has been spent
 
-**Fixed** by [one owner for each key](one-owner.md). The command now asks the running client, so it gives the page's figure, on a full disk too (`a_command_counts_what_a_running_wallet_has_just_signed_even_if_it_cannot_save`).
+**Fixed** by [one owner for each key](../one-owner.md). The command now asks the running client, so it gives the page's figure, on a full disk too (`a_command_counts_what_a_running_wallet_has_just_signed_even_if_it_cannot_save`).
 
 The rest tells how it stood before. Beside a running client, `wallet balance` can be too high by that client's last 20 s of traffic; its page is right, and no credit is lost.
 

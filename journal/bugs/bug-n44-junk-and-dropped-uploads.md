@@ -3,9 +3,9 @@
 **A limit.** An exit that contacts no site is still paid for junk that an application reads before it hangs up, and for an upload that the exit acknowledges and drops.
 
 - **Found by.** The check of the promises, row 56. The documents had admitted it.
-- **How it showed.** A client signed for junk, and for an upload, at an exit that contacted no site. In the lab such a cheat was paid [1.003 to 1.016 times](lab-fairness.md) what it delivered.
+- **How it showed.** A client signed for junk, and for an upload, at an exit that contacted no site. In the lab such a cheat was paid [1.003 to 1.016 times](../lab-fairness.md) what it delivered.
 - **Cause.** The client is a proxy. It lacks the keys of the application's TLS, and only the exit hears the site's TCP acknowledgements, which are not signed.
-- **Fix.** None beyond what was there: the client [follows TLS framing](relay-choice.md#junk), pays only for what the application takes, and leaves a relay after three quick hang-ups.
+- **Fix.** None beyond what was there: the client [follows TLS framing](../relay-choice.md#junk), pays only for what the application takes, and leaves a relay after three quick hang-ups.
   No rule can do the rest. Take an honest exit whose user hangs up after the first answer, or whose site reads an upload and says nothing. A cheat that sends random records of the same sizes, or drops the upload, shows the client the same.
   A client that paid neither would leave the honest exit unpaid, and that debt [wears the credit window](bug-s1-cancelled-downloads.md) until the channel stalls. Telling them apart takes the application's keys, or a site that signs what it receives.
 - **Tests.** Of the bound: `junk_earns_an_exit_only_what_the_application_reads_of_it`, `a_dropped_upload_earns_an_exit_no_more_than_was_sent_and_acknowledged`.

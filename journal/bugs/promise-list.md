@@ -1,17 +1,17 @@
 # Every promise, and its verdict
 
-This page lists each promise about behaviour that the documents make, and says whether it was last seen to hold. [The promises](promises.md) names the tests that guard them.
+This page lists each promise about behaviour that the documents make, and says whether it was last seen to hold. [The promises](../../docs/promises.md) names the tests that guard them.
 
 **The verdicts are of commit bb4cfca2,** on which the outside check ran with seeds 7101 and 7102, with no witnesses. Both failed, on three cores that they shared with other networks.
-"Starved" marks a deadline that they missed there. [Five seeds at 9b62a83c](../journal/promise-check.md#five-seeds-at-9b62a83c) are the last full check. Rows 97 and up were tried on devnets of bb4cfca2 and d9721887.
+"Starved" marks a deadline that they missed there. [Five seeds at 9b62a83c](../promise-check.md#five-seeds-at-9b62a83c) are the last full check. Rows 97 and up were tried on devnets of bb4cfca2 and d9721887.
 
 - **Promise.** Each is at full strength. An exception that the documents admit is named, and is still a breach. A source such as "relay" is `docs/relay.md`.
   The *standing rules* are these: killing, pausing, cutting off or restarting a node may cost time, but never a right answer; a node that comes back with an old or empty disk
   catches up before it votes or answers; and data that was confirmed as saved, or that cannot be replaced, is never lost.
-- **Checked by.** Words in capitals are rules of [the outside check](../journal/promise-check.md), and `long-halt` and the like are its trials. A reviewer keeps that check apart from this repository.
+- **Checked by.** Words in capitals are rules of [the outside check](../promise-check.md), and `long-halt` and the like are its trials. A reviewer keeps that check apart from this repository.
   It runs every node as its own process, records what clients send and get back while nodes fail under load, and judges the record. In it no node lies, and no unsynced write is dropped.
   `P1` to `P5` are its rules for the five promises, and not bugs.
-- **Bugs found.** Every bug that has broken the row, fixed or not. [The journal](../journal/README.md) has an entry for each id.
+- **Bugs found.** Every bug that has broken the row, fixed or not. [The journal](../README.md) has an entry for each id.
 - **Verdict.** One of four. Neither of the first two says anything of an exception that the row names.
   - *Held*: the outside check covers the row, every run kept it, false alarms aside, and its bugs are fixed. The fix of a bug that takes a liar, NAT or a wrong clock still rests on its own tests.
   - *Fixed*: its bugs are fixed and have passing tests, and that is all. No outside check covers the row, or none has run since the last fix.

@@ -3,7 +3,7 @@
 **Fixed.**
 
 - **Found by** a tester of overload.
-- **How it showed.** After 40 s without a quorum the queues never drained, at a seventh of the validators' capacity, and 324 relays of 1,000 were scored. It is probably why [Driftway collapsed](peak.md).
+- **How it showed.** After 40 s without a quorum the queues never drained, at a seventh of the validators' capacity, and 324 relays of 1,000 were scored. It is probably why [Driftway collapsed](../peak.md).
 - **Cause.** Slow answers brought more work, in four ways.
   1. A relay stopped listening after 6 s and signed a new batch, while validators still checked and logged the old one. After `Busy` it retried within 0.6 s.
   2. Every sweep added a batch while earlier ones waited.

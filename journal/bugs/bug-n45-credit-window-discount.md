@@ -4,7 +4,7 @@
 
 - **Found by.** The check of the promises, row 57. The documents had admitted it.
 - **How it showed.** At a relay of 50 Mbps, a client took 36.0 MB and paid for 30.4, its fee included.
-- **Cause.** The relay sends first, and [its window grows](credit-window.md#how-fast-the-window-grows) with what has been paid. Only the first window is covered by the opening fee.
+- **Cause.** The relay sends first, and [its window grows](../credit-window.md#how-fast-the-window-grows) with what has been paid. Only the first window is covered by the opening fee.
 - **Fix.** One was built, and not kept: a window that never grows beyond the fee. It ends the discount. But what a dead connection had in flight is never paid for, and only growth gives that room back.
   A paying channel stalled after 4 connections had died with 500 kB each in flight. Without the ledger there is no new channel, so that breaks promise 5. It would also hold a channel to 1 MiB for each round trip.
   No window has both. A relay cannot tell a client whose connection was cut from one that took the bytes and says so. If it goes on serving the first through any number of cuts, it gives the second a discount.
