@@ -10,7 +10,6 @@
 //! 3. A short probe that read under half of that has *failed*. Of the last three epochs' failures two
 //!    are forgiven, and each further one takes its share of the probes, a 27th, off the score.
 //! 4. The scores in one IP prefix add up to no more than long pulls got from all its relays at once.
-//!    That takes at most a fifth from a relay that fell short in one pull of five.
 //!
 //! `journal/sustained-scores.md` has the reasons.
 
@@ -300,9 +299,6 @@ fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
 /// The link goes first to what each relay gave in the worst of the prefix's last five pulls, then in its second
 /// worst, and so on. The worst figures of the same pulls always fit. So the excess is taken from those that were
 /// fast or present in turns, and not from a steady neighbour.
-///
-/// One low pull of five may be a prober's lie, so a relay always keeps 4/5 of its second worst. That is at most
-/// its mean, and the means of identities on one link add up to no more than the link.
 fn share_link(group: &mut [(Measurement, ScoreHistory)], version: Version) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
     let link =
@@ -323,12 +319,8 @@ fn share_link(group: &mut [(Measurement, ScoreHistory)], version: Version) {
         }
         left -= given;
     }
-    for ((row, history), share) in group.iter_mut().zip(shares) {
-        let mut share = Rate(u64::try_from(share).unwrap_or(u64::MAX));
-        if history.in_prefix.len() == ScoreHistory::PULLS && version != Version::FORMAT_1 {
-            share = share.max(Rate(pulls::nth_worst(history, 1).unwrap_or_default().0 / 5 * 4));
-        }
-        lower(row, share, Reason::SharedLink);
+    for ((row, _), share) in group.iter_mut().zip(shares) {
+        lower(row, Rate(u64::try_from(share).unwrap_or(u64::MAX)), Reason::SharedLink);
     }
 }
 
