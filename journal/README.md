@@ -146,6 +146,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 
 ## Bugs
 
+[The promise list](bugs/promise-list.md) has each promise's verdict.
+
 One entry for each bug that the reviews for correctness found: how it showed, its cause, its fix and cost, and its tests. Those numbered N were found while fixing the rest.
 
 | Entry | The bug | State |
@@ -442,6 +444,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N224](bugs/bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | Fixed |
 | [N225](bugs/bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
 | [N226](bugs/bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
+| [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | **Open** |
 
 ## Old words
 
