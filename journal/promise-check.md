@@ -475,3 +475,34 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 The second judge found nothing new. Eleven resets reached an end's writer and not its reader. The only statements that differed from their rows were those of relays whose disks had been wiped, garbled or rolled back.
 
 No other row that the check covers was broken. It still has no liar, wrong clock, upgrade or restart of the network, so it says nothing of the newest fixes for those.
+
+## Five runs on format 2
+
+The outside check ran unchanged, on seeds that were chosen beforehand, by someone who wrote none of the code. Each run caught all 44 planted faults. It founds no witnesses, and its epochs are too short for a census.
+
+| Commit | Seed | Cores | Verdict |
+| --- | --- | --- | --- |
+| bb4cfca2 | 7101 | 3, shared with the next run and with devnets | 41 violations |
+| bb4cfca2 | 7102 | The same | 55 violations |
+| 6b195ddd | 7101 | 3 | `REPAIR`: [N228](bugs/bug-n228-slow-stop-after-a-reset.md) |
+| 6b195ddd | 7103 | 4 | Held |
+| 6b195ddd | 7104 | 4 | `REPAIR`: N228 |
+
+None showed a wrong byte, a changed epoch or a double payment. The first two were starved: the check missed channels' last reads, which explains 13 of their 15 `MONEY` lines exactly. Two small ones, and 4 MB under
+`PROBES`, are unexplained. Most of the rest were slow uploads and recoveries. 7101 was run again to test that, and none of its 41 came back; but the build differed too. 7102 was not run again.
+
+Trying the new features by hand found more than the seeds did:
+
+| Fault | Now |
+| --- | --- |
+| One dead witness halted the ledger, if another had lagged before a power cut | Fixed |
+| `send --id` paid twice once a link to the key was gone, or its history was zeroed | Fixed. An older copy of the folder is a stated limit. |
+| A stop within milliseconds of a write cut the upload | Fixed |
+| Receipts that came back after a lost disk did not count towards the quota | Fixed |
+| `verify` called an epoch lost whose only holder was down | Fixed |
+| With no witnesses, emptying forked validators halts the ledger once relays have used the fork | Open. The runbook calls for a declared loss, which is untried for this case. |
+| A list that was cut short does not resume after an edited copy was refused | Open |
+| A witness's id of zeros, and `public_address = "0.0.0.0:443"`, are accepted | Open |
+
+The review of changed tests found these less strict: N142's model now assumes that users leave; a stopped wallet's balance is checked only as an upper bound; N81's test names witnesses; and the
+simulation's `Metering` check allows every relay one unanswered download when it runs the proxies. Tests of a key that is moved, of a failed join beside another client, and of a killed command that pays late were deleted and not replaced.

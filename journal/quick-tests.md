@@ -75,3 +75,7 @@ With one unit the workspace's own crates and tests took 36 CPU-minutes: 21 for l
 
 **Not done.** Merging the relay's two test programs would save under 25 s. Returning boxed futures from `Client::start` and the wallet's entry points should stop their
 code being compiled again in each user, but was not measured. HTTP/2 and the transport are 15% of the prober's code, and come again in each crate that dials a relay.
+
+## The whole set
+
+On 32 quiet cores, once built, `scripts/test` took 190 s for 1,835 tests (one run). `--all` took 522 s for 1,876, with 32 at once on 20 cores. CI runs one test for each core, since at a load of 200 a test of floods timed out.

@@ -57,8 +57,8 @@ To bring it up to date, change the commit above and the last two cells of each r
 | 26 | A client with an old or empty disk catches up before it answers (standing rule). Notes and channels are shown as "at most" (client). | `STALE`, `SHOWN`, `MONEY` | P11, W19, N35, N82, N112, N150, N156, N187, N193, N207 | Held |
 | 27 | A relay's statement adds up to the byte, and is true (volunteer guide). | `SHOWN` | P10, R14, N31, N64, N84, N143, N173, N212, N215 | Held |
 | 28 | A command that says that it succeeded did, and one that says that nothing was changed changed nothing (standing rule). | `ONCE` | W15, W16, W17, W18, N8, N69, N70, N71, N75, N109, N170, N188, N189, N200, N201, N208, N210, N219 | Held |
-| 29 | Every byte of a download, an upload or a datagram arrives unchanged, and half-closes pass through (wire, simulation). | `DATA`, `P5` | N12, N68, N85, N86, N87, N89, N92, N94, N110, N121, N122, N133, N149, N172, N202, N211, N226 | **Broken**: see row 106 |
-| 30 | A stream that is cut short ends in an error, at either end (simulation, standing rule). Exception: an application that has closed hears of no kill (README). | `CUT` | W5, N68, N85, N92, N110, N122, N202, N211 | **Broken**: see row 106 |
+| 29 | Every byte of a download, an upload or a datagram arrives unchanged, and half-closes pass through (wire, simulation). | `DATA`, `P5` | N12, N68, N85, N86, N87, N89, N92, N94, N110, N121, N122, N133, N149, N172, N202, N211, N226 | Held |
+| 30 | A stream that is cut short ends in an error, at either end (simulation, standing rule). Exception: an application that has closed hears of no kill (README). | `CUT` | W5, N68, N85, N92, N110, N122, N202, N211 | Held |
 | 31 | An invitation's credit becomes the newcomer's, once, though its client is killed while it joins (user guide). | `INVITE` | W10, N99, N181, N194, N195, N217 | Held |
 | 32 | Probes earn a relay nothing (measurement). Exception: a prober that stays away for 12 epochs. | `PROBES` | K1, P9, L6, L9, N9, N21, N74, N93, N107, N153, N137, N191 | Held |
 | 33 | A self-dealing ring's net gain is at most zero (threat model). Exception: 10 kB, seen once. | `RING` | K1 | Held |
@@ -133,7 +133,7 @@ To bring it up to date, change the commit above and the last two cells of each r
 | 87 | A relay that is stopped lets its streams finish and claims its receipts, so nodes can be restarted in turn with nothing lost (operations). | `CLAIMS`; restarts in turn | | Held |
 | 88 | A client's channels and passes stay within its fee allowance, and it keeps at most 32 contacts (client). | `FEES`; a user who keeps losing her relays | | Held |
 | 89 | Whatever breaks one of the five promises in a run of the lab is in its `violations` (promises). | Planted bugs, in the checker's tests | T3, T4, T5, N28, N29, N30, N139 | Fixed |
-| 90 | `scripts/test` passes, on a small or a busy machine too (README). | Two cores; a loaded machine; slow syncs | T6, T7, T8, N11 | **Broken**: 23 tests failed at a load of about 250 |
+| 90 | `scripts/test` passes, on a small or a busy machine too (README). | Two cores; a loaded machine; slow syncs | T6, T7, T8, N11 | **Broken**: 1 test timed out at a load of about 200, and no run on two cores has finished |
 | 91 | `tollgate verify` checks every settled epoch, and names the newest root (README). | A validator that is cut off | N155 | Fixed |
 | 92 | A validator that goes back to the old program withdraws its signal, and a switch that then lacks a quorum is called off (operations). | An upgrade under faults | | Held |
 | 93 | A validator's backfill ends, after which its disk can stand in for another's (operations). | Restarts of the network with pruned and damaged epochs | N145, N164 | **Broken** |
@@ -149,7 +149,7 @@ To bring it up to date, change the commit above and the last two cells of each r
 | 103 | `send --id` pays once, by any name of the key, and a list that was cut short is finished by the same command (client). Exception: an older copy of `wallet.history`. | Kills and races; a removed link; a zeroed history | | Fixed |
 | 104 | After a lost or old disk, a relay's statement and its month's signed bytes come back from the ledger (relay). | Wipes under traffic | N67 | Fixed |
 | 105 | `dealt_bps` is never over the score, and a census that an outage or absent probers spoil is void, says why, and cuts nobody (census). | Pausing relays, probers and validators in the window | | Held |
-| 106 | A clean stop delivers every upload that the client has taken (client). | A stop at once after a write, and 0.3 s later | N202 | **Broken** by a stop within milliseconds of the write |
+| 106 | A clean stop delivers every upload that the client has taken (client). | A stop at once after a write, and 0.3 s later | N202 | Held in 71 of 71 stops, but a stop can be slow (N228) |
 | 107 | A pay list, a seed phrase or a host rule is read as it was meant, or refused with the reason (user guide, volunteer guide). | Files as editors and spreadsheets save them; mistyped rules | | Held |
 | 108 | `tollgate verify` passes over only an epoch that no validator has (README). | Stopping the only validator that has one | N224 | **Broken**: it exits with 0, though it says that one did not answer |
 | 109 | A validator proves that a relay has no row (relay). | The protocol's tests | | Not checked |
