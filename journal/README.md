@@ -96,6 +96,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [spare-paths](spare-paths.md) | Why did a download stall without a spare first hop, how does a first batch find three paths, and what does a standby cost? **Partly superseded:** its sum of all fees by [spare-contacts](spare-contacts.md). |
 | [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
+| [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
@@ -403,7 +404,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N182](bugs/bug-n182-no-link-to-the-page.md) | A client that cannot connect never prints the link to its page | Fixed |
 | [N183](bugs/bug-n183-root-beside-a-linked-key.md) | One command under `sudo` locks a service out, if its key is in a folder of root's | Fixed |
 | [N184](bugs/bug-n184-gifts-of-a-linked-key.md) | For a key with a link, `wallet history` names a file of gifts that is not there | Fixed |
-| [N185](bugs/bug-n185-close-behind-a-pipelined-request.md) | The HTTP proxy does not pass on a close that follows a pipelined request | **Partly fixed** |
+| [N185](bugs/bug-n185-close-behind-a-pipelined-request.md) | The HTTP proxy does not pass on a close that follows a pipelined request | Fixed |
 | [N186](bugs/bug-n186-forked-epochs-after-a-restart.md) | After a restart, one forked folder spreads the fork's epochs | Fixed |
 | [N187](bugs/bug-n187-recovery-across-generations.md) | A recovery that runs into a new generation throws away live notes | Fixed |
 | [N188](bugs/bug-n188-late-join-form.md) | The join form is ignored if the client has joined meanwhile | Fixed |
@@ -445,7 +446,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N225](bugs/bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
 | [N226](bugs/bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
 | [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | **Open** |
-| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | **Open** |
+| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
 
 ## Old words
 

@@ -1,6 +1,6 @@
 # N185: The HTTP proxy does not pass on a close that follows a pipelined request
 
-**Partly fixed.** If an application pipelines 16 KiB or more behind a plain HTTP request and then closes, that request keeps its stream until its site answers or closes.
+**Fixed** when [plain HTTP came off hyper](../plain-http.md): the proxy reads and discards all that follows a request, so it sees any close. The rest of this entry is about the first, partial fix.
 
 - **Found by** a tester of the clients.
 - **How it showed.** An application sent a plain request to a hung site, sent another, and closed. After 240 of those the only path stayed full, and a healthy site failed 65 s and 145 s later.

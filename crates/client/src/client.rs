@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Ownership};
@@ -224,14 +223,13 @@ impl Client {
         paths.wake();
         tasks.serve(directory.clone().run());
         let is_optimistic = config.optimistic;
-        let udp_flows = Arc::new(Semaphore::new(proxy::udp::MAX_FLOWS));
         let dialer = Arc::new(Dialer {
             paths,
             directory,
             wallet,
             tasks,
             is_optimistic,
-            udp_flows,
+            udp_flows: proxy::flows::Flows::default(),
             on_connected: hooks.connected,
         });
         if let Some(listener) = socks {

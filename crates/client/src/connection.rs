@@ -83,7 +83,8 @@ impl Connection {
 
     /// Has a stop wait for what is uploaded from now on.
     pub(crate) fn linger(&mut self, tasks: &Tasks) -> Upload {
-        self.upload.insert(Upload::new(self.slot.tunnel.clone(), tasks.clone())).clone()
+        let upload = Upload::new(self.slot.tunnel.clone(), self.stream.id(), tasks.clone());
+        self.upload.insert(upload).clone()
     }
 
     /// See [`Stream::gone`].

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId, Stall};
@@ -16,6 +15,7 @@ use tracing::{Instrument, debug, debug_span};
 use crate::connection::Connection;
 use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
+use crate::proxy::flows::Flows;
 use crate::proxy::framing;
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
@@ -78,8 +78,7 @@ pub(crate) struct Dialer {
     pub tasks: Tasks,
     /// See [`Config::optimistic`](crate::Config::optimistic).
     pub is_optimistic: bool,
-    /// A permit for each UDP flow.
-    pub udp_flows: Arc<Semaphore>,
+    pub udp_flows: Flows,
     pub on_connected: Option<crate::ConnectionHook>,
 }
 

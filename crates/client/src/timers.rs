@@ -51,6 +51,5 @@ pub const PAUSED_APPLICATION: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
 /// How long the proxies get to find what waits in their sockets, when a stop is asked for and when a
 /// connection has opened.
 pub const UNREAD_UPLOAD: Duration = Duration::from_millis(200);
-/// An exit acknowledges a session's uploads together, and never the rest of one that was reset. So a
-/// backlog that has not moved for this long is no longer waited for.
+/// An upload that has not moved for this long is no longer waited for.
 pub const STILL_UPLOAD: Duration = Liveness::LONGEST_UPLOAD_PAUSE;

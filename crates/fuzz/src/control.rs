@@ -53,6 +53,7 @@ pub fn from_client(bytes: &[u8]) {
             }
             FromClient::Release(channel) => sessions.handle_release(id, channel, time),
             FromClient::Yield(channel) => sessions.handle_yield(id, channel, time),
+            FromClient::Track(_) => sessions.handle_track(id, None),
             FromClient::Ping | FromClient::Priority(_) => ids.reverse(),
         }
         now += Duration::from_millis(300);

@@ -70,6 +70,8 @@ pub enum Output {
     Gone(u32),
     /// All of this stream's upload has been passed on.
     UploadEnded(u32),
+    /// The answer to the oldest [`ClientSession::track`].
+    Tracked(Option<ByteCount>),
     /// The channels, the relay's flags or its responsiveness may have changed.
     Changed,
 }
@@ -139,6 +141,11 @@ impl ClientSession {
     /// Asks for an [`Output::Pong`]. `heard` is the transport's count of bytes received.
     pub fn ping(&mut self, now: Instant, heard: u64) {
         self.send_ping(now, heard, true);
+    }
+
+    /// Asks for an [`Output::Tracked`].
+    pub fn track(&mut self, stream: u32) {
+        self.send(FromClient::Track(stream));
     }
 
     /// Signs for all that is owed, without waiting for more to gather.
@@ -233,6 +240,7 @@ impl ClientSession {
             }
             FromRelay::Gone(stream) => self.outputs.push_back(Output::Gone(stream)),
             FromRelay::UploadEnded(stream) => self.outputs.push_back(Output::UploadEnded(stream)),
+            FromRelay::Tracked(passed) => self.outputs.push_back(Output::Tracked(passed)),
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
                 self.pongs_to_confirm_end = self.pongs_to_confirm_end.saturating_sub(1);

@@ -163,6 +163,8 @@ pub enum FromClient {
     Yield(ChannelId),
     /// Only a prober says this, and only when its probe reads low. It has no answer.
     Priority(Signed<PriorityClaim>),
+    /// Asks how far this stream's upload has come.
+    Track(u32),
 }
 
 /// A channel's credentials.
@@ -216,6 +218,9 @@ pub enum FromRelay {
     /// All of this stream's upload has left, and its end, so a reset would cut none of it. It is said
     /// before a pong, of streams that are still open.
     UploadEnded(u32),
+    /// Answers each [`FromClient::Track`], in order, with how much has been passed on. It is `None` once
+    /// no more will be: the upload's end has left, or its stream or its destination has gone.
+    Tracked(Option<ByteCount>),
 }
 
 /// Asks for a [`FromClient::Yield`].

@@ -119,6 +119,7 @@ impl Tunnel {
                 control,
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
+                tracks: VecDeque::new(),
                 timer: now,
                 version: Version::FIRST,
                 ended: None,
@@ -181,6 +182,17 @@ impl Tunnel {
     /// Times a round trip. By its end the relay has every receipt that was signed before it.
     pub async fn ping(&self) -> Result<Duration, TunnelError> {
         self.driver.ping().await
+    }
+
+    /// Asks how much of a stream's upload the relay has passed on. It is `None` once no more will be.
+    pub async fn track(&self, stream: u32) -> Option<ByteCount> {
+        let (done, answer) = oneshot::channel();
+        let asked = self.driver.drive(|state, _| {
+            state.tracks.push_back(done);
+            state.session.track(stream);
+        });
+        asked.ok()?;
+        answer.await.ok()?
     }
 
     /// Pays for everything, waits a little for the relay to have it, and hangs up.
@@ -329,6 +341,7 @@ struct State {
     control: MessageSender,
     offers: VecDeque<oneshot::Sender<Result<ByteCount, Rejection>>>,
     pings: VecDeque<oneshot::Sender<Duration>>,
+    tracks: VecDeque<oneshot::Sender<Option<ByteCount>>>,
     /// When the timer will next fire.
     timer: Instant,
     /// No message of a later version may be sent.
@@ -432,6 +445,11 @@ impl Driver {
                     let _ = waiter.send(round_trip);
                 }
             }
+            Output::Tracked(passed) => {
+                if let Some(waiter) = state.tracks.pop_front() {
+                    let _ = waiter.send(passed);
+                }
+            }
             Output::Gone(stream) => self.connection.inboxes.lock().handle_gone(stream),
             Output::UploadEnded(stream) => {
                 self.connection.inboxes.lock().handle_upload_end(stream);
@@ -493,6 +511,7 @@ impl Driver {
         state.ended.get_or_insert(reason);
         state.offers.clear();
         state.pings.clear();
+        state.tracks.clear();
         self.connection.abort();
         self.connection.inboxes.lock().handle_end();
         self.changes.send_replace(());

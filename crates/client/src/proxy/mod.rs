@@ -2,10 +2,9 @@
 
 mod address;
 mod deadlock;
-mod exchange;
+pub(crate) mod flows;
 pub(crate) mod framing;
 pub(crate) mod http;
-mod http_socket;
 mod pipe;
 pub(crate) mod socks;
 mod socks4;

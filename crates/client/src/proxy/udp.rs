@@ -12,18 +12,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UdpSocket;
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::sleep_until;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Target, wire};
 
 use super::address::read_address;
+use super::flows::Place;
 use crate::dial::{Dialer, EarlyData};
 use crate::timers;
 
-/// Half of the streams that one relay allows, so that flows cannot crowd out connections.
-pub(crate) const MAX_FLOWS: usize = wire::MAX_STREAMS as usize / 2;
 /// Datagrams that may wait for a flow's stream. More are dropped.
 const QUEUE: usize = 128;
 const DNS_PORT: u16 = 53;
@@ -47,7 +46,7 @@ struct Flow {
     header: Vec<u8>,
     target: Target,
     idle_timeout: Duration,
-    _permit: OwnedSemaphorePermit,
+    place: Arc<Place>,
 }
 
 impl<'a> Datagram<'a> {
@@ -66,6 +65,7 @@ pub(super) async fn associate(
     dialer: Arc<Dialer>,
 ) -> io::Result<()> {
     let owner = control.peer_addr()?.ip();
+    let association = socket.local_addr()?.port();
     let socket = Arc::new(socket);
     let mut queues = BTreeMap::<(SocketAddr, Vec<u8>), mpsc::Sender<Bytes>>::new();
     let mut flows = JoinSet::new();
@@ -93,7 +93,7 @@ pub(super) async fn associate(
         let key = (application, header.to_vec());
         if let Some(queue) = queues.get(&key) {
             let _ = queue.try_send(frame);
-        } else if let Ok(permit) = dialer.udp_flows.clone().try_acquire_owned() {
+        } else {
             let (queue, frames) = mpsc::channel(QUEUE);
             let flow = Flow {
                 socket: socket.clone(),
@@ -101,9 +101,14 @@ pub(super) async fn associate(
                 header: header.to_vec(),
                 target: Target::Datagrams { host, port },
                 idle_timeout: if port == DNS_PORT { timers::DNS_IDLE } else { timers::UDP_IDLE },
-                _permit: permit,
+                place: dialer.udp_flows.enter(association),
             };
-            flows.spawn(flow.carry(dialer.clone(), frame, frames));
+            let evicted = flow.place.evicted.clone();
+            flows.spawn(evicted.run_until_cancelled_owned(flow.carry(
+                dialer.clone(),
+                frame,
+                frames,
+            )));
             queues.insert(key, queue);
         }
     }
@@ -115,11 +120,11 @@ impl Flow {
         let mut first = EarlyData::repeatable(first.into());
         let Ok(connection) = dialer.dial(&self.target, &mut first).await else { return };
         let (mut from_exit, mut to_exit) = tokio::io::split(connection);
-        let activity = Notify::new();
+        self.place.handle_datagram();
         let upload = async {
             while let Some(frame) = frames.recv().await {
                 to_exit.write_all(&frame).await?;
-                activity.notify_one();
+                self.place.handle_datagram();
             }
             io::Result::Ok(())
         };
@@ -129,11 +134,15 @@ impl Flow {
                 datagram.resize(self.header.len() + usize::from(size), 0);
                 from_exit.read_exact(&mut datagram[self.header.len()..]).await?;
                 let _ = self.socket.send_to(&datagram, self.application).await;
-                activity.notify_one();
+                self.place.handle_datagram();
             }
             io::Result::Ok(())
         };
-        let idle = async { while timeout(self.idle_timeout, activity.notified()).await.is_ok() {} };
+        let idle = async {
+            while self.place.active().elapsed() < self.idle_timeout {
+                sleep_until(self.place.active() + self.idle_timeout).await;
+            }
+        };
         tokio::select! {
             biased;
             _ = download => {}

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
+use tollgate_protocol::ByteCount;
 use tollgate_transport::Tunnel;
 
 use crate::error::ConnectError;
@@ -48,10 +49,12 @@ impl Opening {
 pub(crate) struct Upload {
     progress: Arc<Mutex<Progress>>,
     tunnel: Tunnel,
+    stream: u32,
     tasks: Tasks,
 }
 
 struct Progress {
+    all_bytes: u64,
     burst_bytes: u64,
     moved: Instant,
     writer: Writer,
@@ -69,15 +72,16 @@ enum Writer {
 }
 
 impl Upload {
-    pub fn new(tunnel: Tunnel, tasks: Tasks) -> Self {
+    pub fn new(tunnel: Tunnel, stream: u32, tasks: Tasks) -> Self {
         let progress = Progress {
+            all_bytes: 0,
             burst_bytes: 0,
             moved: Instant::now(),
             writer: Writer::Open,
             is_blocked: false,
             is_followed: false,
         };
-        Self { progress: Arc::new(Mutex::new(progress)), tunnel, tasks }
+        Self { progress: Arc::new(Mutex::new(progress)), tunnel, stream, tasks }
     }
 
     pub fn handle_write(&self, bytes: usize) {
@@ -86,6 +90,7 @@ impl Upload {
         if !progress.is_followed && now > progress.moved + PAUSE {
             progress.burst_bytes = 0;
         }
+        progress.all_bytes += bytes as u64;
         progress.burst_bytes += bytes as u64;
         progress.moved = now;
         progress.is_blocked = false;
@@ -138,6 +143,13 @@ impl Upload {
         let mut bytes_before_stop = 0;
         loop {
             sleep(PAUSE / 10).await;
+            // The session's backlog includes what reset uploads have left, so a stop asks about this one.
+            let is_draining = self.tasks.draining.is_cancelled();
+            let mut passed = ByteCount::ZERO;
+            if is_draining && self.tunnel.status().backlog.0 > 0 {
+                let Some(so_far) = self.tunnel.track(self.stream).await else { return };
+                passed = so_far;
+            }
             let status = self.tunnel.status();
             let mut progress = self.progress.lock();
             if std::mem::replace(&mut seen_bytes, progress.burst_bytes) != progress.burst_bytes
@@ -146,7 +158,6 @@ impl Upload {
                 least_backlog = status.backlog.0;
                 progress.moved = Instant::now();
             }
-            let is_draining = self.tasks.draining.is_cancelled();
             if !is_draining {
                 bytes_before_stop = seen_bytes;
             }
@@ -155,7 +166,7 @@ impl Upload {
             let is_over = match progress.writer {
                 Writer::Open if progress.is_blocked => false,
                 Writer::Open if seen_bytes < SMALLEST_UPLOAD => still >= PAUSE / 10,
-                Writer::Open => is_passed_on && still > PAUSE,
+                Writer::Open => (is_passed_on || passed.0 == progress.all_bytes) && still > PAUSE,
                 Writer::Answered => false,
                 Writer::Finished => is_passed_on && !status.unconfirmed_end,
                 Writer::Reset => true,

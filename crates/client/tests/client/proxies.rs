@@ -66,37 +66,99 @@ async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_p
 }
 
 #[simulated]
-async fn plain_requests_on_one_connection_each_reach_their_own_site_without_the_proxys_headers() {
+async fn a_plain_request_reaches_its_site_without_the_proxys_headers_and_none_follows_it_there() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let mut requests = String::new();
-    let mut sites = Vec::new();
-    for (name, last) in [("first", "keep-alive"), ("second", "close")] {
-        let site = listen();
-        let address = site.local_addr().unwrap();
-        requests += &format!(
-            "GET http://{address}/{name}?q HTTP/1.1\r\nHost: elsewhere\r\nProxy-Authorization: secret\r\nConnection: {last}\r\n\r\n"
-        );
-        sites.push(tokio::spawn(async move {
-            let mut stream = site.accept().await.unwrap().0;
-            let mut head = Vec::new();
-            while !head.ends_with(b"\r\n\r\n") {
-                head.push(stream.read_u8().await.unwrap());
-            }
-            stream
-                .write_all(format!("HTTP/1.1 200 OK\r\n\r\nfrom the {name}").as_bytes())
-                .await
-                .unwrap();
-            let expected =
-                format!("get /{name}?q http/1.1\r\nhost: {address}\r\nconnection: close\r\n\r\n");
-            assert_eq!(String::from_utf8(head).unwrap().to_lowercase(), expected);
-        }));
-    }
-    let answers =
-        String::from_utf8(exchange(client.addresses().http, requests.as_bytes()).await).unwrap();
-    assert!(answers.contains("from the first") && answers.contains("from the second"), "{answers}");
-    futures::future::try_join_all(sites).await.unwrap();
+    let site = listen();
+    let address = site.local_addr().unwrap();
+    let request = format!(
+        "GET http://{address}/first?q HTTP/1.1\r\nHost: elsewhere\r\nProxy-Authorization: secret\r\nConnection: keep-alive\r\n\r\n\
+         GET http://{}/ HTTP/1.1\r\nCookie: secret\r\n\r\n",
+        world.origin
+    );
+    let serving = async {
+        let mut stream = site.accept().await.unwrap().0;
+        let mut heard = read_head(&mut stream).await;
+        let answer = "HTTP/1.1 200 OK\r\nConnection: keep-alive\r\ncontent-length: 2\r\n\r\nok";
+        stream.write_all(answer.as_bytes()).await.unwrap();
+        stream.read_to_string(&mut heard).await.unwrap();
+        heard
+    };
+    let (answer, heard) =
+        tokio::join!(exchange(client.addresses().http, request.as_bytes()), serving);
+    assert_eq!(
+        heard,
+        format!("GET /first?q HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n")
+    );
+    assert_eq!(answer, OK);
     assert!(get(client.addresses().http, "/").await.starts_with("HTTP/1.1 400"));
+}
+
+#[simulated]
+async fn interim_answers_are_the_sites_own() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let headers = "Expect: 100-continue\r\nContent-Length: 1\r\n";
+    let (mut application, mut site, head) = ask(&client, "PUT", headers).await;
+    assert!(head.contains(headers), "{head}");
+    timeout(Duration::from_secs(10), application.read_u8()).await.unwrap_err();
+    for interim in
+        ["HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n", "HTTP/1.1 100 Continue\r\n\r\n"]
+    {
+        site.write_all(interim.as_bytes()).await.unwrap();
+        assert_eq!(read_head(&mut application).await, interim);
+    }
+    application.write_u8(7).await.unwrap();
+    assert_eq!(site.read_u8().await.unwrap(), 7);
+    drop(site);
+    let answer = read_head(&mut application).await;
+    assert!(answer.starts_with("HTTP/1.1 502"), "{answer}");
+}
+
+#[simulated]
+async fn bytes_behind_a_request_for_an_upgrade_reach_the_site_only_if_it_agrees() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let upgrade = "Upgrade: websocket\r\nConnection: Upgrade\r\n";
+    let agreed = format!("HTTP/1.1 101 Switching Protocols\r\n{upgrade}\r\nfrom the site");
+    for (answer, expected) in [(agreed.as_bytes(), "early and late"), (OK, "")] {
+        let (mut application, mut site, head) = ask(&client, "GET", upgrade).await;
+        assert!(head.contains(upgrade), "{head}");
+        application.write_all(b"early").await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        site.write_all(answer).await.unwrap();
+        let mut got = vec![0; answer.len()];
+        application.read_exact(&mut got).await.unwrap();
+        assert_eq!(got, answer);
+        application.write_all(b" and late").await.unwrap();
+        application.shutdown().await.unwrap();
+        let mut heard = String::new();
+        site.read_to_string(&mut heard).await.unwrap();
+        assert_eq!(heard, expected);
+    }
+}
+
+#[simulated]
+async fn an_answer_that_is_not_http_passes_as_it_would_through_socks() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site, _) = ask(&client, "GET", "").await;
+    site.write_all(b"ICY 200 OK\r\n").await.unwrap();
+    let mut got = [0; 12];
+    application.read_exact(&mut got).await.unwrap();
+    assert_eq!(&got, b"ICY 200 OK\r\n");
+}
+
+#[simulated]
+async fn an_endless_head_and_another_protocols_greeting_are_refused_at_once() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    for (sent, status) in
+        [(&vec![b'a'; 300_000][..], "HTTP/1.1 431"), (b"\x05\x01\x00", "HTTP/1.1 400")]
+    {
+        let answer = timeout(Duration::from_secs(1), exchange(client.addresses().http, sent));
+        assert!(answer.await.unwrap().starts_with(status.as_bytes()));
+    }
 }
 
 #[simulated(and_real)]
@@ -192,7 +254,7 @@ async fn ask(client: &Client, method: &str, headers: &str) -> (TcpStream, TcpStr
     (application, site, head)
 }
 
-const OK: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok";
+const OK: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\nConnection: close\r\n\r\nok";
 
 #[simulated(and_real)]
 async fn a_plain_upload_arrives_whole_at_a_site_that_has_answered_already() {
@@ -245,43 +307,34 @@ async fn an_early_answer_that_overflows_its_socket_outlasts_the_wait_for_the_nex
     assert!(missing.iter().all(|&bytes| bytes == 0), "{missing:?}");
 }
 
-/// Sends `behind` after the content of requests whose early answers have overflowed their sockets. Each answer
-/// has to come whole, and then one with this status.
-async fn assert_answered_in_turn(client: &Client, behind: &str, status: u16) {
-    let is_in_turn = async |size: usize| {
-        let (mut application, mut site, _) = ask(client, "POST", "Content-Length: 1\r\n").await;
+#[tokio::test(flavor = "multi_thread")]
+async fn bytes_behind_a_request_do_not_cut_an_early_answer_that_has_overflowed_its_socket() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let is_whole = async |size: usize| {
+        let (mut application, mut site, _) = ask(&client, "POST", "Content-Length: 1\r\n").await;
         let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {size}\r\n\r\n");
-        let answer = [head.into_bytes(), vec![0; size]].concat();
-        let reading = async {
-            tokio::time::sleep(Duration::from_secs(5)).await;
-            application.write_all(format!("!{behind}").as_bytes()).await.unwrap();
-            tokio::time::sleep(Duration::from_secs(2)).await;
-            read_head(&mut application).await;
-            let mut body = vec![0; size];
-            application.read_exact(&mut body).await.unwrap();
-            assert!(body.iter().all(|&byte| byte == 0), "an answer of {size} bytes was changed");
-            let next = tokio::time::timeout(Duration::from_secs(60), read_head(&mut application));
-            let next = next.await.expect("no second answer came");
-            assert!(next.starts_with(&format!("HTTP/1.1 {status}")), "{next}");
+        let answering = async {
+            site.write_all(&[head.into_bytes(), vec![0; size]].concat()).await.unwrap();
+            let mut heard = Vec::new();
+            site.read_to_end(&mut heard).await.unwrap();
+            assert_eq!(heard, b"!");
+            drop(site);
         };
-        tokio::join!(site.write_all(&answer), reading).0.unwrap();
+        let reading = async {
+            for sent in ["!\"}\r\n", &format!("CONNECT {} HTTP/1.1\r\n\r\n", world.origin)] {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+                application.write_all(sent.as_bytes()).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            assert!(read_head(&mut application).await.contains("Connection: close"));
+            let mut body = Vec::new();
+            application.read_to_end(&mut body).await.unwrap();
+            assert!(body == vec![0; size], "an answer of {size} bytes was changed");
+        };
+        tokio::join!(answering, reading);
     };
-    futures::future::join_all((2_400_000..4_800_000).step_by(150_000).map(is_in_turn)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn stray_bytes_behind_a_request_are_refused_after_the_end_of_its_early_answer() {
-    let world = World::new(&[true]).await;
-    let client = world.client(world.config(), 1).await;
-    assert_answered_in_turn(&client, "\"}\r\n", 400).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_request_that_is_pipelined_behind_an_early_answer_is_answered() {
-    let world = World::new(&[true]).await;
-    let client = world.client(world.config(), 1).await;
-    let request = format!("CONNECT {} HTTP/1.1\r\n\r\n", world.origin);
-    assert_answered_in_turn(&client, &request, 200).await;
+    futures::future::join_all((2_400_000..4_800_000).step_by(150_000).map(is_whole)).await;
 }
 
 /// It takes 130 s.
@@ -366,9 +419,7 @@ async fn a_close_behind_a_pipelined_request_reaches_a_site_that_has_not_answered
     assert_close_reaches_the_site(1, Duration::from_secs(30)).await;
 }
 
-// An open bug: journal/bugs/bug-n185-close-behind-a-pipelined-request.md.
 #[simulated]
-#[should_panic(expected = "the site was not told")]
 async fn a_close_behind_many_pipelined_requests_reaches_a_site_that_has_not_answered() {
     assert_close_reaches_the_site(1000, Duration::from_secs(3)).await;
 }
@@ -536,7 +587,9 @@ async fn untidy_headers_that_browsers_take_pass_the_http_proxy() {
         ("Cache Control: no-cache\r\n", ""),
         (&cookies, &cookies),
     ] {
-        let answer = |lines| format!("HTTP/1.1 200 OK\r\n{lines}Content-Length: 2\r\n\r\nok");
+        let answer = |lines| {
+            format!("HTTP/1.1 200 OK\r\n{lines}Content-Length: 2\r\nConnection: close\r\n\r\nok")
+        };
         let (mut application, mut site, _) = ask(&client, "GET", "").await;
         site.write_all(answer(sent).as_bytes()).await.unwrap();
         application.shutdown().await.unwrap();
@@ -709,6 +762,35 @@ async fn a_stop_delivers_an_upload_that_the_proxy_has_yet_to_read() {
         faults.extend(short.into_iter().chain(long));
     }
     assert!(faults.is_empty(), "{faults:#?}");
+}
+
+#[simulated]
+async fn a_reset_upload_does_not_slow_a_stop_that_follows_another() {
+    for has_closed in [false, true] {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let listener = listen();
+        let port = listener.local_addr().unwrap().port();
+        let (_, mut application) = socks(&client, port, b"").await;
+        let site = listener.accept().await.unwrap().0;
+        timeout(Duration::from_secs(3), application.write_all(&content(50_000_000)))
+            .await
+            .unwrap_err();
+        site.set_zero_linger().unwrap();
+        drop((site, application));
+
+        let (_, mut application) = socks(&client, port, b"").await;
+        let mut site = listener.accept().await.unwrap().0;
+        let upload = content(300_000);
+        let mut arrived = vec![0; upload.len()];
+        let (sent, read) =
+            tokio::join!(application.write_all(&upload), site.read_exact(&mut arrived));
+        sent.and(read).unwrap();
+        if has_closed {
+            application.shutdown().await.unwrap();
+        }
+        timeout(Duration::from_secs(5), client.stop()).await.unwrap().unwrap();
+    }
 }
 
 #[simulated]

@@ -85,6 +85,19 @@ async fn neither_a_forbidden_port_nor_another_hosts_datagram_is_served() {
     assert_eq!(signed(&client, None), 2 * (7 + 2));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_program_with_more_flows_than_fit_does_not_shut_out_another() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (_control, busy) = associate(&client).await;
+    for _ in 0..150 {
+        round_trip(&busy, &datagram(echo().await, b"peer")).await;
+    }
+    let (_control, other) = associate(&client).await;
+    round_trip(&other, &datagram(echo().await, b"query")).await;
+    until("the idlest flows to end", || client.status().paths[0].streams == 128).await;
+}
+
 /// It takes 15 s.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! One `CONNECT` stream, copied both ways under the meter.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -11,12 +12,13 @@ use bytes::{Buf, BufMut, Bytes};
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
 use http::{Request, Response};
+use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
 use tollgate_limit::connections::{ConnectionCap, Permit};
-use tollgate_protocol::ChannelId;
+use tollgate_protocol::{ByteCount, ChannelId};
 use tollgate_session::relay::Direction;
 use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
 
@@ -100,9 +102,11 @@ impl Pipes {
         let Ok(send) = respond.send_response(Response::new(()), false) else { return };
         let stream = send.stream_id().as_u32();
         let evicted = permit.evicted.clone();
+        peer.uploads.lock().insert(stream, ByteCount::ZERO);
         let mut pipe = Pipe {
             meter: &peer.meter,
             blocked: &peer.blocked_uploads,
+            uploads: &peer.uploads,
             carried: &self.carried,
             id: stream,
             onward,
@@ -125,6 +129,7 @@ impl Pipes {
         let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
         peer.blocked_uploads.remove(stream);
+        peer.uploads.lock().remove(&stream);
         if outcome.is_err() {
             pipe.send.send_reset(Reason::CONNECT_ERROR);
             pipe.report_gone();
@@ -167,6 +172,7 @@ impl Pipes {
 struct Pipe<'a> {
     meter: &'a Meter,
     blocked: &'a BlockedUploads,
+    uploads: &'a Mutex<BTreeMap<u32, ByteCount>>,
     carried: &'a AtomicU64,
     id: u32,
     onward: Box<dyn Transport>,
@@ -226,7 +232,10 @@ impl Pipe<'_> {
             };
             match (carried, direction) {
                 (Poll::Pending, _) => {}
-                (Poll::Ready(0), Direction::Up) => self.writing = false,
+                (Poll::Ready(0), Direction::Up) => {
+                    self.writing = false;
+                    self.uploads.lock().remove(&self.id);
+                }
                 (Poll::Ready(0), Direction::Down(_)) => self.reading = false,
                 (Poll::Ready(bytes), _) => {
                     self.meter.handle_carried(direction, bytes, cx);
@@ -303,6 +312,7 @@ impl Pipe<'_> {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }
         self.upload.advance(bytes);
+        *self.uploads.lock().entry(self.id).or_default() += ByteCount(bytes as u64);
         // It fails only for a stream that has been reset, and the bytes have been carried anyway.
         let _ = self.receive.flow_control().release_capacity(bytes);
         if self.is_blocked && self.receive.flow_control().used_capacity() == 0 {

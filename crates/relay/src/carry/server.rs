@@ -2,6 +2,7 @@
 //!
 //! Until a connection has shown a channel, its CPU time counts against its IP prefix's rate limit.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
+use tollgate_protocol::ByteCount;
 use tollgate_protocol::{IpPrefix, Version};
 use tollgate_runtime::net::TcpListener;
 use tollgate_transport::monitor::{Monitored, Socket};
@@ -99,6 +101,8 @@ pub(super) struct Peer {
     /// The rate limit on ledger requests. It runs on [`Self::age`].
     pub requests: Mutex<Bucket>,
     pub blocked_uploads: BlockedUploads,
+    /// How much each unfinished upload has passed on, by stream.
+    pub uploads: Mutex<BTreeMap<u32, ByteCount>>,
     pub open_requests: Semaphore,
     pub ticket: ResumeEntry,
     pub overhead: Arc<OverheadAccount>,
@@ -239,6 +243,7 @@ impl Server {
             dials: DialLimits::new(),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
             blocked_uploads: BlockedUploads::default(),
+            uploads: Mutex::default(),
             open_requests: Semaphore::new(32),
             has_control: AtomicBool::new(false),
         };

@@ -351,6 +351,7 @@ fn from_client(examples: &Examples) -> Vec<FromClient> {
         FromClient::Priority(
             examples.sign(&examples.prober, PriorityClaim { epoch: EPOCH, channel }),
         ),
+        FromClient::Track(5),
     ]
 }
 
@@ -369,6 +370,7 @@ fn from_relay(examples: &Examples) -> Vec<FromRelay> {
         FromRelay::Delivered(examples.delivery()),
         FromRelay::Gone(5),
         FromRelay::UploadEnded(5),
+        FromRelay::Tracked(Some(ByteCount(14))),
     ]
 }
 

@@ -1,0 +1,137 @@
+//! An HTTP proxy: `CONNECT`, and plain requests for `http://` addresses.
+//!
+//! It rewrites heads, and leaves everything else to the pipe that SOCKS uses. An application's connection
+//! carries one request, so that one meant for one site can never follow another to the wrong site.
+
+mod content;
+mod head;
+mod plain;
+
+use std::io;
+use std::sync::Arc;
+
+use http::StatusCode;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+use tollgate_runtime::net::TcpStream;
+use tollgate_transport::{Denial, Target, TunnelError};
+
+use self::head::{Asked, HeadBuffer, Request};
+use self::plain::Exchange;
+use super::upload::Opening;
+use super::{Accepted, deadlock, pipe};
+use crate::dial::{Dialer, EarlyData};
+use crate::error::ConnectError;
+use crate::timers;
+
+/// The proxy's own answer to a request.
+#[derive(Debug)]
+struct Refusal(StatusCode, String);
+
+pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
+    let request = timeout(timers::REQUEST, read_request(&mut application)).await??;
+    let outcome = match request {
+        Ok((Asked::Tunnel(target), early)) => match Accepted::new(&dialer, target).await {
+            Ok(accepted) => {
+                let granted = b"HTTP/1.1 200 OK\r\n\r\n";
+                return accepted.carry(&dialer, application, &early, granted).await;
+            }
+            Err(error) => Err(error.into()),
+        },
+        Ok((Asked::Plain(target, request), early)) => {
+            forward(&mut application, &target, request, early, &dialer).await?
+        }
+        Err(refusal) => Err(refusal),
+    };
+    if let Err(refusal) = outcome {
+        application.write_all(refusal.encode().as_bytes()).await?;
+        application.shutdown().await?;
+    }
+    // Closing over unread bytes is a reset, which would discard the answer's unsent end (RFC 9112, 9.6).
+    let mut nowhere = tokio::io::sink();
+    let rest = tokio::io::copy(&mut application, &mut nowhere);
+    timeout(timers::PAUSED_APPLICATION, rest).await?.map(drop)
+}
+
+/// What an application asks for, and the bytes that came behind that.
+async fn read_request(
+    application: &mut TcpStream,
+) -> io::Result<Result<(Asked, Vec<u8>), Refusal>> {
+    let mut head = HeadBuffer::default();
+    let mut chunk = Vec::with_capacity(4 << 10);
+    while !head.is_too_long() {
+        chunk.clear();
+        if application.read_buf(&mut chunk).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let taken = head.push(&chunk);
+        if head.is_whole() || !head.may_be_a_request() {
+            return Ok(Asked::parse(head.bytes()).map(|asked| (asked, chunk.split_off(taken))));
+        }
+    }
+    let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+    Ok(Err(Refusal(status, format!("a request's head may have {} bytes", HeadBuffer::LONGEST))))
+}
+
+/// Carries a plain request and its answer. A failure after the answer has begun is an error, and so a reset.
+async fn forward(
+    application: &mut TcpStream,
+    target: &Target,
+    request: Request,
+    early: Vec<u8>,
+    dialer: &Dialer,
+) -> io::Result<Result<(), Refusal>> {
+    application.reset_unless_shut_down()?;
+    let connected = async {
+        let _opening = Opening::new(&dialer.tasks)?;
+        let mut nothing = EarlyData::new(tokio::io::empty());
+        let mut connection = dialer.dial(target, &mut nothing).await?;
+        let upload = connection.linger(&dialer.tasks);
+        Ok::<_, ConnectError>((connection, upload))
+    };
+    let (connection, upload) = match connected.await {
+        Ok(connected) => connected,
+        Err(error) => return Ok(Err(error.into())),
+    };
+    let mut exchange = Exchange::new(application, request, early);
+    let taken = |exchange: &&mut Exchange<'_>| deadlock::taken_by(exchange.application());
+    let on_late_upload = || upload.handle_early_answer();
+    match pipe::carry(&mut exchange, taken, on_late_upload, connection, &[], &[]).await {
+        Err(error) if !exchange.is_answered() => {
+            Ok(Err(Refusal(StatusCode::BAD_GATEWAY, error.to_string())))
+        }
+        carried => carried.map(Ok),
+    }
+}
+
+impl Refusal {
+    fn bad_request(reason: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, reason.to_string())
+    }
+
+    fn encode(&self) -> String {
+        let Self(status, reason) = self;
+        let text = format!("Tollgate: {reason}\n");
+        let length = text.len();
+        format!(
+            "HTTP/1.1 {status}\r\nContent-Type: text/plain\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{text}"
+        )
+    }
+}
+
+impl From<ConnectError> for Refusal {
+    fn from(error: ConnectError) -> Self {
+        let status = match &error {
+            ConnectError::NoExit | ConnectError::Relay(TunnelError::Denied(Denial::Forbidden)) => {
+                StatusCode::FORBIDDEN
+            }
+            ConnectError::Relay(TunnelError::Denied(Denial::TimedOut)) => {
+                StatusCode::GATEWAY_TIMEOUT
+            }
+            ConnectError::Relay(_) => StatusCode::BAD_GATEWAY,
+            _ if error.is_empty_wallet() => StatusCode::PAYMENT_REQUIRED,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self(status, error.to_string())
+    }
+}
