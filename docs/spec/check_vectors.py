@@ -47,7 +47,7 @@ def check_encodings(network, vectors):
         seen.add(text)
 
     for name, (kind, parameters, _) in DEFINITIONS.items():
-        if name not in UNSENT | {"Reply", "Gift"}:
+        if name not in UNSENT | {"Reply", "Gift", "Inclusion"}:
             assert name in seen, f"no vector has a {name}"
             for variant, _ in shape(name)[1] if kind == "enum" and not parameters else []:
                 assert (name, variant) in seen, f"no vector has {name}::{variant}"
@@ -81,7 +81,10 @@ def check_formulas(network, vector):
     total = decode("Receipt", raw("channel_receipt")).total
     same("channel_receipt", encode("Receipt", network.receipt(SecretKey(first.key.seed, generation), total)))
 
-    same("prefix_tag", H("tollgate/tag/2", "G1", decode("Certified<RoutedPrefix>", raw("prefix")).signature)[:16])
+    same("prefix_tag", H("tollgate/tag/2", "G1", decode("Certified<RoutedPrefix>", raw("prefix")).seal.signature)[:16])
+    later = Network(network.genesis)
+    later.follow(decode("EraProof", raw("first_era")))
+    same("inherited_summary", encode("Certified<EpochSummary>", decode("Certified<EpochSummary>", raw("inherited_summary"), later.verify_part)))
     gift = read_link("Gift", vector["gift_link"])
     same("gift_account", gift_key(gift).public)
     invitation = read_link("Invitation", vector["invitation_link"])

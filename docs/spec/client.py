@@ -174,6 +174,9 @@ class Ledger:
         self.session = session
         self.network = Network(decode("(u8, Reply)", self.post(Variant("Network")))[1].value.value.genesis)
         check(self.network.genesis_hash == genesis_hash, "the genesis")
+        while eras := self.response(self.post(Variant("Eras", len(self.network.eras) - 1)), "Eras"):
+            for proof in eras:
+                self.network.follow(proof)
         self.gateway = self.response(self.post(Variant("GatewayKey")), "GatewayKey").statement
 
     def post(self, request):
@@ -189,7 +192,7 @@ class Ledger:
     def ask(self, request, kind, work=b""):
         plaintext = encode("Vec<u8>", encode("(u8, Request)", [RPC_VERSION, request]) + work)
         ciphertext, open_response = seal(self.gateway.config, plaintext + bytes(-len(plaintext) % 2048))
-        sealed = self.post(Variant("Sealed", Struct(key=getattr(self.gateway, "from"), skip=0, ciphertext=ciphertext)))
+        sealed = self.post(Variant("Sealed", Struct(era=self.gateway.era, key=getattr(self.gateway, "from"), skip=0, ciphertext=ciphertext)))
         reply = read("Vec<u8>", io.BytesIO(open_response(self.response(sealed, "Sealed"))))
         match decode("(u8, Reply)", reply)[1]:
             case Variant("Err", Variant("WorkRequired", challenge)) if not work:

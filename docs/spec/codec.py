@@ -9,6 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace as Struct
 from typing import Any, NamedTuple
 
+SEAL_TAG = 0x7E
 PAGES = "".join((Path(__file__).parent.parent / page).read_text() for page in ["protocol.md", "wire.md"])
 
 
@@ -71,7 +72,15 @@ def shape(text):
     return shape(body)
 
 
+def is_bare(seal: Struct) -> bool:
+    """Whether a seal is encoded as its signature alone."""
+    return bool(seal.era == 0 and seal.inclusion.name == "None" and seal.signature[0] != SEAL_TAG)
+
+
 def encode(text, value):
+    if text == "Seal":
+        tagged = [SEAL_TAG, value.era, value.inclusion, value.signature]
+        return value.signature if is_bare(value) else encode("(u8, u64, Option<Inclusion>, G1)", tagged)
     match shape(text):
         case "", _:
             return b""
@@ -114,6 +123,8 @@ def read(text, stream, visit=lambda text, value: None):
     def part(text):
         return read(text, stream, visit)
 
+    if text == "Seal" and (first := take(1))[0] != SEAL_TAG:
+        stream = io.BytesIO(bytes(9) + first + take(47))
     match shape(text):
         case "", _:
             value = None

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import io
 import re
 
 import base58
@@ -12,7 +13,7 @@ from py_ecc.bls import g2_primitives as points
 from py_ecc.bls.hash import expand_message_xmd
 from py_ecc.bls.hash_to_curve import hash_to_G1
 
-from codec import PAGES, Struct, decode, encode
+from codec import PAGES, Struct, encode, read
 
 RPC_VERSION = int(re.search(r"^request = (\d+)", PAGES, re.M)[1])
 LINK_VERSION = int(re.search(r"^body = (\d+)", PAGES, re.M)[1])
@@ -138,6 +139,34 @@ class Network:
         self.genesis = genesis
         self.genesis_hash = H(GENESIS_DOMAIN, "Genesis", genesis)
         self.id = genesis.predecessors[0].genesis if genesis.predecessors else self.genesis_hash
+        self.eras = [Struct(key=genesis.key, mint=genesis.mint, members=genesis.validators, witnesses=[], restart=None)]
+        self.newest = self.genesis_hash
+
+    def follow(self, proof: Struct) -> None:
+        """Takes the next era."""
+        era, last = proof.era, self.eras[-1]
+        check((era.number, era.previous) == (len(self.eras), self.newest), "the era's place")
+        if era.restart.name == "None":
+            check(is_bls_signature(last.key, self.signed_bytes("Era", era), proof.certificate.value), "the era")
+        else:
+            for approval in proof.approvals:
+                self.verify(approval.signer, "Era", era, approval.signature)
+            signers, count = {approval.signer for approval in proof.approvals}, len(last.witnesses)
+            check(len(signers & set(last.members)) > (len(last.members) - 1) // 3, "the members' approvals")
+            check(len(signers & set(last.witnesses)) >= count - max(count - 1, 0) // 3, "the witnesses' approvals")
+        self.eras.append(era)
+        self.newest = H("tollgate/era/1", "Era", era)
+
+    def verify_certificate(self, text: str, statement: Struct, seal: Struct) -> None:
+        """Of what a retired key may still sign, a client needs only summaries and prefixes."""
+        origin = max((number for number, era in enumerate(self.eras) if era.restart and era.restart.name == "Some"), default=0)
+        if seal.era == (origin if text == "RoutedPrefix" else len(self.eras) - 1):
+            check(is_bls_signature(self.eras[seal.era].key, self.signed_bytes(text, statement), seal.signature), text)
+            return
+        inclusion = seal.inclusion.value
+        check(text == "EpochSummary" and inclusion and inclusion.era >= origin, f"the era of a {text}")
+        root = merkle_root("Digest", H(DOMAINS[text], text, statement), inclusion.path)
+        check(root == self.eras[inclusion.era].start.epochs_root, text)
 
     def signed_bytes(self, text, statement):
         domain = DOMAINS[text]
@@ -160,11 +189,10 @@ class Network:
                     disclosure = Struct(prober=value.signer, epoch=value.statement.epoch)
                     self.verify(probe.receipt.channel, "ProbeDisclosure", disclosure, probe.signature)
             case ["Certified", inner]:
-                message = self.signed_bytes(inner, value.statement)
-                check(is_bls_signature(self.genesis.key, message, value.signature), text)
+                self.verify_certificate(inner, value.statement, value.seal)
             case ["Note"]:
                 message = self.signed_bytes("Serial", value)
-                check(is_bls_signature(self.genesis.mint[value.denomination], message, value.signature), text)
+                check(is_bls_signature(self.eras[-1].mint[value.denomination], message, value.signature), text)
             case ["Receipt"]:
                 self.verify(value.channel, "Total", value, value.signature)
             case ["Spend"]:
@@ -225,7 +253,10 @@ def read_link(text, link):
     data = base58.b58decode(link.removeprefix({"Invitation": "tollgate:", "Gift": "tollgate-gift:"}[text]))
     body, checksum = data[:-4], data[-4:]
     check(H("tollgate/link/1", "Vec<u8>", body)[:4] == checksum and body[0] == LINK_VERSION, "the link")
-    return decode(text, body[1:])
+    rest = io.BytesIO(body[1:])
+    value = read(text, rest)
+    check(len(rest.read()) in ((0, 32) if text == "Invitation" else (0,)), "the link's end")
+    return value
 
 
 def gift_key(gift):

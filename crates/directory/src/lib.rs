@@ -27,6 +27,7 @@ pub struct DirectorySecret;
 
 impl Statement for DirectorySecret {
     const DOMAIN: &'static str = "tollgate/directory/1";
+    const IS_LASTING: bool = true;
 }
 
 /// One validator's table of addresses. It has at most one entry for each bonded relay.
@@ -217,7 +218,8 @@ impl Directory {
         let life_ms = self.network.params().pass_life_ms();
         let owner = request.signer();
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
-        let (outcome, proved) = pass.verify(&self.network).or(Err(RpcError::Forbidden))?;
+        let (outcome, proved) =
+            pass.verify_credential(&self.network).or(Err(RpcError::Forbidden))?;
         if outcome.result != TxResult::Pass(owner) || now.ms_since(proved.time) > life_ms {
             return Err(RpcError::Forbidden);
         }

@@ -150,7 +150,10 @@ impl BlockRun<'_> {
     }
 
     fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
-        let State { scorer, probes, census, clock, .. } = self.state;
+        let State { scorer, probes, census, clock, era, .. } = self.state;
+        if beacon.era() != *era {
+            return Err(Refusal::BadSignature);
+        }
         if let Some(proof) = scorer.draw(self.params, beacon)? {
             let draw = scorer.committees().expect("the committees have just been drawn");
             probes.begin_epoch(self.params, draw.clone());

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, Generation, Network, ProberId, PublicKey, RelayId,
-    RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
+    AccountId, AccountState, Amount, Beacon, BlindedMessage, Boundary, ChannelId, ChannelState,
+    Checkpoint, Denomination, Digest, Draw, Epoch, EraNumber, Generation, Network, ProberId,
+    PublicKey, RelayId, RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -93,6 +93,7 @@ state! {
         pub totals: Totals,
         pub refunds: Refunds,
         pub census: Census,
+        pub era: EraNumber,
     }
 }
 
@@ -159,6 +160,33 @@ impl Ledger {
     /// anyone has. Every validator must say the same before the same block.
     pub fn follow_committee(&mut self, committee: &[ValidatorId], incoming: &[ValidatorId]) {
         self.state.validators.follow(committee, incoming);
+    }
+
+    /// The era of the last block.
+    pub fn era(&self) -> EraNumber {
+        self.state.era
+    }
+
+    /// Says that the next block is the first of a later era. Every validator must say the same before the same block.
+    pub fn begin_era(&mut self, era: EraNumber) {
+        self.state.era = era;
+    }
+
+    /// Where it stands, for the era that follows its last block.
+    pub fn boundary(&self) -> Boundary {
+        let Some(Checkpoint { height, time, epoch, .. }) = self.state.checkpoint else {
+            return Boundary::ORIGIN;
+        };
+        let unsettled = Epoch(self.roots().len() as u64);
+        let draw = self.draw().map(|draw| draw.roster()).filter(|roster| roster.epoch == unsettled);
+        Boundary {
+            height,
+            time,
+            epoch,
+            unsettled,
+            epochs_root: Boundary::epochs_tree(self.roots()).root(),
+            draw: draw.map(|roster| roster.beacon()),
+        }
     }
 
     /// Takes the next block's leader at its word that it knows the protocol up to `version`. Every
@@ -268,7 +296,7 @@ impl Ledger {
 }
 
 impl State {
-    /// Replaces an inherited committee with the genesis's founders. Nothing is issued, so a founder
+    /// Replaces an inherited committee with the new log's founders. Nothing is issued, so a founder
     /// keeps the bond that it has, if any. Other validators get their stake back after the delay.
     pub fn install_founders(&mut self, network: &Network) {
         let returns = self.clock.running().epoch.next().plus(network.params().unbond_epochs);
@@ -276,7 +304,7 @@ impl State {
             // One that has no bond has nothing to get back.
             self.stakes.leave(Role::Validator, former.id.account(), returns).ok();
         }
-        let founders = &network.genesis().validators;
+        let founders = &network.origin().members;
         for founder in founders {
             self.stakes.enter(founder.account(), Entry::Validator { endpoint: None }, Amount::ZERO);
         }

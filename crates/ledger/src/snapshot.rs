@@ -86,17 +86,21 @@ impl Ledger {
 
     /// The ledger before the first block, for a network whose genesis names a snapshot.
     pub fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
-        let (mut ledger, digest) = Self::restore(network, from)?;
+        let (ledger, digest) = Self::restore(network, from)?;
         if network.genesis().snapshot != Some(digest) {
             return Err(BadSnapshot::NotTheGenesis);
         }
-        // The new log counts its blocks from the start.
-        if let Some(checkpoint) = &mut ledger.state.checkpoint {
+        Ok(ledger.into_new_log())
+    }
+
+    /// Hands it to the founders of its network's present log, which counts its blocks from the start.
+    pub fn into_new_log(mut self) -> Self {
+        if let Some(checkpoint) = &mut self.state.checkpoint {
             checkpoint.height = 0;
             checkpoint.upgrade_at = None;
         }
-        ledger.state.install_founders(network);
-        Ok(ledger)
+        self.state.install_founders(&self.network);
+        self
     }
 }
 

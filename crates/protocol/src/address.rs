@@ -4,8 +4,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
-    Certified, Digest, Disguise, Epoch, ExitPolicy, Network, NetworkId, Payout, Proof, RelayId,
-    RowProof, Signed, Statement, ValidatorId, is_public,
+    Certified, Digest, Disguise, Epoch, EraNumber, ExitPolicy, Network, NetworkId, Payout, Proof,
+    RelayId, RowProof, Signed, Statement, ValidatorId, is_public,
 };
 
 byte_string! {
@@ -221,6 +221,12 @@ impl Signed<Descriptor> {
 }
 
 impl Listing {
+    /// As [`Certified::newest_era`].
+    pub fn newest_era(&self) -> EraNumber {
+        let prefix = self.descriptor.unverified().prefix.as_ref().map(Certified::era);
+        prefix.max(self.payout.as_ref().map(RowProof::newest_era)).unwrap_or_default()
+    }
+
     /// The descriptor and the relay's row, if both are genuine.
     pub fn verify(&self, network: &Network) -> Result<(&Descriptor, Option<&Payout>), BadListing> {
         let descriptor = self.descriptor.verify_descriptor(network)?;
@@ -252,6 +258,7 @@ pub enum BadListing {
 
 impl Statement for RoutedPrefix {
     const DOMAIN: &'static str = "tollgate/prefix/1";
+    const IS_LASTING: bool = true;
 }
 
 impl Statement for Descriptor {

@@ -1,13 +1,18 @@
-//! The validators' joint word: a threshold BLS signature under the network's one key.
+//! The validators' joint word: a threshold BLS signature under the key of their [era](crate::Era).
 //!
 //! It takes a quorum to make, and is the same 48 bytes whichever quorum made it. So it cannot be
-//! known or chosen in advance, which makes it a source of randomness too. The key outlives every
-//! change of validators.
+//! known or chosen in advance, which makes it a source of randomness too.
 
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeFixed, EncodeFixed};
 use commonware_cryptography::bls12381::primitives::group::{G1, G2};
+use commonware_cryptography::bls12381::primitives::ops;
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
 
-use crate::{Digest, Network, Statement};
+use crate::merkle::Path;
+use crate::{Digest, EraNumber, Network, NetworkId, Statement};
 
 byte_string! {
     /// A BLS12-381 public key in G2, whose secret is shared among the validators.
@@ -35,21 +40,122 @@ message! {
     /// ```
     pub struct Certified<T> {
         statement: T,
-        signature: ThresholdSignature,
+        seal: Seal,
+    }
+
+    /// Shows that an epoch is among those that a later era took over.
+    struct Inclusion {
+        era: EraNumber,
+        path: Path,
+    }
+}
+
+/// In era 0 its encoding is the signature alone, as format 1 stored it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Seal {
+    era: EraNumber,
+    inclusion: Option<Box<Inclusion>>,
+    signature: ThresholdSignature,
+}
+
+impl Seal {
+    /// Begins every other encoding. A compressed point's first byte is at least 0x80.
+    const TAG: u8 = 0x7e;
+
+    fn is_tagged(&self) -> bool {
+        self.era != EraNumber::GENESIS
+            || self.inclusion.is_some()
+            || self.signature.0[0] == Self::TAG
+    }
+}
+
+impl BorshSerialize for Seal {
+    fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
+        if self.is_tagged() {
+            (Self::TAG, self.era, &self.inclusion).serialize(to)?;
+        }
+        self.signature.serialize(to)
+    }
+}
+
+impl BorshDeserialize for Seal {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        let first = u8::deserialize_reader(from)?;
+        if first != Self::TAG {
+            let signature = ThresholdSignature::deserialize_reader(&mut [first].chain(from))?;
+            return Ok(Self { era: EraNumber::GENESIS, inclusion: None, signature });
+        }
+        let (era, inclusion, signature) = BorshDeserialize::deserialize_reader(from)?;
+        let seal = Self { era, inclusion, signature };
+        seal.is_tagged().then_some(seal).ok_or_else(|| io::Error::other("era 0 is not named"))
     }
 }
 
 impl<T: Statement> Certified<T> {
-    /// Joins a statement to its signature: Commonware's `sign_message` for `MinSig`, with
+    /// Joins a statement to its signature in era 0: Commonware's `sign_message` for `MinSig`, with
     /// [`Statement::DOMAIN`] as the namespace and [`Statement::message`] as the message.
     pub fn new(statement: T, signature: ThresholdSignature) -> Self {
-        Self { statement, signature }
+        Self::in_era(EraNumber::GENESIS, statement, signature)
     }
 
-    /// The statement, if a quorum really signed it.
+    /// The same, for a signature under that era's key.
+    pub fn in_era(era: EraNumber, statement: T, signature: ThresholdSignature) -> Self {
+        Self { statement, seal: Seal { era, inclusion: None, signature } }
+    }
+
+    /// Adds an epoch's path to the [`epochs_root`](crate::Boundary::epochs_root) of a later era.
+    pub fn included_in(mut self, era: EraNumber, path: Path) -> Self {
+        self.seal.inclusion = Some(Box::new(Inclusion { era, path }));
+        self
+    }
+
+    /// The statement, if the sitting validators vouch for it. A retired key is good only for what a later era confirms.
     pub fn verify(&self, network: &Network) -> Result<&T, BadCertificate> {
-        network.check(&self.statement, &self.signature)?;
+        let era = self.era();
+        let is_in_force =
+            if T::IS_LASTING { era == network.origin().number } else { era == network.era() };
+        if is_in_force {
+            return self.verify_in_own_era(network);
+        }
+        if self.newest_era() > network.era() {
+            return Err(BadCertificate::UnknownEra);
+        }
+        if self.is_included(network) {
+            return Ok(&self.statement);
+        }
+        match network.era_at(era).zip(network.era_at(era.next())) {
+            Some((own, next)) if self.statement.is_within(&own.start, &next.start) => {
+                self.verify_in_own_era(network)
+            }
+            _ => Err(BadCertificate::Retired),
+        }
+    }
+
+    /// The statement, if its era's key signed it, at any time. That key may be retired, so the caller needs
+    /// another reason to believe it, such as that it comes from its own disk.
+    pub fn verify_in_own_era(&self, network: &Network) -> Result<&T, BadCertificate> {
+        network.check(&self.statement, self.seal.era, &self.seal.signature)?;
         Ok(&self.statement)
+    }
+
+    /// An era before a restart may have epochs that were lost in it.
+    fn is_included(&self, network: &Network) -> bool {
+        let (Some(inclusion), Some(root)) = (&self.seal.inclusion, self.statement.epoch_root())
+        else {
+            return false;
+        };
+        let era = network.era_at(inclusion.era).filter(|era| era.number >= network.origin().number);
+        era.is_some_and(|era| inclusion.path.proves(&root, era.start.epochs_root))
+    }
+
+    /// The era whose key is said to have signed it.
+    pub fn era(&self) -> EraNumber {
+        self.seal.era
+    }
+
+    /// The newest era that a node must know to check it.
+    pub fn newest_era(&self) -> EraNumber {
+        self.seal.inclusion.as_ref().map_or(self.seal.era, |it| it.era.max(self.seal.era))
     }
 
     /// The statement, for routing and cheap refusals. Believe nothing in it.
@@ -59,8 +165,20 @@ impl<T: Statement> Certified<T> {
 
     /// The signature alone.
     pub fn signature(&self) -> ThresholdSignature {
-        self.signature
+        self.seal.signature
     }
+}
+
+pub(crate) fn is_signed<T: Statement>(
+    network: NetworkId,
+    statement: &T,
+    signature: &ThresholdSignature,
+    key: &G2,
+) -> bool {
+    let message = statement.message(network);
+    signature.point().is_some_and(|point| {
+        ops::verify_message::<MinSig>(key, T::DOMAIN.as_bytes(), &message, &point).is_ok()
+    })
 }
 
 /// Something did not come from the validators.
@@ -71,6 +189,10 @@ pub enum BadCertificate {
     Forged,
     #[error("the certificate does not cover what came with it")]
     NotCovered,
+    #[error("the certificate was made with keys that have been retired")]
+    Retired,
+    #[error("the certificate is of an era that this node has not heard of")]
+    UnknownEra,
 }
 
 impl ThresholdSignature {

@@ -1,8 +1,8 @@
 //! Requests that a relay forwards and cannot read: Oblivious HTTP's encapsulation (RFC 9458), around
 //! Tollgate's own encoding in place of Binary HTTP.
 //!
-//! The validators together are the *gateway*. Every [`GatewayKey::EPOCHS`] epochs they derive an HPKE
-//! key pair (RFC 9180) from a threshold signature that never leaves them, and certify its public half.
+//! The validators together are the *gateway*. Every [`GatewayKey::EPOCHS`] epochs, and in each era, they derive
+//! an HPKE key pair (RFC 9180) from a threshold signature that never leaves them, and certify its public half.
 //! So a user who knows only the genesis can tell the real key from a relay's, and any validator can
 //! answer any request. The key is used for nothing else.
 //!
@@ -13,7 +13,7 @@ use ohttp::hpke::{Aead, Kdf, Kem};
 use ohttp::{ClientRequest, ClientResponse, KeyConfig, Server, SymmetricSuite};
 
 use crate::rpc::{self, Reply, Request, Response, RpcError};
-use crate::{Certified, Epoch, ProofOfWork, Statement, Transaction, codec};
+use crate::{Certified, Epoch, EraNumber, ProofOfWork, Statement, Transaction, codec};
 
 message! {
     /// What validators sign to get a key pair that they all share. The signature is the secret.
@@ -25,6 +25,8 @@ message! {
 
     /// The public key to which requests are sealed.
     pub struct GatewayKey {
+        /// The era whose validators hold its secret.
+        pub era: EraNumber,
         /// Its first epoch.
         pub from: Epoch,
         /// A key configuration, as in RFC 9458, section 3.1.
@@ -33,7 +35,9 @@ message! {
 
     /// A request that only validators can open.
     pub struct Sealed {
-        /// The first epoch of the key that it is sealed to.
+        /// The era of the key that it is sealed to.
+        pub era: EraNumber,
+        /// That key's first epoch.
         pub key: Epoch,
         /// How many validators the relay should pass over. It cannot see that one is lying, so the
         /// user, who can, asks again with a higher number.
@@ -52,6 +56,7 @@ impl Statement for GatewayKey {
 
 /// The validators' end: one key pair.
 pub struct Gateway {
+    era: EraNumber,
     from: Epoch,
     server: Server,
 }
@@ -79,7 +84,7 @@ impl GatewayKey {
     pub fn seal(&self, request: &[u8], skip: u8) -> Option<(Sealed, Opener)> {
         let client = ClientRequest::from_encoded_config(&self.config).ok()?;
         let (ciphertext, response) = client.encapsulate(&pad(request)).ok()?;
-        Some((Sealed { key: self.from, skip, ciphertext }, Opener(response)))
+        Some((Sealed { era: self.era, key: self.from, skip, ciphertext }, Opener(response)))
     }
 }
 
@@ -103,13 +108,13 @@ impl Gateway {
         let seed = secret.signature().randomness();
         let config = KeyConfig::derive(0, Kem::X25519Sha256, vec![suite], &seed.0);
         let server = config.and_then(Server::new).expect("the suite is built in");
-        Self { from: secret.unverified().from, server }
+        Self { era: secret.era(), from: secret.unverified().from, server }
     }
 
     /// Its public half.
     pub fn key(&self) -> GatewayKey {
         let config = self.server.config().encode().expect("it is written to memory");
-        GatewayKey { from: self.from, config }
+        GatewayKey { era: self.era, from: self.from, config }
     }
 
     /// Opens a request, has it answered, and seals the reply.

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    BadCertificate, Certified, Checkpoint, Digest, Epoch, Network, Signed, Statement, Timestamp,
-    ValidatorId, WitnessId,
+    BadCertificate, Certified, Checkpoint, Digest, Epoch, EraNumber, Loss, Network, Signed,
+    Statement, Timestamp, ValidatorId, WitnessId,
 };
 
 message! {
@@ -140,15 +140,39 @@ impl Remembered {
         head.max(self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.unverified().rank()))
     }
 
-    /// Checks its certificates.
-    pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
-        if let Some(head) = &self.head {
+    /// The newest era that it names.
+    pub fn era(&self) -> EraNumber {
+        let head = self.head.as_ref().map(Certified::era);
+        head.max(self.checkpoint.as_ref().map(Certified::era)).unwrap_or_default()
+    }
+
+    /// Those of its certificates that the newest era made. The next era's own start is further on than the rest.
+    pub fn verify(&self, network: &Network) -> Result<Self, BadCertificate> {
+        let era = network.era();
+        let head = self.head.clone().filter(|head| head.era() >= era);
+        let checkpoint = self.checkpoint.clone().filter(|checkpoint| checkpoint.era() >= era);
+        if let Some(head) = &head {
             head.verify(network)?;
         }
-        if let Some(checkpoint) = &self.checkpoint {
+        if let Some(checkpoint) = &checkpoint {
             checkpoint.verify(network)?;
         }
-        Ok(())
+        Ok(Self { head, checkpoint })
+    }
+
+    /// The furthest block that it names, as a restart from before it would declare it.
+    pub fn as_loss(&self) -> Option<Loss> {
+        let head = self.head.as_ref().map(Certified::unverified).map(|head| Loss {
+            height: head.height(),
+            time: head.time,
+            settled: head.settled.map(|(epoch, _)| epoch),
+        });
+        let block = self.checkpoint.as_ref().map(Certified::unverified);
+        head.max(block.map(|block| Loss {
+            height: block.rank(),
+            time: block.time,
+            settled: block.settled,
+        }))
     }
 }
 

@@ -18,7 +18,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Sha512, VerifyingKey};
 
-use crate::{Digest, Generation, NetworkId, codec};
+use crate::{Boundary, Digest, Generation, NetworkId, codec};
 
 byte_string! {
     /// An Ed25519 public key. It may not be a curve point, and then nothing verifies under it.
@@ -178,7 +178,21 @@ pub trait Statement: BorshSerialize {
         codec::encode(&(network, self))
     }
 
-    /// Whether a committee that a restart has replaced could rightly have certified this.
+    /// Whether its signature is a secret or a tag that must not change. The key of the log's first era is handed
+    /// from committee to committee for these alone.
+    const IS_LASTING: bool = false;
+
+    /// Its root, if it is an epoch's summary.
+    fn epoch_root(&self) -> Option<Digest> {
+        None
+    }
+
+    /// Whether the retired era between these two boundaries still vouches for it.
+    fn is_within(&self, _start: &Boundary, _end: &Boundary) -> bool {
+        false
+    }
+
+    /// Whether a committee that a restart in format 1 replaced could rightly have certified this.
     fn is_history_of(&self, _earlier: &crate::Predecessor) -> bool {
         false
     }

@@ -2,7 +2,7 @@
 //!
 //! Everything here has one canonical binary encoding ([`codec`]), which is what gets hashed and
 //! signed. There are two kinds of signature. A person or node signs with Ed25519 ([`Signed`],
-//! [`Receipt`]). The validators together sign with one threshold key ([`Certified`]). Both name a
+//! [`Receipt`]). The validators together sign with their [`Era`]'s threshold key ([`Certified`]). Both name a
 //! domain and the network, so no signature can be moved to another purpose or place.
 //!
 //! `docs/protocol.md` is the specification, and `docs/spec` has its test vectors.
@@ -22,6 +22,7 @@ mod digest;
 mod disguise;
 mod draw;
 mod epoch;
+mod era;
 mod exit_policy;
 mod gateway;
 mod head;
@@ -54,6 +55,7 @@ pub use digest::*;
 pub use disguise::*;
 pub use draw::*;
 pub use epoch::*;
+pub use era::*;
 pub use exit_policy::*;
 pub use gateway::*;
 pub use head::*;

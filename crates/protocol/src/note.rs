@@ -253,7 +253,8 @@ fn verify_batch(network: &Network, notes: &[Candidate], valid: &mut [bool]) {
         let sum = |part: fn(&Candidate) -> G1| {
             G1::msm(&alike.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
         };
-        keys.push(*network.mint_key(alike[0].denomination));
+        let key = network.mint_key(network.era(), alike[0].denomination);
+        keys.push(key.expect("the newest era is known"));
         serials.push(sum(|note| note.serial));
         signatures.push(sum(|note| note.signature));
     }

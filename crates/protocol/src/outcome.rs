@@ -7,8 +7,9 @@
 use crate::census::SinkTicket;
 use crate::merkle::Path;
 use crate::{
-    Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
-    Params, ProberId, PublicKey, RelayRecord, Role, Statement, Timestamp, Version,
+    Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch,
+    EraNumber, Network, Params, ProberId, PublicKey, RelayRecord, Role, Statement, Timestamp,
+    Version,
 };
 
 message! {
@@ -195,10 +196,46 @@ impl Proof {
 
     /// The outcome and its block, if a quorum certified them.
     pub fn verify(&self, network: &Network) -> Result<(&Outcome, &Checkpoint), BadCertificate> {
-        if !self.path.proves(&self.outcome, self.checkpoint.unverified().outcomes) {
-            return Err(BadCertificate::NotCovered);
-        }
+        self.check_path()?;
         Ok((&self.outcome, self.checkpoint.verify(network)?))
+    }
+
+    /// The same for a channel, a pass or a ticket, which its holder must be able to show while the ledger is out
+    /// of reach. A retired era's is good too, unless there has been a restart since, if it claims nothing that
+    /// outlasts a channel opened at that era's end. The caller must check that it has not expired.
+    pub fn verify_credential(
+        &self,
+        network: &Network,
+    ) -> Result<(&Outcome, &Checkpoint), BadCertificate> {
+        let Some(next) = network.era_at(self.era().next()) else { return self.verify(network) };
+        let end = next.start;
+        let last_expiry = network.params().expiry(end.epoch);
+        let is_bounded = match &self.outcome.result {
+            TxResult::Channels(all) => {
+                all.iter().flatten().all(|it| it.terms.expires <= last_expiry)
+            }
+            TxResult::Sink(Some(ticket)) => ticket.epoch <= end.epoch,
+            TxResult::Pass(_) => true,
+            _ => false,
+        };
+        let block = self.checkpoint.unverified();
+        let is_past =
+            block.rank() <= end.height && block.time <= end.time && block.epoch <= end.epoch;
+        if !is_bounded || !is_past || self.era() < network.origin().number {
+            return Err(BadCertificate::Retired);
+        }
+        self.check_path()?;
+        Ok((&self.outcome, self.checkpoint.verify_in_own_era(network)?))
+    }
+
+    /// The era that is said to have certified it.
+    pub fn era(&self) -> EraNumber {
+        self.checkpoint.era()
+    }
+
+    fn check_path(&self) -> Result<(), BadCertificate> {
+        let is_covered = self.path.proves(&self.outcome, self.checkpoint.unverified().outcomes);
+        is_covered.then_some(()).ok_or(BadCertificate::NotCovered)
     }
 
     /// The outcome, for routing and cheap refusals. Believe nothing in it.

@@ -128,6 +128,12 @@ impl Params {
         self.channel_epochs.saturating_mul(self.epoch_ms)
     }
 
+    /// The most epochs that one era's keys last: 13 weeks, or 13 generations if those are shorter.
+    pub fn era_epochs(&self) -> u64 {
+        const WEEK_MS: u64 = 7 * 24 * 3_600_000;
+        (WEEK_MS / self.epoch_ms).clamp(1, self.generation_epochs) * 13
+    }
+
     /// The first rule that makes no sense, if there is one.
     pub(crate) fn broken_rule(&self) -> Option<&'static str> {
         let lives = [

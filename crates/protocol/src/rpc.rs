@@ -9,10 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
-    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, Extension, FindRendezvous,
-    GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement,
-    NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed,
-    Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
+    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof, Extension,
+    FindRendezvous, GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing, Locate,
+    Measurement, NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix,
+    RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -81,6 +81,10 @@ message! {
         Head(Option<Box<Certified<Head>>>),
         /// Says how far the log has come. A witness's request then waits for a newer head.
         Testify(Box<Signed<Testimony>>),
+        /// The eras after this one. Relays answer it too.
+        Eras(EraNumber),
+        /// Shows a validator eras that it lacks, or a witness's approval of a restart.
+        ShowEras(Vec<EraProof>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -117,6 +121,8 @@ message! {
         Extension(Box<Extension>),
         /// Likewise: the validator's log ends before the witness's head. It may want copies, from this height on.
         Behind(Option<u64>),
+        /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
+        Eras(Vec<EraProof>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -147,6 +153,8 @@ message! {
         Pruned,
         #[error("the relay has announced another descriptor, whose serial is as high")]
         Outranked,
+        #[error("it knows no era after {0}, and was shown a later one's certificate")]
+        LacksEras(EraNumber),
     }
 }
 
@@ -156,6 +164,39 @@ impl Request {
         match self {
             Self::Submit(transaction) => Some(transaction),
             _ => None,
+        }
+    }
+}
+
+impl Response {
+    /// The newest era that a node must know to check it. That is only its sender's word.
+    pub fn era(&self) -> EraNumber {
+        match self {
+            Self::Tip(tip) => tip.era(),
+            Self::Proof(proof) => proof.era(),
+            Self::Epoch(summary) | Self::Payouts(summary, _) | Self::Measurements(summary, _) => {
+                summary.newest_era()
+            }
+            Self::Payout(answer) => answer.newest_era(),
+            Self::Measurement(answer) => answer.newest_era(),
+            Self::Draw(draw) => draw.beacon.era(),
+            Self::IpPrefix(_, prefix) => prefix.era(),
+            Self::Listings(all) => all.iter().map(Listing::newest_era).max().unwrap_or_default(),
+            Self::GatewayKey(key) => key.era(),
+            Self::Validators(list, _) => list.era(),
+            Self::Head(head, _) => head.era(),
+            Self::Extension(extension) => extension.head.era(),
+            // The key that a request was sealed to has named the era already.
+            Self::Sealed(_) | Self::Attested(_) => EraNumber::GENESIS,
+            Self::Network(_)
+            | Self::Minted(_)
+            | Self::Announced
+            | Self::Sighting(..)
+            | Self::Shown
+            | Self::Holdings(_)
+            | Self::Nonce(_)
+            | Self::Behind(_)
+            | Self::Eras(_) => EraNumber::GENESIS,
         }
     }
 }

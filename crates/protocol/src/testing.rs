@@ -9,26 +9,30 @@ use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 
 use crate::merkle::Tree;
-use crate::rpc::{Reply, Request, Response};
+use crate::rpc::{Reply, Request, Response, RpcError};
 use crate::{
-    Allocation, Amount, BlindSignature, BlindedNote, ByteCount, Certified, Checkpoint,
-    Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Inquiry,
-    IpPrefix, Measurement, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate,
-    Reason, RelayId, ScoreHistory, SecretKey, Sighting, Signed, Statement, Timestamp, ValidatorId,
-    ValidatorList,
+    Allocation, Amount, BlindSignature, BlindedNote, Boundary, ByteCount, Certified, Checkpoint,
+    Denomination, Epoch, Era, EraNumber, EraProof, Gateway, GatewayKey, GatewaySecret, Generation,
+    Genesis, Inquiry, IpPrefix, Measurement, Network, Note, NoteRequest, Outcome, Params, Payout,
+    Proof, Rate, Reason, RelayId, ScoreHistory, SecretKey, Sighting, Signed, Statement,
+    ThresholdKey, Timestamp, ValidatorId, ValidatorList,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
 #[derive(Clone, Debug)]
 pub struct Authority {
     network: Network,
-    gateways: Arc<Mutex<BTreeMap<Epoch, Arc<Gateway>>>>,
+    /// The era whose keys it signs with, if it does not keep up with its network.
+    retired: Option<EraNumber>,
+    gateways: Arc<Mutex<Gateways>>,
 }
+
+type Gateways = BTreeMap<(EraNumber, Epoch), Arc<Gateway>>;
 
 impl Authority {
     /// A network of four validators with these rules and balances.
     pub fn new(params: Params, accounts: Vec<Allocation>) -> Self {
-        let public = |index| ops::compute_public::<MinSig>(&secret(index)).into();
+        let public = |index| public(EraNumber::GENESIS, index);
         let genesis = Genesis {
             name: "test".into(),
             key: public(Denomination::COUNT),
@@ -40,7 +44,7 @@ impl Authority {
             predecessors: Vec::new(),
         };
         let network = Network::new(genesis).expect("the test's rules should make sense");
-        Self { network, gateways: Arc::default() }
+        Self { network, retired: None, gateways: Arc::default() }
     }
 
     /// The network that it speaks for.
@@ -50,10 +54,38 @@ impl Authority {
 
     /// Signs as a quorum would.
     pub fn certify<T: Statement>(&self, statement: T) -> Certified<T> {
-        let key = secret(Denomination::COUNT);
+        let era = if T::IS_LASTING { self.network.origin().number } else { self.era() };
+        let key = secret(era, Denomination::COUNT);
         let message = statement.message(self.network.id());
         let signature = ops::sign_message::<MinSig>(&key, T::DOMAIN.as_bytes(), &message);
-        Certified::new(statement, signature.into())
+        Certified::in_era(era, statement, signature.into())
+    }
+
+    /// The era after its own, certified. Nobody has followed it yet.
+    pub fn next_era(&self, start: Boundary) -> EraProof {
+        let last = self.network.era_at(self.era()).expect("it knows its own era");
+        let number = last.number.next();
+        let era = Era {
+            number,
+            previous: self.network.digest_of(last.number).expect("it knows its own era"),
+            key: public(number, Denomination::COUNT),
+            start,
+            restart: None,
+            ..Era::clone(&last)
+        };
+        let certificate = Some(self.certify(era.clone()).signature());
+        EraProof { era, certificate, approvals: Vec::new() }
+    }
+
+    /// Moves itself and its network on to the next era. It returns whoever has kept the old keys.
+    pub fn begin_era(&self, start: Boundary) -> Self {
+        let retired = Self { retired: Some(self.era()), ..self.clone() };
+        self.network.follow(&[self.next_era(start)]);
+        retired
+    }
+
+    fn era(&self) -> EraNumber {
+        self.retired.unwrap_or_else(|| self.network.era())
     }
 
     /// The key of a test's one validator, for what a validator signs alone.
@@ -77,7 +109,8 @@ impl Authority {
     /// Signs as the mint would.
     pub fn mint(&self, NoteRequest { denomination, blinded }: NoteRequest) -> BlindSignature {
         let point = blinded.point().expect("the test should ask for a real note");
-        let signature = secret(denomination.index()).expose(|key| point * key).into();
+        let signature =
+            secret(EraNumber::GENESIS, denomination.index()).expose(|key| point * key).into();
         BlindSignature { denomination, signature }
     }
 
@@ -92,12 +125,14 @@ impl Authority {
         let gateway = |from| {
             let mut gateways = self.gateways.lock().unwrap_or_else(PoisonError::into_inner);
             let derive = || Arc::new(Gateway::new(&self.certify(GatewaySecret { from })));
-            gateways.entry(from).or_insert_with(derive).clone()
+            gateways.entry((self.era(), from)).or_insert_with(derive).clone()
         };
         match request {
             Request::GatewayKey => {
                 Ok(Response::GatewayKey(self.certify(gateway(GatewayKey::period(epoch)).key())))
             }
+            Request::Eras(after) => Ok(Response::Eras(self.network.eras_after(after))),
+            Request::Sealed(sealed) if sealed.era != self.era() => Err(RpcError::StaleKey),
             Request::Sealed(sealed) => {
                 let answer = async |request, _| match request {
                     Request::Inquire(inquiry) => self.attest(epoch, *inquiry, answer).await,
@@ -146,8 +181,13 @@ impl Default for Authority {
     }
 }
 
-fn secret(index: usize) -> Private {
-    Private::new(Scalar::map(b"tollgate/test/1", &index.to_le_bytes()))
+fn secret(era: EraNumber, index: usize) -> Private {
+    let place = era.0 * (Denomination::COUNT as u64 + 1) + index as u64;
+    Private::new(Scalar::map(b"tollgate/test/1", &place.to_le_bytes()))
+}
+
+fn public(era: EraNumber, index: usize) -> ThresholdKey {
+    ops::compute_public::<MinSig>(&secret(era, index)).into()
 }
 
 /// The row of a relay that was paid for all that it carried.

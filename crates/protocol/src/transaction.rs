@@ -9,8 +9,8 @@ use std::sync::Arc;
 use crate::census::CensusReport;
 use crate::{
     AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Digest, Endpoint,
-    Epoch, Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt,
-    Refusal, RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement,
+    Epoch, EraNumber, Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate,
+    Receipt, Refusal, RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement,
     ValidatorId, Verified, Version,
 };
 
@@ -233,6 +233,14 @@ impl Transaction {
         Digest(hasher.update(&crate::codec::encode(Self::DOMAIN)).update(encoded).finalize().into())
     }
 
+    /// The newest era that a validator must know to check it.
+    pub fn era(&self) -> EraNumber {
+        match self {
+            Self::Beacon(beacon) => beacon.era(),
+            _ => EraNumber::GENESIS,
+        }
+    }
+
     /// Checks the sizes of its lists, which costs next to nothing.
     pub fn check_shape(&self) -> Result<(), Refusal> {
         let longest = match self {
@@ -418,7 +426,9 @@ impl Transaction {
                 let report = report.unverified().clone();
                 (signed(1 + report.signature_count()), Body::Census { signer, report })
             }
-            Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
+            Self::Beacon(beacon) => {
+                (beacon.verify_in_own_era(network).is_ok(), Body::Beacon(beacon))
+            }
             Self::Query { query, .. } => (true, Body::Query(query)),
         };
         if authentic { Ok(body) } else { Err(Refusal::BadSignature) }

@@ -114,7 +114,7 @@ impl Launch {
                 let network = self.validators.network().id();
                 let config = tollgate_client::Config {
                     data: self.data.clone(),
-                    invite: Some(Invitation { network, relays, gift: Some(gift) }),
+                    invite: Some(Invitation { network, relays, gift: Some(gift), era: None }),
                     socks: self.uses_proxies.then_some(ANY_PORT),
                     http: self.uses_proxies.then_some(ANY_PORT),
                     hops: plan.hops,

@@ -4,11 +4,12 @@
 //! alter it. From there on all that they pass along is certified.
 
 use std::fmt;
+use std::io::{self, Read, Write};
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tollgate_protocol::{Contact, NetworkId};
+use tollgate_protocol::{Contact, Digest, NetworkId};
 
 use crate::gift::Gift;
 use crate::link::{self, BadLink};
@@ -22,6 +23,21 @@ pub struct Invitation {
     pub relays: Vec<Introduction>,
     /// For the first to accept.
     pub gift: Option<Gift>,
+    /// The digest of the newest era that its author knew, after era 0. It proves nothing, and only decides
+    /// between rivals.
+    #[borsh(serialize_with = "write_era", deserialize_with = "read_era")]
+    pub era: Option<Digest>,
+}
+
+/// A link from before there were eras ends with its gift.
+fn write_era(era: &Option<Digest>, to: &mut impl Write) -> io::Result<()> {
+    era.map_or(Ok(()), |era| to.write_all(&era.0))
+}
+
+fn read_era(from: &mut impl Read) -> io::Result<Option<Digest>> {
+    let mut rest = Vec::new();
+    from.read_to_end(&mut rest)?;
+    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
 }
 
 /// A relay on someone's word.
@@ -116,7 +132,7 @@ impl<'de> Deserialize<'de> for Invitation {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Amount, BridgeSecret, Digest, Disguise, RelayId};
+    use tollgate_protocol::{Amount, BridgeSecret, Disguise, RelayId};
 
     use super::*;
 
@@ -134,7 +150,12 @@ mod tests {
 
     fn invitation() -> Invitation {
         let relays = (0..3).map(|number| introduction(number, number == 0)).collect();
-        Invitation { network: NetworkId([9; 32]), relays, gift: Some(Gift::new(Amount(1 << 30))) }
+        Invitation {
+            network: NetworkId([9; 32]),
+            relays,
+            gift: Some(Gift::new(Amount(1 << 30))),
+            era: Some(Digest([8; 32])),
+        }
     }
 
     #[test]

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{AccountId, Contact, Endpoint, Genesis, Network, RelayId};
+use tollgate_protocol::{AccountId, Contact, Endpoint, EraNumber, Genesis, Network, RelayId};
 use tollgate_session::paths::{EndCause, Hops};
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
@@ -245,7 +245,10 @@ impl Access {
         let introduce =
             |entry: Entry| Introduction { exit: entry.exit.is_some(), contact: entry.contact };
         let relays = relays.into_iter().take(RELAYS).map(introduce).collect();
-        Some(Invitation { network: self.uplink.network().genesis_hash(), relays, gift: None })
+        let network = self.uplink.network();
+        let era = Some(network.era()).filter(|era| *era != EraNumber::GENESIS);
+        let era = era.and_then(|era| network.digest_of(era));
+        Some(Invitation { network: network.genesis_hash(), relays, gift: None, era })
     }
 
     pub(crate) fn bank(&self) -> &Uplink {

@@ -147,7 +147,7 @@ impl SinkHello {
             && !ticket.places(relay).is_empty()
             && self.first.key.verify(network.id()).is_ok()
             && self.first.tally.verify(network.id()).is_ok()
-            && self.ticket.verify(network).is_ok();
+            && self.ticket.verify_credential(network).is_ok();
         is_sound.then_some(ticket)
     }
 }

@@ -93,6 +93,10 @@ document! {
 impl Statement for EpochSummary {
     const DOMAIN: &'static str = "tollgate/epoch/2";
 
+    fn epoch_root(&self) -> Option<Digest> {
+        Some(self.root())
+    }
+
     fn is_history_of(&self, earlier: &Predecessor) -> bool {
         self.epoch < earlier.unsettled
     }

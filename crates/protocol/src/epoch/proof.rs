@@ -2,7 +2,7 @@
 
 use super::Leaf;
 use crate::merkle::{Path, Tree};
-use crate::{BadCertificate, Certified, EpochSummary, Network, RelayId, Row};
+use crate::{BadCertificate, Certified, EpochSummary, EraNumber, Network, RelayId, Row};
 
 message! {
     /// One row and the certificate that covers it.
@@ -40,6 +40,11 @@ impl<R: Row> RowProof<R> {
             return Err(BadCertificate::NotCovered);
         }
         Ok((&self.row, self.summary.verify(network)?))
+    }
+
+    /// As [`Certified::newest_era`].
+    pub fn newest_era(&self) -> EraNumber {
+        self.summary.newest_era()
     }
 }
 
@@ -90,6 +95,14 @@ impl<R: Row> RowAnswer<R> {
                 Ok((None, absence.summary.verify(network)?))
             }
             _ => Err(BadCertificate::NotCovered),
+        }
+    }
+
+    /// As [`Certified::newest_era`].
+    pub fn newest_era(&self) -> EraNumber {
+        match self {
+            Self::Row(proof) => proof.newest_era(),
+            Self::Absent(absence) => absence.summary.newest_era(),
         }
     }
 

@@ -199,7 +199,7 @@ impl Examples {
             Introduction { contact: self.contact(), exit: true },
             Introduction { contact: behind_nat, exit: false },
         ];
-        Invitation { network: self.network(), relays, gift: Some(self.gift()) }
+        Invitation { network: self.network(), relays, gift: Some(self.gift()), era: None }
     }
 
     pub fn draw(&self) -> DrawProof {

@@ -64,9 +64,11 @@ fn derived(examples: &Examples) -> Value {
         "binding_resume_ticket": Resume::ticket(BINDING),
         "prefix": encoded(&examples.prefix()),
         "prefix_tag": examples.prefix().tag(),
+        "first_era": encoded(&first_era(examples)),
+        "inherited_summary": encoded(&inherited_summary(examples)),
         "gift_link": examples.gift().to_string(),
         "gift_account": examples.gift().account(),
-        "invitation_link": examples.invitation().to_string(),
+        "invitation_link": Invitation { era: Some(first_era(examples).era.digest()), ..examples.invitation() }.to_string(),
         "hello_bridge_secret": examples.contact().bridge_secret,
         "hello": hex::encode(proved_hello(examples)),
         "rpc_tip_request_with_least_nonce": hex::encode(rpc::with_proof(&request, work)),
@@ -226,7 +228,8 @@ fn tally(examples: &Examples) -> census::ProberTally {
 fn requests(examples: &Examples) -> Vec<Request> {
     let relay = examples.relay.id();
     // A real ciphertext is random.
-    let sealed = borsh::from_slice(&codec::encode(&(EPOCH, 1u8, vec![12u8; 4]))).unwrap();
+    let sealed =
+        borsh::from_slice(&codec::encode(&(EraNumber(1), EPOCH, 1u8, vec![12u8; 4]))).unwrap();
     vec![
         Request::Network,
         Request::Tip,
@@ -254,7 +257,35 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Holdings,
         Request::Head(Some(head(examples).into())),
         Request::Testify(examples.sign(&examples.relay, testimony(examples)).into()),
+        Request::Eras(EraNumber(18)),
+        Request::ShowEras(vec![restart(examples)]),
     ]
+}
+
+/// Era 1, which took over the example's epoch alone.
+fn first_era(examples: &Examples) -> EraProof {
+    examples.authority.next_era(Boundary {
+        height: 255,
+        time: Timestamp(14),
+        epoch: EPOCH.plus(2),
+        unsettled: EPOCH.next(),
+        epochs_root: Boundary::epochs_tree(&[examples.summary().unverified().root()]).root(),
+        draw: Some(*examples.draw().beacon.unverified()),
+    })
+}
+
+fn restart(examples: &Examples) -> EraProof {
+    let lost = Some(Loss { height: 300, time: Timestamp(19), settled: Some(EPOCH.next()) });
+    let restart = Some(Restart { handover: Digest([20; 32]), lost });
+    let era = Era { restart, ..first_era(examples).era };
+    let approvals = vec![era.approve(examples.network(), &examples.relay)];
+    EraProof { era, certificate: None, approvals }
+}
+
+/// The example's epoch as it is shown in era 1.
+fn inherited_summary(examples: &Examples) -> Certified<EpochSummary> {
+    let tree = Boundary::epochs_tree(&[examples.summary().unverified().root()]);
+    examples.summary().included_in(EraNumber(1), tree.path(0).unwrap())
 }
 
 fn head(examples: &Examples) -> Certified<Head> {
@@ -336,6 +367,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
             copies: vec![(1, vec![17; 4])],
         })),
         Response::Behind(Some(1)),
+        Response::Eras(vec![first_era(examples)]),
     ]
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, Generation, Inquiry, IpPrefix,
+    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, EraProof, Generation, Inquiry, IpPrefix,
     Measurement, NetworkFile, Note, RelayId, Sealed, Transaction,
 };
 
@@ -94,6 +94,14 @@ impl Validator {
                 Box::new(Box::pin(self.list_signer.newest()).await),
                 self.endpoints(),
             ),
+            Request::Eras(after) => {
+                self.charge_lookup(from)?;
+                Response::Eras(self.context.network.eras_after(after))
+            }
+            Request::ShowEras(eras) => {
+                self.charge_lookup(from)?;
+                Box::pin(self.see_eras(eras)).await?
+            }
             Request::Head(own) => Box::pin(self.heads.show(own.as_deref())).await?,
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::Tip => Response::Tip(self.certifier.newest().await),
@@ -177,6 +185,18 @@ impl Validator {
         })
     }
 
+    /// Each costs a pairing, so one era cannot be offered twice.
+    async fn see_eras(&self, eras: Vec<EraProof>) -> Reply {
+        let is_ascending = eras.is_sorted_by(|one, next| one.era.number < next.era.number);
+        if eras.len() > EraProof::MAX_AT_ONCE || !is_ascending {
+            return Err(RpcError::Malformed("too many eras, or out of order".into()));
+        }
+        let network = self.context.network.clone();
+        let _worker = self.context.workers.acquire().await;
+        self.context.host.compute(move || network.follow(&eras)).await;
+        Ok(Response::Shown)
+    }
+
     async fn attest(&self, inquiry: Inquiry) -> Result<Attested, RpcError> {
         let context = &self.context;
         let list = self.list_signer.best().ok_or(RpcError::NotYet)?;
@@ -250,9 +270,12 @@ impl Validator {
 /// What a validator must be serving to take a request.
 fn service(request: &Request) -> Service {
     match request {
-        Request::Network | Request::Validators | Request::Head(_) | Request::Testify(_) => {
-            Service::Recovery
-        }
+        Request::Network
+        | Request::Validators
+        | Request::Head(_)
+        | Request::Testify(_)
+        | Request::Eras(_)
+        | Request::ShowEras(_) => Service::Recovery,
         Request::Sighting(_) => Service::Sightings,
         Request::Announce(_)
         | Request::Discover(_)
