@@ -8,14 +8,15 @@ use commonware_cryptography::blake3::{self, Blake3};
 use commonware_cryptography::{Digestible, Hasher};
 use tollgate_protocol::{Timestamp, ValidatorId};
 
-use crate::committee::MAX_PEERS;
+use crate::committee::{MAX_PEERS, MAX_VALIDATORS};
 
 /// The most that an application can put in one block.
 pub const MAX_PAYLOAD_BYTES: usize = 4 << 20;
 
 /// Twice the size of a dealing to the largest committee.
-const MAX_DEALING_BYTES: usize = 128 << 10;
-pub(crate) const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_DEALING_BYTES + 4096;
+pub(crate) const MAX_DEALING_BYTES: usize = MAX_VALIDATORS * (4 << 10);
+pub(crate) const MAX_BLOCK_BYTES: usize =
+    MAX_PAYLOAD_BYTES + MAX_DEALING_BYTES + MAX_PEERS * size_of::<RecoveryNonce>() + 4096;
 const VERSION: u8 = 1;
 
 /// One entry of the log.

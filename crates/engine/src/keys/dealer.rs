@@ -89,3 +89,33 @@ impl Dealer {
         Dealing { logs: logs.collect(), envelopes: self.envelopes }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Digest, codec};
+
+    use super::*;
+    use crate::block::MAX_DEALING_BYTES;
+    use crate::net::Topic;
+    use crate::{Committee, MAX_VALIDATORS};
+
+    #[test]
+    fn a_dealing_to_the_largest_committee_is_admitted_and_takes_half_its_room_in_a_block() {
+        let seeds = 0..MAX_VALIDATORS as u8;
+        let members = Vec::from_iter(seeds.map(|seed| SecretKey::from_seed([seed; 32])));
+        let ids = Vec::from_iter(members.iter().map(SecretKey::id));
+        let committee = Committee::new(&ids).unwrap();
+        assert!(committee.members().len() >= 64);
+        let round = Round::founding(Digest::ZERO, committee);
+        let mut dealer = Dealer::new(&round, &members[0], None, [0; 32]).unwrap();
+        for player in &members {
+            let offer = &dealer.offers()[&player.id()];
+            assert!(codec::encode(offer).len() <= Topic::Dealing.max_bytes() / 2);
+            let acceptance = round.accept(player, ids[0], offer).unwrap();
+            dealer.receive(player.id(), acceptance);
+        }
+        let dealing = dealer.finish();
+        assert!(round.admits(ids[0], &dealing));
+        assert!(codec::encode(&dealing).len() <= MAX_DEALING_BYTES / 2);
+    }
+}

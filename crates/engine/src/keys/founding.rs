@@ -7,7 +7,8 @@ use tollgate_protocol::{Digest, Network, SecretKey, ThresholdKey, ValidatorId, c
 
 use super::dealer::Dealer;
 use super::{Dealings, Keys, Round};
-use crate::Committee;
+use crate::block::MAX_DEALING_BYTES;
+use crate::{Committee, MAX_VALIDATORS};
 
 /// A network's first committee and its keys, with each founder's shares sealed to its identity.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,7 +23,7 @@ pub struct Founding {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum BadFounding {
-    #[error("a network needs 1 to {} founders, each with its own valid key", crate::MAX_VALIDATORS)]
+    #[error("a network needs 1 to {MAX_VALIDATORS} founders, each with its own valid key")]
     Founders,
     #[error("the founding file is damaged")]
     Damaged,
@@ -42,7 +43,8 @@ pub enum BadFounding {
 
 impl Founding {
     const VERSION: u8 = 2;
-    pub(super) const MAX_BYTES: usize = 4 << 20;
+    /// It holds a dealing from each of a quorum.
+    pub(super) const MAX_BYTES: usize = MAX_VALIDATORS * MAX_DEALING_BYTES;
     /// A committee can change about every 40 s on an idle log. Each term's end costs a round trip.
     const TERM_BLOCKS: NonZeroU64 = NonZeroU64::new(256).expect("it is not zero");
 

@@ -9,51 +9,84 @@
 //!
 //! Among four validators that is 3, -3 and 1, for example. As field elements the same weights are 255 bits
 //! long, and multiplying by them cost more than signing. All inputs are public, so timing gives nothing away.
+//! Beyond about 40 holders the integers outgrow 128 bits and gain little, so those weights are field elements.
 
 use commonware_cryptography::bls12381::primitives::group::{G1, Scalar};
-use commonware_math::algebra::{Additive, Field};
+use commonware_math::algebra::{Additive, Field, Ring, Space};
+use commonware_parallel::Sequential;
 
-/// The weights of one quorum's parts, as fractions with a common denominator.
-pub(super) struct Weights {
-    numerators: Vec<i128>,
-    /// None where the denominator is 1.
-    inverse_denominator: Option<Scalar>,
+/// The weights of one quorum's parts.
+pub(super) enum Weights {
+    /// Fractions with a common denominator.
+    Small {
+        numerators: Vec<i128>,
+        /// None where the denominator is 1.
+        inverse_denominator: Option<Scalar>,
+    },
+    Large(Vec<Scalar>),
 }
 
 impl Weights {
-    /// For these signers, who are a quorum of so many holders. With 32 holders a numerator has under 80 bits.
+    /// For these signers, who are a quorum of so many holders.
     pub fn new(holders: usize, signers: &[usize]) -> Self {
+        Self::small(holders, signers).unwrap_or_else(|| Self::large(signers))
+    }
+
+    /// The weighted sum of the signers' parts, which come in the signers' order.
+    pub fn apply<'a>(&self, parts: impl Iterator<Item = &'a G1> + Clone) -> G1 {
+        let (numerators, inverse_denominator) = match self {
+            Self::Small { numerators, inverse_denominator } => (numerators, inverse_denominator),
+            Self::Large(weights) => {
+                return G1::msm(&Vec::from_iter(parts.copied()), weights, &Sequential);
+            }
+        };
+        let largest = numerators.iter().map(|numerator| numerator.unsigned_abs()).max();
+        let mut sum = G1::zero();
+        for bit in (0..=largest.and_then(u128::checked_ilog2).unwrap_or(0)).rev() {
+            sum = sum + &sum;
+            for (part, numerator) in parts.clone().zip(numerators) {
+                if numerator.unsigned_abs() >> bit & 1 == 1 {
+                    sum = if *numerator > 0 { sum + part } else { sum - part };
+                }
+            }
+        }
+        inverse_denominator.as_ref().map_or(sum, |inverse| sum * inverse)
+    }
+
+    /// With 32 holders a numerator has under 80 bits, and the denominator at most 50.
+    fn small(holders: usize, signers: &[usize]) -> Option<Self> {
         let place = |index: usize| index as i128 + 1;
         let absent: Vec<_> =
             (0..holders).filter(|index| !signers.contains(index)).map(place).collect();
         let numerator = |x: i128| {
             let binomial = (1..=x).fold(1, |product, k| product * (holders as i128 - k + 1) / k);
             let sign = if x % 2 == 1 { 1 } else { -1 };
-            sign * binomial * absent.iter().map(|a| a - x).product::<i128>()
+            absent.iter().map(|a| a - x).try_fold(sign * binomial, i128::checked_mul)
         };
-        let numerators: Vec<_> = signers.iter().map(|index| numerator(place(*index))).collect();
-        let denominator: i128 = absent.iter().product();
+        let numerators = signers.iter().map(|index| numerator(place(*index)));
+        let numerators: Vec<_> = numerators.collect::<Option<_>>()?;
+        let denominator = absent.iter().copied().try_fold(1, i128::checked_mul)?;
         let common = numerators.iter().fold(denominator, |common, next| gcd(common, next.abs()));
-        let denominator = u64::try_from(denominator / common).expect("it has at most 50 bits");
-        Self {
+        let denominator = u64::try_from(denominator / common).ok()?;
+        Some(Self::Small {
             numerators: numerators.iter().map(|numerator| numerator / common).collect(),
             inverse_denominator: (denominator > 1).then(|| Scalar::from_u64(denominator).inv()),
-        }
+        })
     }
 
-    /// The weighted sum of the signers' parts, which come in the signers' order.
-    pub fn apply<'a>(&self, parts: impl Iterator<Item = &'a G1> + Clone) -> G1 {
-        let largest = self.numerators.iter().map(|numerator| numerator.unsigned_abs()).max();
-        let mut sum = G1::zero();
-        for bit in (0..=largest.and_then(u128::checked_ilog2).unwrap_or(0)).rev() {
-            sum = sum + &sum;
-            for (part, numerator) in parts.clone().zip(&self.numerators) {
-                if numerator.unsigned_abs() >> bit & 1 == 1 {
-                    sum = if *numerator > 0 { sum + part } else { sum - part };
-                }
+    /// The weight at `x` is the product over the other signers `y` of `y / (y - x)`.
+    fn large(signers: &[usize]) -> Self {
+        let place = |index: usize| Scalar::from_u64(index as u64 + 1);
+        let weight = |signer: &usize| {
+            let mut numerator = Scalar::one();
+            let mut denominator = Scalar::one();
+            for other in signers.iter().filter(|other| *other != signer) {
+                numerator *= &place(*other);
+                denominator *= &(place(*other) - &place(*signer));
             }
-        }
-        self.inverse_denominator.as_ref().map_or(sum, |inverse| sum * inverse)
+            numerator * &denominator.inv()
+        };
+        Self::Large(signers.iter().map(weight).collect())
     }
 }
 
