@@ -14,6 +14,8 @@ pub struct Usage {
     pub peak_bytes: u64,
     /// Processor time.
     pub cpu_s: f64,
+    /// What it has had written to disks, in whole pages.
+    pub written_bytes: u64,
 }
 
 impl Usage {
@@ -34,7 +36,10 @@ impl Usage {
         };
         let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         let cpu_s = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_PER_S;
-        Some(Self { bytes: bytes("VmRSS:")?, peak_bytes: bytes("VmHWM:")?, cpu_s })
+        let io = read("io").unwrap_or_default();
+        let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+        let written_bytes = written.unwrap_or_default();
+        Some(Self { bytes: bytes("VmRSS:")?, peak_bytes: bytes("VmHWM:")?, cpu_s, written_bytes })
     }
 }
 

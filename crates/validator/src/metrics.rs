@@ -50,6 +50,8 @@ metrics! {
     borrowed_pages: Counter = "Pages of nullifiers that were read from a peer, for want of the file",
     transactions: Counter = "Transactions executed",
     receipts: Counter = "Receipts in those, of which some were logged twice",
+    batches: Counter = "Batches executed",
+    batch_bytes: Counter = "Their length",
     vouched_batches: Counter = "Batches whose receipts were not checked here, since a quorum had",
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",

@@ -1,7 +1,7 @@
 //! The worst moment that settlement can have: every channel's receipt arrives as an epoch ends.
 //!
 //! The receipts are signed beforehand. At the epoch's end every relay starts to submit its own, in
-//! full transactions, through the real uplink; it verifies each acknowledgement, and then
+//! full transactions, as a real relay sends them; it verifies each acknowledgement, and then
 //! its payout. Afterwards every channel is read back, and every relay's rows must add up to exactly
 //! what its channels signed.
 
@@ -17,6 +17,7 @@ use indicatif::ProgressBar;
 use tokio::time::Instant;
 use tollgate_checker::{Reader, Recorder};
 use tollgate_protocol::{ByteCount, Epoch, Params, Timestamp, Transaction, TxResult};
+use tollgate_relay::submit_claims;
 use tollgate_uplink::Uplink;
 
 use self::workload::{Workload, verify_us};
@@ -189,13 +190,12 @@ async fn relay(
     // A relay has a connection to its validator long before an epoch ends.
     retry(|| uplink.tip()).await?;
     tokio::time::sleep_until(release).await;
-    let impatient = uplink.with_hedge_delay(tollgate_relay::CLAIM_HEDGE_DELAY);
     let mut id = None;
     let mut last = Epoch(0);
     let mut refusals = 0;
     let submit = |transaction: Transaction| {
-        let uplink = impatient.clone();
-        async move { (retry(|| uplink.submit(transaction.clone())).await, transaction) }
+        let uplink = uplink.clone();
+        async move { (retry(|| submit_claims(&uplink, transaction.clone())).await, transaction) }
     };
     let mut answers = futures::stream::iter(claims).map(submit).buffer_unordered(in_flight);
     while let Some((answer, transaction)) = answers.next().await {

@@ -345,7 +345,8 @@ impl EpochTotals {
             *before = now;
         }
         for machine in testbed.machines() {
-            if let Some(Usage { bytes, peak_bytes, cpu_s }) = machine.pid().and_then(Usage::of) {
+            if let Some(Usage { bytes, peak_bytes, cpu_s, .. }) = machine.pid().and_then(Usage::of)
+            {
                 testbed.observe(Observation::Footprint {
                     member: machine.member,
                     epoch,

@@ -138,6 +138,17 @@ impl Reading {
         let requests = self.count_since(earlier, "replies_total");
         let paid_requests = self.count_since(earlier, "paid_requests_total");
         let settling = Some(self.longest_settling).filter(|took| !took.is_zero());
+        let count = |counter| self.count_since(earlier, counter);
+        let written = |validator: &Validator| validator.usage.map_or(0, |it| it.written_bytes);
+        let pairs = self.validators.iter().zip(&earlier.validators);
+        let written: u64 =
+            pairs.map(|(now, then)| written(now).saturating_sub(written(then))).sum();
+        let written = (written > 0).then_some(written as f64);
+        let kept = count("batch_bytes_total");
+        measures.set("written_over_kept", written.and_then(|written| ratio(written, kept)));
+        measures.set("batch_bytes", ratio(kept, count("batches_total")));
+        measures
+            .set("vouched_share", ratio(count("vouched_batches_total"), count("batches_total")));
         measures.set("validator_cores", ratio(self.cpu_s_since(earlier), lasted_s));
         measures.set("validator_rss_gib", peak_bytes.map(|bytes| bytes as f64 / GIB));
         measures.set("requests_per_s", ratio(requests, lasted_s));
@@ -190,7 +201,7 @@ mod tests {
             peak_cores: 0.0,
             longest_settling: Duration::ZERO,
         };
-        let used = |cpu_s| Some(Usage { bytes: 0, peak_bytes: 0, cpu_s });
+        let used = |cpu_s| Some(Usage { bytes: 0, peak_bytes: 0, cpu_s, written_bytes: 0 });
         let ran =
             |count| Some(Metrics::parse(&format!("tollgate_validator_receipts_total {count}")));
         let mut reading = start.clone();

@@ -385,6 +385,8 @@ impl Mempool {
             let mut unordered = self.unordered.lock();
             let mut buffered = self.buffered.lock();
             for entry in named {
+                self.context.metrics.batches.inc();
+                self.context.metrics.batch_bytes.inc_by(entry.size.into());
                 self.store.mark_executed(entry.digest);
                 if let Some(stored) = self.store.get(entry.digest) {
                     unordered.refund(entry.digest, stored.expires);
