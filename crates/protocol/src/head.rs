@@ -112,7 +112,7 @@ pub enum BadExtension {
 
 /// A list of witnesses breaks a rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("list each witness once, and at most {} of them", Witnesses::MAX)]
+#[error("list each witness once, by the id that it prints, and at most {} of them", Witnesses::MAX)]
 pub struct BadWitnesses;
 
 impl Ancestry {
@@ -253,7 +253,13 @@ impl TryFrom<Vec<WitnessId>> for Witnesses {
 
     fn try_from(listed: Vec<WitnessId>) -> Result<Self, BadWitnesses> {
         let distinct = BTreeSet::from_iter(listed.iter().copied());
-        let is_sound = distinct.len() == listed.len() && listed.len() <= Self::MAX;
+        // Anyone can sign for a weak key, such as a placeholder of zeros.
+        let is_key = |id: &WitnessId| {
+            ed25519_dalek::VerifyingKey::from_bytes(&id.0).is_ok_and(|key| !key.is_weak())
+        };
+        let is_sound = distinct.len() == listed.len()
+            && listed.len() <= Self::MAX
+            && listed.iter().all(is_key);
         is_sound.then_some(Self(distinct)).ok_or(BadWitnesses)
     }
 }
@@ -323,7 +329,8 @@ mod tests {
     }
 
     #[test]
-    fn a_witness_that_is_listed_twice_is_refused() {
+    fn a_witness_that_is_listed_twice_or_has_no_key_is_refused() {
+        assert_eq!(Witnesses::try_from(vec![WitnessId([0; 32])]), Err(BadWitnesses));
         assert_eq!(Witnesses::try_from(vec![keys()[0].id(); 2]), Err(BadWitnesses));
     }
 }

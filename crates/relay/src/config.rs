@@ -197,6 +197,10 @@ impl Config {
                 self.public_address.as_deref().is_none_or(|stated| split_port(stated).is_some()),
                 "public_address must be a name or an address, and a port: \"home.example.org:443\"",
             ),
+            (
+                port::stated_ip(self).is_none_or(|ip| !ip.is_unspecified() && !ip.is_multicast()),
+                "public_address is where users reach the relay; an address such as 0.0.0.0 belongs in listen",
+            ),
             (self.max_clients > 0, "max_clients must be at least 1"),
             (self.unpaid_cpu_ms_per_s > 0, "unpaid_cpu_ms_per_s must be at least 1"),
         ];
@@ -211,6 +215,19 @@ fn rate(mbps: f64) -> Rate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_address_to_listen_on_is_no_public_address() {
+        let is_refused = |address: &str| {
+            let public_address = Some(address.into());
+            let config = Config { claim_mbps: 1.0, public_address, ..Config::default() };
+            config.validation_error().is_some()
+        };
+        assert_eq!(
+            ["0.0.0.0:443", "[::]:443", "203.0.113.1:443"].map(is_refused),
+            [true, true, false]
+        );
+    }
 
     #[test]
     fn a_quota_lowers_the_claim_until_probes_take_a_tenth_of_it() {

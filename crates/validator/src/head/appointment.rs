@@ -66,12 +66,12 @@ impl HeadState {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{SecretKey, WitnessId};
+    use tollgate_protocol::SecretKey;
 
     use super::*;
 
     fn only(witness: u8) -> Witnesses {
-        vec![WitnessId([witness; 32])].try_into().unwrap()
+        vec![SecretKey::from_seed([witness; 32]).id()].try_into().unwrap()
     }
 
     #[test]
