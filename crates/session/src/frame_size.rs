@@ -10,6 +10,8 @@
 use tollgate_protocol::ByteCount;
 use tollgate_runtime::Instant;
 
+use crate::wire::FRAME_BYTES;
+
 /// The size of one sender's next frame.
 #[derive(Debug)]
 pub struct FrameSize {
@@ -21,7 +23,8 @@ pub struct FrameSize {
 impl FrameSize {
     /// Room for most requests, and for a TLS hello. Framing adds 2% to it.
     const SMALLEST: u64 = 2 << 10;
-    const LARGEST: u64 = 64 << 10;
+    /// A round 64 KiB would spill a few bytes into another of the kernel's units: see [`FRAME_BYTES`].
+    const LARGEST: u64 = 2 * FRAME_BYTES as u64;
     const FRAMES_A_SECOND: f64 = 8.0;
     /// Each frame is a system call, so a fast sender keeps its large frames in any crowd.
     const LARGEST_CROWD: f64 = 8.0;
@@ -71,6 +74,6 @@ mod tests {
             }
             size.get(now).0
         };
-        assert_eq!([2000, 1_000_000, 2000].map(&mut run), [2 << 10, 64 << 10, 2 << 10]);
+        assert_eq!([2000, 4_000_000, 2000].map(&mut run), [2 << 10, 254 << 10, 2 << 10]);
     }
 }
