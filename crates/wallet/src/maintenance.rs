@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_protocol::{Amount, ChannelId, Epoch, Generation, Spend};
 
@@ -148,7 +148,17 @@ impl Maintenance<'_> {
         // Before restocking, or the account would be drawn on for notes that the wallet has.
         carry_on(&mut trouble, core.exchange_unusable().await)?;
         carry_on(&mut trouble, self.check_channels().await)?;
+        // A rise of the account may be change that another device has moved there.
+        let rises = core.state.lock().rises;
+        if rises > 0 {
+            let shared = core.state.lock().shared_channels();
+            let reads = stream::iter(shared).map(|slot| core.read_channel(slot));
+            reads.buffer_unordered(withdraw::CONCURRENT_JOBS).try_collect::<()>().await?;
+        }
         carry_on(&mut trouble, core.empty_one_time_accounts().await)?;
+        if trouble.is_ok() {
+            core.state.lock().rises -= rises;
+        }
         // An empty one-time account may have shown that the record is behind.
         carry_on(&mut trouble, core.catch_up().await)?;
         carry_on(&mut trouble, core.exchange_unusable().await)?;

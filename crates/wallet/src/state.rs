@@ -19,7 +19,7 @@ use crate::error::WalletError;
 use crate::history::History;
 use crate::load_test::LoadTest;
 use crate::outbox::Outbox;
-use crate::record::{Balance, ChangeTo, KeyChain, KeySlot, WalletRecord};
+use crate::record::{Balance, ChangeTo, Channel, ChannelStage, KeyChain, KeySlot, WalletRecord};
 use crate::size::ChannelSize;
 use crate::store::Store;
 
@@ -80,6 +80,10 @@ pub(crate) struct State {
     pub is_checked: bool,
     /// Deposits and change that were on their way to the account when its balance changed. It may include them.
     pub overtaken: BTreeSet<KeySlot>,
+    /// How often the account has risen since the [shared](Self::shared_channels) channels and all change were read.
+    pub rises: u32,
+    /// The channels that this run has opened.
+    pub opened: BTreeSet<KeySlot>,
     /// One-time accounts that this run has begun to empty into the account.
     pub transfers: BTreeSet<KeySlot>,
     /// How many payments have been left with no answer since the last reading of the account began.
@@ -104,10 +108,22 @@ impl State {
     /// The balance, if its parts agree with each other. They are learnt at different times, so credit that is
     /// moving between them could otherwise be counted in both, or in neither.
     pub fn known_balance(&self) -> Option<Balance> {
-        let may_count_twice = self.record.incoming().any(|slot| self.overtaken.contains(&slot));
+        let may_count_twice =
+            self.record.incoming().any(|slot| self.overtaken.contains(&slot)) || self.rises > 0;
         let may_leave_out = self.signs > 0 || self.record.needs_checking();
         let is_current = self.is_checked && self.unread_payments == 0;
         (is_current && !may_count_twice && !may_leave_out).then(|| self.record.balance())
+    }
+
+    /// The channels whose change another device may move to the account. A start or a recovery has already asked
+    /// about them beside the account, or their change is going there in the open.
+    pub fn shared_channels(&self) -> Vec<KeySlot> {
+        let is_shared = |channel: &&Channel| match channel.stage {
+            ChannelStage::Closed => false,
+            ChannelStage::Returning(ChangeTo::Account) => true,
+            _ => !self.opened.contains(&channel.slot),
+        };
+        self.record.channels.values().filter(is_shared).map(|channel| channel.slot).collect()
     }
 
     /// How many channels of each size to keep notes for.

@@ -163,6 +163,8 @@ impl Wallet {
                 signs: 1,
                 is_checked: false,
                 overtaken: BTreeSet::new(),
+                rises: 0,
+                opened: BTreeSet::new(),
                 transfers: BTreeSet::new(),
                 unread_payments: 0,
                 is_new_key: false,
@@ -263,6 +265,10 @@ impl Wallet {
             let id = self.core.channel_id(slot);
             // An old backup can repeat an opening whose channel has since been closed.
             if let Some(funding) = self.funding(id) {
+                let State { record, opened, .. } = &mut *self.core.state.lock();
+                let slots: BTreeSet<_> = record.channels.values().map(|it| it.slot).collect();
+                opened.retain(|slot| slots.contains(slot));
+                opened.insert(slot);
                 return Ok(funding);
             }
         }

@@ -302,6 +302,11 @@ impl Core {
             }
             match payer {
                 PayingAccount::Account => {
+                    // The cost must not hide a rise.
+                    if state.reading.as_ref().is_some_and(|last| last.version.1 == nonce) {
+                        let cost = sizes.iter().map(|size| size.value()).sum();
+                        state.record.account = state.record.account.saturating_sub(cost);
+                    }
                     self.take_reading(state, &account, checkpoint, Some(nonce))
                 }
                 PayingAccount::OneTime(slot) => {
@@ -373,6 +378,14 @@ impl Core {
                 state.signs += 1;
                 self.wake_maintenance.notify_one();
             }
+        }
+        let is_change_out = || {
+            state.record.one_time_accounts.keys().any(|slot| !state.transfers.contains(slot))
+                || !state.shared_channels().is_empty()
+        };
+        if account.balance > state.record.account && state.reading.is_some() && is_change_out() {
+            state.rises += 1;
+            self.wake_maintenance.notify_one();
         }
         if account.balance != state.record.account || answered.is_some() {
             state.overtaken = state.record.incoming().collect();
