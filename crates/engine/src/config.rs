@@ -40,7 +40,8 @@ pub struct Timing {
     /// The time between empty blocks, which only move the log's clock.
     #[serde(with = "humantime_serde")]
     pub idle_block: Duration,
-    /// How long to wait for a leader's block. Its votes then get half as long again.
+    /// How long to wait for a resting leader's block on a fast network. All timeouts of consensus scale with
+    /// it, and grow by themselves with slow links and disks.
     #[serde(with = "humantime_serde")]
     pub leader_timeout: Duration,
 }

@@ -76,6 +76,11 @@ impl Engine {
         self.0.status()
     }
 
+    /// For how long a peer has sent nothing, if it was ever heard from. See [`SILENCE`](crate::SILENCE).
+    pub fn silence(&self, peer: ValidatorId) -> Option<std::time::Duration> {
+        self.0.mux.silence(peer)
+    }
+
     /// Says that [`Application::propose`](crate::Application::propose) has work, so that an idle
     /// leader stops waiting.
     pub fn wake(&self) {

@@ -64,8 +64,6 @@ pub(crate) struct Progress {
     pub recovered: Option<u64>,
     pub standstill: Option<Standstill>,
     pub voting: bool,
-    /// The furthest term and view that this validator has been in.
-    pub round: (u64, u64),
     pub leader: Option<ValidatorId>,
     pub needs_snapshot: bool,
 }

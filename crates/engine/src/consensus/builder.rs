@@ -126,7 +126,7 @@ impl Builder {
         let shared = &self.run.shared;
         let host = &self.run.shared.host;
         let parent_age = Duration::from_millis(shared.now().0.saturating_sub(parent_time.0));
-        let idle_at = host.uptime() + self.idle_pause().saturating_sub(parent_age);
+        let idle_at = host.uptime() + self.run.idle_pause().saturating_sub(parent_age);
         if parent_age < shared.timing.busy_block {
             host.sleep(shared.timing.busy_block - parent_age).await;
         }
@@ -143,20 +143,22 @@ impl Builder {
         }
     }
 
-    /// The time between empty blocks. Recoveries and changes of committee count blocks, so neither rests.
-    fn idle_pause(&self) -> Duration {
-        let shared = &self.run.shared;
-        let changes_committee =
-            shared.position.read(|at| at.round().is_some() || !at.incoming().is_empty());
-        if changes_committee || !self.run.nonces().is_empty() || !shared.application.can_rest() {
-            return shared.timing.idle_block;
-        }
-        shared.timing.resting_block()
-    }
-
     fn dealing(&self) -> Option<Bytes> {
         let shared = &self.run.shared;
         let (round, dealing) = shared.dealing.lock().clone()?;
         shared.position.read(|at| at.awaits_dealing(round, shared.me)).then_some(dealing)
+    }
+}
+
+impl Run {
+    /// The time between empty blocks. Recoveries and changes of committee count blocks, so neither rests.
+    pub(super) fn idle_pause(&self) -> Duration {
+        let shared = &self.shared;
+        let changes_committee =
+            shared.position.read(|at| at.round().is_some() || !at.incoming().is_empty());
+        if changes_committee || !self.nonces().is_empty() || !shared.application.can_rest() {
+            return shared.timing.idle_block;
+        }
+        shared.timing.resting_block()
     }
 }

@@ -26,7 +26,9 @@ use crate::net::whereabouts::Whereabouts;
 use crate::shared::Progress;
 
 const MAX_REPORT_BYTES: usize = 2 * KEPT_VOTES * Topic::Votes.max_bytes();
-const TICK: Duration = Duration::from_millis(250);
+pub(super) const TICK: Duration = Duration::from_millis(250);
+/// A peer that has sent nothing for this long has missed two reports, and is probably down or cut off.
+pub const SILENCE: Duration = Duration::from_millis(600);
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// A voter leaves fetching to simplex until the log has stood still for this long.
 const STALLED: Duration = Duration::from_millis(500);

@@ -121,17 +121,6 @@ impl<E: Runtime> Memory<E> {
         saved.and_then(|saved| codec::decode(saved, saved.len()).ok()).unwrap_or_default()
     }
 
-    /// Waits until a simplex that was aborted has let go of its journal.
-    pub async fn released(&self, run: &Run) {
-        loop {
-            run.shared.host.sleep(Duration::from_millis(100)).await;
-            // Any other failure will come again, to the next simplex.
-            if !matches!(self.past(run).await, Err(Failure::InUse(_))) {
-                return;
-            }
-        }
-    }
-
     /// Notes that votes are about to be cast in a term, and drops an old journal: not the last,
     /// whose simplex may still be stopping, but the one before.
     pub async fn enter(&self, term: u64) -> Result<(), Failure> {

@@ -8,7 +8,8 @@
 //! - [`copies`] lends final blocks to the application, and takes them back;
 //! - [`gossip`] learns how far the peers are, and fetches what is missing;
 //! - [`guard`] decides when a validator that has just started may vote, and [`limits`] for what;
-//! - [`voter`] then runs one simplex for each term, whose votes leave through the [`outbox`].
+//! - [`voter`] then runs one simplex for each term, whose votes leave through the [`outbox`], and whose
+//!   views the [`pacemaker`] times.
 
 mod archive;
 mod builder;
@@ -20,6 +21,7 @@ mod memory;
 #[cfg(test)]
 mod model;
 mod outbox;
+mod pacemaker;
 pub(crate) mod salvage;
 mod scheme;
 mod scrub;
@@ -36,16 +38,19 @@ use commonware_cryptography::blake3::Digest;
 use commonware_runtime::buffer::paged::{self, CacheRef};
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use commonware_utils::NZUsize;
+use parking_lot::Mutex;
 use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
 pub use self::copies::BlockCopy;
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
+pub use self::gossip::SILENCE;
 use self::limits::PeerVotes;
 pub(crate) use self::limits::ViewId;
 use self::memory::Memory;
 use self::outbox::Outbox;
+use self::pacemaker::Estimator;
 pub use self::scheme::{Scheme, Vote, vote_namespace};
 pub(crate) use self::scrub::scrub;
 pub(crate) use self::vote_cache::VoteCache;
@@ -76,14 +81,15 @@ struct Run {
     heard: Watch<BTreeMap<ValidatorId, Heard>>,
     peer_votes: PeerVotes,
     outbox: Outbox,
+    estimator: Mutex<Estimator>,
 }
 
 /// Orders blocks until something fails.
 pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure {
     let nonce = *shared.host.random().first_chunk().expect("32 bytes hold 16");
     let pages = page_cache();
-    let (heard, peer_votes, outbox) = Default::default();
-    let run = Arc::new(Run { shared, pages, nonce, heard, peer_votes, outbox });
+    let (heard, peer_votes, outbox, estimator) = Default::default();
+    let run = Arc::new(Run { shared, pages, nonce, heard, peer_votes, outbox, estimator });
     let opened = async {
         let memory = Memory::open(context.child("memory"), &run.shared).await?;
         let past = memory.past(&run).await?;

@@ -1,9 +1,4 @@
 //! Runs simplex in each term whose committee this validator is in.
-//!
-//! Simplex's timeouts are fixed, and ours are short so that a dead leader costs little. If slow
-//! links or disks make every view miss them, nothing would ever be final. So simplex is then
-//! restarted with its timeouts doubled, and each term that ends halves them again. They are doubled twice
-//! if giving up on a view takes longer than waiting for it, since each try then costs half a minute.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -28,18 +23,18 @@ use parking_lot::Mutex;
 
 use super::builder::Builder;
 use super::memory::{Memory, Past, journal_partition};
+use super::pacemaker::{Paced, Pacemaker, Timer};
 use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, Vote, guard};
 use crate::failure::Failure;
 use crate::net::{Link, Topic};
 use crate::{Committee, EngineState};
-
-const MAX_DOUBLINGS: u32 = 4;
 
 /// Passes simplex's news on to the marshal, and notes whose turn it is.
 #[derive(Clone)]
 struct Follower<R> {
     marshal: R,
     run: Arc<Run>,
+    pacemaker: Arc<Pacemaker>,
     committee: Committee,
     elector: RoundRobinElector<Scheme>,
     round: Arc<Mutex<Round>>,
@@ -54,7 +49,6 @@ pub(super) async fn vote<E: Runtime>(
 ) -> Result<Infallible, Failure> {
     let shared = &run.shared;
     let permit = guard::clear(run, memory, past).await?;
-    let mut doublings = 0;
     loop {
         let at = shared.position.get();
         let term_over = shared.position.until(|now| now.term() != at.term());
@@ -67,22 +61,12 @@ pub(super) async fn vote<E: Runtime>(
             continue;
         };
         memory.enter(at.term()).await?;
-        let timeout = shared.timing.leader_timeout * (1 << doublings);
         introduce_voters(run, at.term());
-        let mut simplex = start(context.child("term"), run, marshal, &at, scheme, floor, timeout);
+        let mut simplex = start(context.child("term"), run, marshal, &at, scheme, floor);
         shared.progress.update(|progress| progress.voting = true);
         tokio::select! {
             biased;
-            () = term_over => {
-                simplex.abort();
-                doublings = u32::saturating_sub(doublings, 1);
-            }
-            lengths = too_hasty(run, at.committee(), timeout), if doublings < MAX_DOUBLINGS => {
-                tracing::warn!(?timeout, ?lengths, "every view times out, so the timeouts are doubled");
-                simplex.abort();
-                memory.released(run).await;
-                doublings = (doublings + steps(timeout, &lengths)).min(MAX_DOUBLINGS);
-            }
+            () = term_over => simplex.abort(),
             _ = &mut simplex => return Err(Failure::Other("simplex stopped".into())),
         }
     }
@@ -101,52 +85,6 @@ fn introduce_voters(run: &Run, term: u64) {
     for (peer, _) in run.reports().into_iter().filter(|(_, report)| report.voting) {
         votes.push(peer, sign_of_life.clone());
     }
-}
-
-/// Ends once views have been going by with nothing final, for more than faulty leaders can explain.
-/// In a partition no views go by. Returns how long each of those took.
-async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Vec<Duration> {
-    let shared = &run.shared;
-    let views = committee.max_faults() as u64 + 3;
-    loop {
-        let (finalized, mut round) = shared.progress.read(|now| (now.finalized, now.round));
-        let time_views = async {
-            let mut passed = 0;
-            let mut lengths = Vec::new();
-            while passed < views {
-                let began = shared.host.uptime();
-                let next =
-                    shared.progress.find(|now| (now.round != round).then_some(now.round)).await;
-                passed += views_between(round, next);
-                round = next;
-                lengths.push(shared.host.uptime() - began);
-            }
-            lengths
-        };
-        let fruitless = async {
-            // Simplex skips some views at once, and a validator that was away jumps over many.
-            let least = shared.host.sleep(timeout * 3 / 2 * views as u32);
-            let (lengths, ()) = futures::join!(time_views, least);
-            shared.host.sleep(2 * timeout).await;
-            lengths
-        };
-        tokio::select! {
-            biased;
-            () = shared.progress.until(|now| now.finalized != finalized) => {}
-            lengths = fruitless => return lengths,
-        }
-    }
-}
-
-/// How many views ended between two rounds, each a term and a view. A term's views count from 1.
-fn views_between((term, view): (u64, u64), (next_term, next_view): (u64, u64)) -> u64 {
-    next_view.saturating_sub(if next_term == term { view } else { 1 })
-}
-
-/// How often to double a timeout, after views of these lengths. One long view is only a partition.
-fn steps(timeout: Duration, lengths: &[Duration]) -> u32 {
-    let dragged = lengths.iter().filter(|&&length| length > 2 * timeout).count();
-    if dragged > 1 && 2 * dragged >= lengths.len() { 2 } else { 1 }
 }
 
 /// The last final block of this term, above which votes are cast; or nothing if the term is over.
@@ -168,7 +106,6 @@ fn start<E: Runtime>(
     at: &EngineState,
     scheme: Scheme,
     floor: Floor<Scheme, Digest>,
-    leader_timeout: Duration,
 ) -> Handle<()> {
     let shared = &run.shared;
     let term = at.term();
@@ -177,7 +114,9 @@ fn start<E: Runtime>(
     let terms = FixedEpocher::new(at.term_blocks());
     let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), terms);
     let rotation = RoundRobin::<Sha256>::default();
+    let pacemaker = Pacemaker::new(run.clone(), at.committee().clone());
     let reporter = Follower {
+        pacemaker: pacemaker.clone(),
         marshal: automaton.clone(),
         run: run.clone(),
         committee: at.committee().clone(),
@@ -190,7 +129,6 @@ fn start<E: Runtime>(
     let votes = link(Topic::Votes).through(move |to, body| {
         sender.outbox.post(&sender.shared.mux, (&committee, limits.as_ref()), to, body);
     });
-    let certification_timeout = leader_timeout * 3 / 2;
     let config = simplex::Config {
         scheme,
         elector: rotation,
@@ -207,22 +145,20 @@ fn start<E: Runtime>(
         replay_buffer: BUFFER_BYTES,
         write_buffer: BUFFER_BYTES,
         page_cache: run.pages.clone(),
-        leader_timeout,
-        certification_timeout,
-        timeout_retry: leader_timeout / 2,
+        leader_timeout: Timer::Proposal.placeholder(),
+        certification_timeout: Timer::Votes.placeholder(),
+        timeout_retry: Timer::Retry.placeholder(),
         view_retention: ViewDelta::new(8),
-        // The least that simplex allows, so that a dead leader is waited for as seldom as can be.
-        skip: SkipPolicy::Enabled {
-            timeout: certification_timeout + Duration::from_millis(1),
-            budget: SkipBudget::Participants,
-        },
-        fetch_timeout: NZDuration!(leader_timeout),
+        // This skips a leader that passes, or was never heard from. The pacemaker skips those that fall silent.
+        skip: SkipPolicy::Enabled { timeout: Timer::NEVER, budget: SkipBudget::Participants },
+        fetch_timeout: NZDuration!(2 * shared.timing.leader_timeout),
         fetch_retry_delay: Duration::from_millis(100),
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, repair] =
         [votes, link(Topic::Certificates), link(Topic::Repair)].map(Link::split);
-    simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, repair)
+    let paced = Paced { inner: context.child("simplex"), own: pacemaker };
+    simplex::Engine::new(paced, config).start(votes, certificates, repair)
 }
 
 impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> {
@@ -239,29 +175,9 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
         if let Some(ended) = ended.filter(|ended| *ended >= *round) {
             *round = Round::new(ended.epoch(), ended.view().next());
             let leader = self.committee.members()[usize::from(self.elector.elect(*round, ()))];
-            let entered = (round.epoch().get(), round.view().get());
-            self.run
-                .shared
-                .progress
-                .update(|now| (now.round, now.leader) = (now.round.max(entered), Some(leader)));
+            *self.pacemaker.leader.lock() = Some(leader);
+            self.run.shared.progress.update(|progress| progress.leader = Some(leader));
         }
         self.marshal.report(activity)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_partition_before_some_failed_views_is_not_taken_for_slow_disks() {
-        let steps = |ms: &[u64]| {
-            steps(
-                Duration::from_secs(1),
-                &Vec::from_iter(ms.iter().copied().map(Duration::from_millis)),
-            )
-        };
-        assert_eq!([steps(&[40_000, 1_600, 1_600, 1_600]), steps(&[40_000])], [1, 1]);
-        assert_eq!(steps(&[1_900, 2_600, 2_900, 2_600]), 2);
     }
 }

@@ -66,6 +66,8 @@ struct State {
 struct Peer {
     key: PublicKey,
     heard: Option<Duration>,
+    /// When it last sent a vote, in a term that is not over here.
+    voted: Option<Duration>,
     banned_until: Duration,
     /// Its address in the ledger, or else in the network file.
     recorded: Option<String>,
@@ -218,6 +220,12 @@ impl Mux {
             self.vote_cache.lock().record(from, &body);
         }
         let term = u64::from_be_bytes(term);
+        if topic == Topic::Votes
+            && term >= state.term
+            && let Some(peer) = state.peers.get_mut(&from)
+        {
+            peer.voted = Some(now);
+        }
         if term.checked_sub(state.term).is_some_and(|ahead| ahead <= 1) {
             state.term_queue(term, topic).push(from, body);
         }
@@ -242,6 +250,17 @@ impl Mux {
         let state = self.state.lock();
         let lately = |peer: &Peer| peer.heard.is_some_and(|heard| now < heard + SILENCE);
         state.peers.iter().filter(|(_, peer)| lately(peer)).map(|(&id, _)| id).collect()
+    }
+
+    /// For how long a peer has sent nothing, if it was ever heard from.
+    pub fn silence(&self, peer: ValidatorId) -> Option<Duration> {
+        let heard = self.state.lock().peers.get(&peer)?.heard?;
+        Some(self.host.uptime().saturating_sub(heard))
+    }
+
+    pub fn has_voted_within(&self, peer: ValidatorId, span: Duration) -> bool {
+        let voted = self.state.lock().peers.get(&peer).and_then(|peer| peer.voted);
+        voted.is_some_and(|voted| self.host.uptime() < voted + span)
     }
 
     /// A peer's key, already decompressed.
@@ -287,6 +306,7 @@ impl Mux {
                 let mut peer = state.peers.remove(&id).unwrap_or(Peer {
                     key,
                     heard: None,
+                    voted: None,
                     banned_until: Duration::ZERO,
                     recorded: None,
                     dialled: (None, self.host.uptime()),

@@ -29,6 +29,7 @@ pub struct NetworkFaults {
 #[derive(Default)]
 pub(super) struct Network {
     network_faults: NetworkFaults,
+    distances: Option<fn(usize, usize) -> Duration>,
     /// From which machine to which nothing passes.
     cut: BTreeSet<(usize, usize)>,
     last_arrival: BTreeMap<(usize, usize), Duration>,
@@ -62,6 +63,11 @@ impl Simulation {
     /// Changes how every wire behaves.
     pub fn set_network_faults(&self, network_faults: NetworkFaults) {
         self.0.network.lock().network_faults = network_faults;
+    }
+
+    /// Gives each wire its own least delay, by its machines' places, instead of [`NetworkFaults::delay`].
+    pub fn set_distances(&self, one_way: fn(usize, usize) -> Duration) {
+        self.0.network.lock().distances = Some(one_way);
     }
 
     /// Loses all that some machines send to others, but not the other way, until [`Self::heal`].
@@ -103,6 +109,7 @@ impl Simulation {
         if network.cut.contains(&path) || self.roll(0..1000) < loss_per_mille {
             return None;
         }
+        let delay = network.distances.map_or(delay, |one_way| one_way(path.0, path.1));
         let due = self.0.host.uptime() + delay + self.roll(Duration::ZERO..=jitter);
         let last = network.last_arrival.entry(path).or_default();
         // Further apart than one pass over the tasks, whose order is random.
