@@ -221,9 +221,7 @@ impl Driver {
         let executed = self.ledger.execute(&Block {
             height,
             time: last.map_or(Timestamp(0), |block| block.time).plus_ms(after_ms),
-            proposer: ValidatorId([height as u8 % 4; 32]),
-            committee: 4,
-            backlog: false,
+            drained: true,
             transactions: &Transaction::check_all(network(), transactions),
         });
         for event in executed.events {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{Digest, Epoch, ValidatorId, Version, codec};
-use tollgate_validator::wire::{Batch, Fetch, Payload, PeerMessage};
+use tollgate_protocol::{Digest, Epoch, SecretKey, Signed, Timestamp, ValidatorId, Version, codec};
+use tollgate_validator::wire::{Batch, Drained, Fetch, Payload, PeerMessage, Word};
 use tollgate_validator::{Settled, Table};
 
 use crate::ledger;
@@ -21,8 +21,10 @@ pub fn message(bytes: &[u8]) {
 pub fn messages() -> Vec<Vec<u8>> {
     let transactions: Vec<_> = ledger::sample().sent.iter().step_by(5).map(codec::encode).collect();
     let batch = Batch::new(ValidatorId([1; 32]), 7, &transactions);
+    let drained = Drained { epoch: Epoch(1), end: Timestamp(2) };
+    let drained = Signed::new(network().id(), &SecretKey::from_seed([1; 32]), drained);
     let payload = Payload {
-        drained: Some(Epoch(1)),
+        drained: vec![drained.clone()],
         signal: Some(Version(2)),
         witnesses: Some(Default::default()),
         batches: vec![batch.entry()],
@@ -30,6 +32,7 @@ pub fn messages() -> Vec<Vec<u8>> {
     .encode();
     let messages = [
         PeerMessage::Batch { eager: true, bytes: batch.bytes.into() },
+        PeerMessage::Grace(Word::Signed(drained)),
         PeerMessage::Held(vec![Digest::ZERO]),
         PeerMessage::Ask(1, Fetch::Snapshot { height: 2, chunk: 3 }),
     ];

@@ -171,9 +171,7 @@ fn run_empty_epochs(
     while settled.len() < PAST_EPOCHS {
         height += 1;
         let time = Timestamp(began + height * 250);
-        let proposer = network.genesis().validators[0];
-        let block =
-            Block { height, time, proposer, committee: 1, backlog: false, transactions: &[] };
+        let block = Block { height, time, drained: true, transactions: &[] };
         for event in ledger.execute(&block).events {
             if let Event::Settled(settlement) = event {
                 settled.push(*settlement);

@@ -20,7 +20,7 @@ use tollgate_protocol::{
     AccountId, AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, Checked, Claims,
     Denomination, Digest, Epoch, Genesis, Network, Note, NoteRequest, Params, PublicKey, Purpose,
     Rate, RelayId, Signature, Signed, Spend, ThresholdSignature, Timestamp, Transaction, TxResult,
-    ValidatorId, Verified, codec,
+    Verified, codec,
 };
 use tollgate_wallet::ChannelSize;
 
@@ -76,9 +76,7 @@ impl Soak {
             let block = Block {
                 height: second + 1,
                 time: Timestamp(second * 1000),
-                proposer: ValidatorId([0; 32]),
-                committee: 1,
-                backlog: false,
+                drained: true,
                 transactions: &transactions,
             };
             for outcome in ledger.execute_with(&block, results).outcomes {

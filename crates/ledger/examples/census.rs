@@ -65,9 +65,7 @@ impl Timed {
         let block = Block {
             height: self.height,
             time: self.now,
-            proposer: ValidatorId([0; 32]),
-            committee: 1,
-            backlog: false,
+            drained: true,
             transactions: &Transaction::check_prevalidated(&self.network, transactions),
         };
         let began = Instant::now();

@@ -26,9 +26,7 @@ fn main() {
         let block = Block {
             height: second + 1,
             time: Timestamp(second * 1000),
-            proposer: ValidatorId([0; 32]),
-            committee: 1,
-            backlog: false,
+            drained: true,
             transactions: &Transaction::check_prevalidated(network, transactions),
         };
         let began = Instant::now();

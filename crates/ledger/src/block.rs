@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, Roster,
-    Timestamp, ValidatorId, Verified,
+    Timestamp, Verified,
 };
 
 /// One finalized block of the log.
@@ -15,12 +15,8 @@ pub struct Block<'a> {
     pub height: u64,
     /// The time that the validators agreed on.
     pub time: Timestamp,
-    /// Who made it.
-    pub proposer: ValidatorId,
-    /// How many validators there are, from which follows how many may lie.
-    pub committee: usize,
-    /// The proposer's word that it knows of claims that are still waiting for a block.
-    pub backlog: bool,
+    /// Whether it carries a quorum's word that the [closing](crate::Ledger::closing) epoch's claims are in.
+    pub drained: bool,
     /// In the order of the log.
     pub transactions: &'a [Verified<Checked>],
 }

@@ -48,15 +48,6 @@ pub struct Change {
     pub amount: Amount,
 }
 
-/// What a good receipt did.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Claimed {
-    /// It raised the saved total.
-    Anew,
-    /// As much or more was saved already.
-    Before,
-}
-
 impl Channels {
     /// The deposits of open channels, less what is saved on them.
     pub fn escrow(&self) -> Amount {
@@ -106,11 +97,11 @@ impl Channels {
         earnings: &mut Earnings,
         epoch: Epoch,
         receipt: &Receipt,
-    ) -> Result<Claimed, Refusal> {
+    ) -> Result<(), Refusal> {
         let position = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
         let &Channel { deposit, saved, closed, .. } = self.table.at(position);
         if receipt.total <= saved {
-            return Ok(Claimed::Before);
+            return Ok(());
         } else if receipt.total > deposit {
             return Err(Refusal::OverDeposit { deposit });
         } else if closed {
@@ -127,7 +118,7 @@ impl Channels {
         if receipt.total == deposit {
             self.mark_closed(params, epoch, position);
         }
-        Ok(Claimed::Anew)
+        Ok(())
     }
 
     /// Makes claims on these channels faster, and changes nothing.

@@ -13,7 +13,7 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::Now;
-use crate::channels::{Change, Claimed};
+use crate::channels::Change;
 use crate::ledger::State;
 use crate::{Block, Event, Executed, Ledger, LookupResults};
 
@@ -33,20 +33,20 @@ impl Ledger {
         let state = &mut self.state;
         let last = state.checkpoint;
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
+        let may_settle = block.drained && state.clock.closing(params).is_some();
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
         state.notes.nullifiers.expire(params, now.generation());
         state.notes.nullifiers.set_results(results);
 
-        let mut run =
-            BlockRun { params, now, state, events: Vec::new(), saved: 0, paid: Amount::ZERO };
+        let mut run = BlockRun { params, now, state, events: Vec::new(), paid: Amount::ZERO };
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {
             outcomes.push(run.transaction(transaction));
             paid.push(std::mem::take(&mut run.paid));
         }
-        if let Some(span) = run.state.clock.conclude(params, block, run.saved) {
+        if may_settle && let Some(span) = run.state.clock.conclude(params) {
             run.settle(span);
             // This comes last, so that a program which knows only the old rules can run all of the block.
             run.state.upgrades.count(params, span.epoch, &run.state.validators);
@@ -80,8 +80,6 @@ pub(crate) struct BlockRun<'a> {
     pub now: Now<'a>,
     pub state: &'a mut State,
     pub events: Vec<Event>,
-    /// How many receipts have raised a total.
-    saved: usize,
     /// What the running transaction has [paid](Executed::paid).
     pub paid: Amount,
 }
@@ -130,9 +128,7 @@ impl BlockRun<'_> {
 
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
         let State { channels, earnings, clock, .. } = self.state;
-        let claimed = channels.claim(self.params, earnings, clock.claiming(), receipt)?;
-        self.saved += usize::from(claimed == Claimed::Anew);
-        Ok(())
+        channels.claim(self.params, earnings, clock.claiming(), receipt)
     }
 
     /// Takes a fee that the running transaction pays.

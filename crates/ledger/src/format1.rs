@@ -9,7 +9,7 @@ use tollgate_protocol::{Amount, Checkpoint, Digest, EpochSummary, Network, Payou
 
 use crate::accounts::Accounts;
 use crate::channels::Channels;
-use crate::clock::Clock;
+use crate::clock::{Clock, OldClock};
 use crate::earnings::Earnings;
 use crate::ledger::State;
 use crate::measurement::Scorer;
@@ -28,7 +28,7 @@ struct OldState {
     /// Of the last settled epoch.
     root: Option<Digest>,
     _upgrades: Upgrades,
-    clock: Clock,
+    clock: OldClock,
     issued: Amount,
     fees: Amount,
     burned: Amount,
@@ -44,11 +44,12 @@ struct OldState {
 
 impl From<OldState> for State {
     fn from(old: OldState) -> Self {
-        let mut roots = vec![Digest::ZERO; old.clock.claiming().0.saturating_sub(1) as usize];
+        let clock = Clock::from(old.clock);
+        let mut roots = vec![Digest::ZERO; clock.claiming().0.saturating_sub(1) as usize];
         roots.extend(old.root);
         Self {
             checkpoint: old.checkpoint,
-            clock: old.clock,
+            clock,
             issued: old.issued,
             fees: old.fees,
             burned: old.burned,

@@ -11,7 +11,7 @@ use tollgate_protocol::{
 use crate::accounts::{Accounts, Now};
 use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
-use crate::clock::Clock;
+use crate::clock::{Clock, Closing};
 use crate::earnings::Earnings;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
@@ -45,9 +45,7 @@ use crate::{Candidate, Lookup};
 /// let executed = ledger.execute(&Block {
 ///     height: 1,
 ///     time: Timestamp(0),
-///     proposer: network.genesis().validators[0],
-///     committee: 4,
-///     backlog: false,
+///     drained: false,
 ///     transactions: &Transaction::check_all(network, vec![transfer.clone(), transfer]),
 /// });
 /// assert_eq!(executed.outcomes[0], executed.outcomes[1]);
@@ -134,6 +132,11 @@ impl Ledger {
     /// Whether an epoch has ended and not settled. Blocks should then follow each other quickly.
     pub fn in_grace(&self) -> bool {
         self.state.clock.in_grace()
+    }
+
+    /// The epoch whose grace a quorum's word would end.
+    pub fn closing(&self) -> Option<Closing> {
+        self.state.clock.closing(self.network.params())
     }
 
     /// How many channels lead to a relay, those that closed lately included.

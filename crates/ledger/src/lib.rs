@@ -55,6 +55,7 @@ mod validators;
 
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
+pub use clock::Closing;
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
 pub use nullifiers::{

@@ -10,7 +10,7 @@ document! {
         pub epoch_ms: u64,
         /// How long an epoch takes claims after its end, at the least.
         pub grace_ms: u64,
-        /// How far a backlog or a failed leader can stretch the grace.
+        /// How far a backlog can stretch the grace.
         pub max_grace_ms: u64,
         /// How long a relay serves a channel.
         pub channel_epochs: u64,
@@ -66,7 +66,7 @@ impl Params {
     /// The usual rules for epochs of this length. The comments assume ten minutes.
     pub fn for_epoch_ms(epoch_ms: u64) -> Self {
         const DAY: u64 = 144;
-        let grace_ms = (epoch_ms / 8).min(2_000);
+        let grace_ms = (epoch_ms / 8).min(1_000);
         Self {
             epoch_ms,
             grace_ms,
@@ -151,7 +151,7 @@ impl Params {
         let highest_fee = Amount(8 * Denomination::LARGEST.value().0);
         let rules = [
             (self.epoch_ms >= 1_000, "epoch_ms must be at least 1000"),
-            // Each block moves a grace on by half of this at most, so a shorter one barely runs.
+            // Each block counts for this much of `max_grace_ms` at most, so a shorter one barely runs.
             (self.grace_ms >= 100, "grace_ms must be at least 100"),
             (self.grace_ms <= self.max_grace_ms, "grace_ms must not exceed max_grace_ms"),
             (self.max_grace_ms < self.epoch_ms, "max_grace_ms must be less than epoch_ms"),

@@ -85,6 +85,8 @@ message! {
         Eras(EraNumber),
         /// Shows a validator eras that it lacks, or a witness's approval of a restart.
         ShowEras(Vec<EraProof>),
+        /// The validator's clock. It answers at once, and only if it would take claims.
+        Clock,
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -123,6 +125,7 @@ message! {
         Behind(Option<u64>),
         /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
         Eras(Vec<EraProof>),
+        Clock(Timestamp),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -196,6 +199,7 @@ impl Response {
             | Self::Holdings(_)
             | Self::Nonce(_)
             | Self::Behind(_)
+            | Self::Clock(_)
             | Self::Eras(_) => EraNumber::GENESIS,
         }
     }

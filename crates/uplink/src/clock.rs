@@ -5,6 +5,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tollgate_protocol::{Checkpoint, Timestamp};
 
+/// A time, and when it was heard of.
+pub(crate) type Reading = (Timestamp, Instant);
+
 /// A checkpoint is always a little old when it arrives, so each gives a lower bound on the
 /// ledger's time, and the highest bound is the best.
 ///
@@ -13,7 +16,9 @@ use tollgate_protocol::{Checkpoint, Timestamp};
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LedgerClock {
     pub latest: Checkpoint,
-    best: (Timestamp, Instant),
+    best: Reading,
+    /// The middle one of some validators' clocks. Nothing certifies it.
+    hint: Option<Reading>,
     /// When a read was last sent only to see whether this clock is ahead.
     checked: Option<Instant>,
 }
@@ -29,8 +34,16 @@ impl LedgerClock {
     /// A validator's newest checkpoint is up to a second old, and a slow leader repeats its parent's time.
     const TOLERANCE_MS: u64 = 3_000;
 
+    /// How old a fresh checkpoint can be on the widest network, and so the most that a hint can add.
+    const MOST_HINTED_MS: u64 = 1_000;
+
     pub fn new(checkpoint: Checkpoint) -> Self {
-        Self { latest: checkpoint, best: (checkpoint.time, Instant::now()), checked: None }
+        Self {
+            latest: checkpoint,
+            best: (checkpoint.time, Instant::now()),
+            hint: None,
+            checked: None,
+        }
     }
 
     pub fn observe(&mut self, checkpoint: Checkpoint) {
@@ -40,7 +53,7 @@ impl LedgerClock {
             return;
         }
         self.latest = checkpoint;
-        if checkpoint.time > self.now() || self.best.1.elapsed() > Self::TRUSTED_FOR {
+        if checkpoint.time > count_on(self.best) || self.best.1.elapsed() > Self::TRUSTED_FOR {
             self.best = (checkpoint.time, Instant::now());
         }
     }
@@ -49,7 +62,14 @@ impl LedgerClock {
     pub fn handle_read(&mut self, asked: Timestamp, ran: Timestamp) {
         if asked.ms_since(ran) > Self::TOLERANCE_MS {
             self.best = (self.latest.time, Instant::now());
+            self.hint = None;
         }
+    }
+
+    /// Takes what several validators' clocks said. The lower of two counts, and the middle one of three.
+    pub fn handle_readings(&mut self, mut readings: Vec<Reading>) {
+        readings.sort_by_key(|reading| count_on(*reading));
+        self.hint = readings.get(readings.len().saturating_sub(1) / 2).copied();
     }
 
     /// Whether to send a read, since the newest checkpoint has only just come and seems old. An
@@ -64,8 +84,13 @@ impl LedgerClock {
     }
 
     pub fn now(&self) -> Timestamp {
-        let (time, seen) = self.best;
-        let elapsed_ms = u64::try_from(seen.elapsed().as_millis()).unwrap_or(u64::MAX);
-        time.plus_ms(elapsed_ms - elapsed_ms / Self::DRIFT)
+        let certain = count_on(self.best);
+        let hinted = self.hint.map_or(certain, count_on);
+        hinted.clamp(certain, certain.plus_ms(Self::MOST_HINTED_MS))
     }
+}
+
+fn count_on((time, seen): Reading) -> Timestamp {
+    let elapsed_ms = u64::try_from(seen.elapsed().as_millis()).unwrap_or(u64::MAX);
+    time.plus_ms(elapsed_ms - elapsed_ms / LedgerClock::DRIFT)
 }

@@ -58,6 +58,25 @@ impl Uplink {
         &self,
         epoch: Epoch,
         relay: RelayId,
+        on_error: impl FnMut(&CallError),
+    ) -> Followed {
+        // Validators hold the question, so a dead one cannot be told from a live one by its silence.
+        let check = async {
+            tokio::time::sleep(self.hedge_delay).await;
+            Box::pin(self.roll_call()).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            followed = self.repeat_payout(epoch, relay, on_error) => followed,
+            never = check => never,
+        }
+    }
+
+    async fn repeat_payout(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
         mut on_error: impl FnMut(&CallError),
     ) -> Followed {
         const TRIES_WHEN_OVERDUE: usize = 4;

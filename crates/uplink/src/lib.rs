@@ -19,6 +19,7 @@ mod memory;
 mod oblivious;
 mod pacing;
 mod remember;
+mod roll_call;
 mod seeds;
 pub mod tls;
 mod uplink;

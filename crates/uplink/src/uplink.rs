@@ -1,7 +1,7 @@
 //! Hedged requests (Dean and Barroso, "The Tail at Scale", 2013): one route is asked, and each time
 //! the hedge delay passes another is asked as well, until an answer verifies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
@@ -23,6 +24,7 @@ use tollgate_protocol::{
 use crate::clock::LedgerClock;
 use crate::pacing::Pacing;
 use crate::remember::Keeper;
+use crate::roll_call::Roll;
 use crate::{Answer, Backoff, CallError, Direct, work};
 
 /// A way to get a request to some validator.
@@ -52,7 +54,7 @@ pub trait Route: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Uplink {
     inner: Arc<Inner>,
-    hedge_delay: Duration,
+    pub(crate) hedge_delay: Duration,
     pacing: Option<Arc<Pacing>>,
 }
 
@@ -62,6 +64,7 @@ struct Inner {
     validators: Mutex<Vec<ValidatorId>>,
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
+    roll: watch::Sender<Roll>,
     clock: Arc<Mutex<Option<LedgerClock>>>,
     keeper: Arc<Keeper>,
 }
@@ -208,14 +211,14 @@ impl Uplink {
         let mut hedge_delay = self.hedge_delay;
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
-        let first = self.inner.preferred.load(Relaxed) + skip;
-        let mut order =
-            Vec::from_iter((first..first + routes.len()).map(|index| index % routes.len()));
+        let mut roll = self.inner.roll.subscribe();
+        let mut order = self.order(&routes);
+        order.rotate_left(skip % routes.len().max(1));
         if let Some(pacing) = &self.pacing {
             // A route that is waiting out its own pause must not hold up the rest for the hedge delay.
             order.sort_by_key(|&index| pacing.is_behind(index));
         }
-        let mut untried = order.into_iter();
+        let mut untried = VecDeque::from(order);
         let ask = |index: usize| {
             let route = &*routes[index];
             let request = request.clone();
@@ -243,7 +246,7 @@ impl Uplink {
         loop {
             // Asking the next at once would spread one validator's overload to all.
             if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
-                asked.extend(untried.next().map(ask));
+                asked.extend(untried.pop_front().map(ask));
             }
             let (index, reply) = tokio::select! {
                 biased;
@@ -252,15 +255,19 @@ impl Uplink {
                     Some(next) => next,
                     None => return Err(failure),
                 },
-                () = tokio::time::sleep(hedge_delay), if untried.len() > 0 => {
+                roll = Roll::next_with_only(&mut roll, &routes, &untried) => {
+                    untried.make_contiguous().sort_by_key(|&index| !roll.has(&routes[index]));
+                    continue;
+                }
+                () = tokio::time::sleep(hedge_delay), if !untried.is_empty() => {
                     hedge_delay = hedge_delay.saturating_mul(growth);
                     continue;
                 }
-                () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() && untried.len() == 0 => {
+                () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() && untried.is_empty() => {
                     return Err(failure);
                 }
                 // One silent route must not decide how late the others' recovery is noticed.
-                () = tokio::time::sleep(Self::RETRY_DELAY), if untried.len() == 0 && !unready.is_empty() => {
+                () = tokio::time::sleep(Self::RETRY_DELAY), if untried.is_empty() && !unready.is_empty() => {
                     asked_again.extend(unready.drain(..).map(ask));
                     continue;
                 }
@@ -308,6 +315,20 @@ impl Uplink {
                 Err(error) => failure = error,
             }
         }
+    }
+
+    /// The places of these routes, in the order in which a call tries them.
+    pub(crate) fn order(&self, routes: &[Arc<dyn Route>]) -> Vec<usize> {
+        let first = self.inner.preferred.load(Relaxed);
+        let mut order =
+            Vec::from_iter((first..first + routes.len()).map(|index| index % routes.len()));
+        let roll = self.inner.roll.borrow();
+        order.sort_by_key(|&index| !roll.has(&routes[index]));
+        order
+    }
+
+    pub(crate) fn roll(&self) -> &watch::Sender<Roll> {
+        &self.inner.roll
     }
 
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
@@ -441,7 +462,8 @@ impl Uplink {
         let preferred = AtomicUsize::new(0);
         let routes = Mutex::new(shuffled(routes));
         let validators = Mutex::new(network.genesis().validators.clone());
-        let inner = Inner { network, routes, validators, preferred, clock, keeper };
+        let roll = watch::Sender::default();
+        let inner = Inner { network, routes, validators, preferred, roll, clock, keeper };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }
     }
 

@@ -36,9 +36,8 @@ impl EngineAdapter {
 impl Application for EngineAdapter {
     fn propose(&self, ancestors: &[Block]) -> Bytes {
         let Some(validator) = self.0.read(Weak::upgrade) else { return Bytes::new() };
-        let Validator { context, mempool, admission, .. } = &*validator;
-        let max_liars = context.committee().max_faults();
-        let drained = admission.backlog(|backlog| backlog.drained(max_liars, context.now()));
+        let Validator { context, mempool, grace, .. } = &*validator;
+        let drained = grace.signatures(&context.committee());
         let witnesses = context.chain.read(|chain| chain.to_name(context.me));
         Payload { drained, signal: context.signal(), witnesses, batches: mempool.select(ancestors) }
             .encode()
@@ -57,7 +56,10 @@ impl Application for EngineAdapter {
 
     async fn verify(&self, block: &Block) -> bool {
         let Some(payload) = Payload::decode(&block.payload) else { return false };
-        self.0.find(Weak::upgrade).await.mempool.secure(block, &payload).await
+        let validator = self.0.find(Weak::upgrade).await;
+        let network = validator.context.network.id();
+        payload.drained.iter().all(|signed| signed.verify(network).is_ok())
+            && validator.mempool.secure(block, &payload).await
     }
 
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {

@@ -8,6 +8,7 @@ use tollgate_engine::{Application, Engine, EngineState, Host, Inbox, Log, Watch}
 use tollgate_protocol::{Endpoint, Network, SecretKey, Version};
 
 use crate::admission::charges::Charges;
+use crate::admission::grace::Grace;
 use crate::admission::rate_limits::RateLimits;
 use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
@@ -145,6 +146,7 @@ impl Validator {
         );
         let validator = Arc::new(Self {
             heads: Heads::start(context.clone(), peers.clone(), mempool.clone()),
+            grace: Grace::start(&context, admission.clone(), mempool.clone()),
             draws: Draws::start(&context, admission.clone()),
             directory: DirectoryService::start(context.clone(), archive.clone(), workers),
             gateway: GatewayKeys::start(context.clone()),
@@ -170,6 +172,7 @@ impl Validator {
             context: context.clone(),
             mempool: validator.mempool.clone(),
             admission: validator.admission.clone(),
+            grace: validator.grace.clone(),
             certifier: validator.certifier.clone(),
             archive: validator.archive.clone(),
             nullifiers: validator.nullifiers.clone(),

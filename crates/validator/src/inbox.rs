@@ -67,7 +67,7 @@ impl Reads {
 }
 
 pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
-    let Validator { context, mempool, admission, peers, snapshots, .. } = &*validator;
+    let Validator { context, mempool, peers, snapshots, .. } = &*validator;
     let mut reads = Reads::new(context.clone());
     loop {
         let tollgate_engine::PeerMessage { from, body } = inbox.next().await;
@@ -83,11 +83,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
                 validator.list_signer.hear_height(from, height);
             }
             Ok(PeerMessage::Answer(serial, answer)) => peers.answered(from, serial, answer),
-            Ok(PeerMessage::Behind(epoch, behind)) => {
-                if context.committee().contains(from) {
-                    admission.backlog(|backlog| backlog.hear(from, epoch, behind, context.now()));
-                }
-            }
+            Ok(PeerMessage::Grace(word)) => validator.grace.hear(context, from, word),
             // These two are kept while they wait.
             Ok(PeerMessage::Missing(_) | PeerMessage::Ask(..))
                 if body.len() > MAX_REQUEST_BYTES => {}
@@ -132,9 +128,6 @@ pub async fn tick(validator: Arc<Validator>) {
         mempool.offer();
         snapshots.tell_need();
         admission.unpark();
-        if let Some((epoch, behind)) = admission.backlog(|backlog| backlog.word()) {
-            context.send(&context.peers(), &PeerMessage::Behind(epoch, behind));
-        }
     }
 }
 

@@ -23,10 +23,8 @@ pub const FRESH_READ: Duration = Duration::from_millis(2500);
 
 // Peers.
 
-/// How often a validator looks at its standing, and tells its peers of any backlog.
+/// How often a validator looks at its standing, and at what waits for its peers.
 pub const TICK: Duration = Duration::from_millis(100);
-/// How long a peer's word about its backlog stands unless it is repeated.
-pub const BACKLOG_WORD: Duration = TICK.saturating_mul(10);
 /// For an answer. It is enough for a window of chunks on a slow link.
 pub const PEER_ANSWER: Duration = Duration::from_secs(5);
 /// After this, peers are asked for an epoch's certificate as well as for their signatures.

@@ -9,6 +9,7 @@ use tollgate_protocol::{
     WitnessId,
 };
 
+use crate::admission::grace::Grace;
 use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
@@ -35,6 +36,7 @@ pub struct Validator {
     pub(crate) peers: Arc<Peers>,
     pub(crate) mempool: Arc<Mempool>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) grace: Arc<Grace>,
     pub(crate) certifier: Arc<Certifier>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) nullifiers: Arc<NullifierStore>,

@@ -26,21 +26,13 @@ pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
     for (height, receipts) in (1..).zip(traffic.receipts.chunks(BLOCK)) {
         let transactions = &sign(&network, traffic, receipts);
         let time = Timestamp(height);
-        let proposer = network.genesis().validators[0];
         let lap = crate::stopwatch();
         if height == 10 {
             let snapshot = ledger.snapshot();
             let file = file.clone();
             writer = Some(std::thread::spawn(move || save(snapshot, &file)));
         }
-        ledger.execute(&Block {
-            height,
-            time,
-            proposer,
-            committee: 4,
-            backlog: true,
-            transactions,
-        });
+        ledger.execute(&Block { height, time, drained: false, transactions });
         blocks.push(lap());
     }
     writer.map_or(Ok(()), |writer| writer.join().expect("writing does not panic"))?;

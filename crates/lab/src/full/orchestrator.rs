@@ -289,7 +289,16 @@ async fn keep_time(world: Arc<World>) {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::join!(listen, announce);
+    // Every relay does this before each epoch's end, and so reads the validators' clocks one trip late.
+    let synchronise = async {
+        let relay =
+            world.observer.sibling(world.connections.routes(0, &world.reach(Member::Relay(0))));
+        loop {
+            relay.synchronise().await;
+            sleep(Duration::from_secs(5)).await;
+        }
+    };
+    tokio::join!(listen, announce, synchronise);
 }
 
 /// Sets the probers to work on each draw. They share one copy of it, where real ones each fetch theirs.

@@ -6,17 +6,15 @@
 //! it again, unless the first one's backlog would then wait longer than the new one's would for the
 //! next epoch. No epoch is shorter than `epoch_ms`, and no hour is in two.
 //!
-//! **The grace counts only time in which the log runs.** It is over once `grace_ms` of that have
-//! passed and f + 1 proposers have since said that they know of no backlog, or, after
-//! `max_grace_ms`, have made a block at all. One of those was honest and had its say, so a liar can
-//! neither end a grace nor keep claims out of it. What counts as a backlog is for validators to
-//! judge, and is no part of the ledger's state.
+//! **The grace ends on a quorum's word**, and no sooner than `grace_ms` after the end, or twice that after a
+//! postponed one. When to give that word
+//! is for validators to judge, and is no part of the ledger's state. The ledger only tells them when the
+//! log has run for `max_grace_ms` since the end.
 
 use std::collections::BTreeSet;
 
+use borsh::BorshDeserialize;
 use tollgate_protocol::{Epoch, Params, Timestamp, ValidatorId};
-
-use crate::Block;
 
 state! {
     /// The ledger's time. It starts with the first block.
@@ -56,9 +54,33 @@ state! {
         of: Span,
         /// For how long the log has run since the end.
         ran_ms: u64,
-        /// It does not end before `ran_ms` reaches this.
-        least_ms: u64,
-        satisfied: BTreeSet<ValidatorId>,
+    }
+}
+
+/// An epoch that has ended, and is not settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Closing {
+    /// Which.
+    pub epoch: Epoch,
+    /// When it ended. An outage can still postpone that.
+    pub end: Timestamp,
+    /// Whether its grace has lasted its longest, so that no more claims should be waited for.
+    pub is_overdue: bool,
+}
+
+/// A [`Clock`] as format 1 stored it.
+#[derive(BorshDeserialize)]
+pub struct OldClock {
+    now: Option<Timestamp>,
+    running: Span,
+    /// With what the grace's leaders had said.
+    grace: Option<(Grace, u64, BTreeSet<ValidatorId>)>,
+    outages: Outages,
+}
+
+impl From<OldClock> for Clock {
+    fn from(OldClock { now, running, grace, outages }: OldClock) -> Self {
+        Self { now, running, grace: grace.map(|(grace, ..)| grace), outages }
     }
 }
 
@@ -66,8 +88,6 @@ state! {
 const SHORTEST_OUTAGE_MS: u64 = 5_000;
 /// Lest a network that stumbles at every block, and so never runs, never settle.
 const MAX_POSTPONEMENTS: u8 = 4;
-/// A block that saves this many receipts anew bears out its proposer's talk of a backlog.
-const BACKLOG_RECEIPTS: usize = 256;
 
 impl Clock {
     /// The epoch in which traffic now falls.
@@ -83,6 +103,12 @@ impl Clock {
     /// Whether an epoch has ended and not settled.
     pub fn in_grace(&self) -> bool {
         self.grace.is_some()
+    }
+
+    /// The same epoch, unless an outage has put its end ahead again.
+    pub fn closing(&self, params: &Params) -> Option<Closing> {
+        let Grace { of, ran_ms } = self.grace.as_ref().filter(|it| self.now >= Some(it.of.end))?;
+        Some(Closing { epoch: of.epoch, end: of.end, is_overdue: *ran_ms >= params.max_grace_ms })
     }
 
     /// Moves on to a block's time.
@@ -109,7 +135,7 @@ impl Clock {
             } else {
                 // While a failed leader is replaced, claims have no way into the log.
                 let ran_ms = now.ms_since(before.max(grace.of.end));
-                grace.ran_ms += ran_ms.min(params.grace_ms.div_ceil(2));
+                grace.ran_ms += ran_ms.min(params.grace_ms);
             }
             // The next epoch's probers are drawn only when this one settles.
             self.running.end = self.running.end.max(now.plus_ms(probing_ms(params)));
@@ -117,24 +143,12 @@ impl Clock {
         now
     }
 
-    /// Weighs a block that saved so many receipts anew, and returns the epoch that it settles.
-    pub fn conclude(&mut self, params: &Params, block: &Block, saved: usize) -> Option<Span> {
-        let grace = self.grace.as_mut()?;
-        let is_overdue = grace.ran_ms >= params.max_grace_ms;
-        // One proposer can do this with receipts of its own making, so it can only double the grace.
-        let wanted_ms = (grace.ran_ms + params.grace_ms / 4).min(2 * params.grace_ms);
-        if block.backlog && saved >= BACKLOG_RECEIPTS && grace.ran_ms < wanted_ms && !is_overdue {
-            grace.least_ms = grace.least_ms.max(wanted_ms);
-            grace.satisfied.clear();
-        }
-        if is_overdue || (grace.ran_ms >= params.grace_ms && !block.backlog) {
-            grace.satisfied.insert(block.proposer);
-        } else {
-            grace.satisfied.remove(&block.proposer);
-        }
-        let may_lie = block.committee.saturating_sub(1) / 3;
-        let is_due = is_overdue || grace.ran_ms >= grace.least_ms;
-        let concluded = self.grace.take_if(|grace| is_due && grace.satisfied.len() > may_lie)?;
+    /// Ends the grace on a quorum's word, if it has had its least length, and returns the epoch to settle.
+    pub fn conclude(&mut self, params: &Params) -> Option<Span> {
+        // Relays that have only just found the ledger again may hear of a postponed end late.
+        let least_ms = params.grace_ms * if self.outages.postponements > 0 { 2 } else { 1 };
+        let is_due = |grace: &mut Grace| self.now >= Some(grace.of.end.plus_ms(least_ms));
+        let concluded = self.grace.take_if(is_due)?;
         self.outages = Outages::default();
         Some(concluded.of)
     }
@@ -155,8 +169,7 @@ impl Clock {
 
     fn begin_grace(&mut self, params: &Params, of: Span) {
         self.running = Span::new(params, of.epoch.next(), of.end);
-        let satisfied = BTreeSet::new();
-        self.grace = Some(Grace { of, ran_ms: 0, least_ms: params.grace_ms, satisfied });
+        self.grace = Some(Grace { of, ran_ms: 0 });
     }
 
     /// Makes up for an outage from `before` until `now`.

@@ -34,15 +34,13 @@ fn night(params: &Params, outages: &[(u64, u64)]) -> Night {
     let mut backlogs: Vec<(u64, Option<Epoch>)> = Vec::new();
     for &(runs, stops) in outages.iter().chain(&[(3 * EPOCH, 0)]) {
         for ran in 0..runs {
+            let may_settle = clock.closing(params).is_some();
             clock.advance(params, time);
             if ran * tick_ms >= RETURN_MS {
                 backlogs.iter_mut().for_each(|(_, it)| _ = it.get_or_insert(clock.claiming()));
             }
             to_measure += u64::from(clock.grace.as_ref().is_none_or(|grace| time < grace.of.end));
-            let proposer = ValidatorId([(height % 4) as u8; 32]);
-            let block =
-                Block { height, time, proposer, committee: 4, backlog: false, transactions: &[] };
-            if let Some(span) = clock.conclude(params, &block, 0) {
+            if may_settle && let Some(span) = clock.conclude(params) {
                 let paid = backlogs.extract_if(.., |(_, epoch)| *epoch == Some(span.epoch));
                 night.catch_ups.extend(paid.map(|(healed, _)| height - healed));
                 night.settled.push((span, std::mem::take(&mut to_measure)));
@@ -57,9 +55,9 @@ fn night(params: &Params, outages: &[(u64, u64)]) -> Night {
     night
 }
 
-/// How many blocks it takes to settle the first epoch: its own, a grace's, and two proposers'.
+/// How many blocks it takes to settle the first epoch: its own, a grace's, and the one that ends it.
 fn settled(epoch_ms: u64) -> u64 {
-    EPOCH + (Params::for_epoch_ms(epoch_ms).grace_ms * EPOCH).div_ceil(epoch_ms) + 2
+    EPOCH + (Params::for_epoch_ms(epoch_ms).grace_ms * EPOCH).div_ceil(epoch_ms) + 1
 }
 
 /// Every series of so many outages. The first is any that does not leave every epoch to settle
@@ -100,7 +98,7 @@ fn catch_up(epoch_ms: u64, series: &[Vec<(u64, u64)>]) -> (u64, u64) {
 
 #[test]
 fn wherever_an_outage_falls_its_backlog_is_paid_within_three_fifths_of_an_epoch() {
-    assert_eq!(EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 1, 0, 1))), [(43, 58), (17, 38)]);
+    assert_eq!(EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 1, 0, 1))), [(43, 58), (16, 38)]);
 }
 
 #[test]
@@ -116,7 +114,7 @@ fn an_outage_that_heals_early_in_an_epoch_makes_no_payout_late() {
 fn a_second_outage_before_the_first_is_settled_leaves_both_paid_within_an_epoch() {
     assert_eq!(
         EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 2, 3 * EPOCH / 4, 5))),
-        [(55, 89), (29, 73)]
+        [(54, 85), (28, 73)]
     );
 }
 
@@ -124,7 +122,7 @@ fn a_second_outage_before_the_first_is_settled_leaves_both_paid_within_an_epoch(
 fn a_third_outage_adds_little_unless_it_leaves_relays_no_time_to_return() {
     assert_eq!(
         EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 3, 3 * EPOCH / 4, 17))),
-        [(61, 110), (34, 80)]
+        [(56, 106), (33, 80)]
     );
 }
 
@@ -132,7 +130,7 @@ fn a_third_outage_adds_little_unless_it_leaves_relays_no_time_to_return() {
 fn outages_that_follow_closely_share_one_extension() {
     assert_eq!(
         EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 4, EPOCH / 4, 37))),
-        [(61, 86), (33, 73)]
+        [(60, 83), (33, 73)]
     );
 }
 

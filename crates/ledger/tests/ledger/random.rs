@@ -43,8 +43,7 @@ enum Step {
     /// One block so much later: an outage, if it is long.
     Jump {
         ms: u64,
-        founder: u8,
-        backlog: bool,
+        drained: bool,
     },
     Settle,
     /// From here on a ledger restored from a snapshot runs alongside.
@@ -79,8 +78,8 @@ fn step() -> impl Strategy<Value = Step> {
         1 => relay().prop_map(Step::Leave),
         2 => relay().prop_map(Step::Return),
         4 => index().prop_map(Step::Replay),
-        4 => (ms, 0..4u8, any::<bool>())
-            .prop_map(|(ms, founder, backlog)| Step::Jump { ms, founder, backlog }),
+        4 => (ms, any::<bool>())
+            .prop_map(|(ms, drained)| Step::Jump { ms, drained }),
         4 => Just(Step::Settle),
         1 => Just(Step::Restore),
     ]
@@ -158,9 +157,9 @@ impl Trial {
                 self.send(self.world.order(&relay(who), self.world.relay_entry(who)))
             }
             Step::Replay(which) => self.send(which.get(&self.sent).clone()),
-            Step::Jump { ms, founder, backlog } => {
+            Step::Jump { ms, drained } => {
                 world.time = world.time.plus_ms(ms);
-                world.block_by(founder, backlog, Vec::new());
+                world.block_saying(drained, Vec::new());
             }
             Step::Settle => drop(world.settle()),
             Step::Restore => world.twin = Some(self::restored(world)),

@@ -59,9 +59,7 @@ impl Committee {
             let executed = self.ledger.execute(&Block {
                 height: self.height,
                 time: self.time,
-                proposer: self.members[self.height as usize % self.members.len()],
-                committee: self.members.len(),
-                backlog: false,
+                drained: true,
                 transactions: &[],
             });
             for event in executed.events {

@@ -116,15 +116,13 @@ impl World {
         Action::Relay { stake: self.params().relay_stake, claim: Rate::mbps(100), tag }
     }
 
-    /// A block at the present time, by the founder with this number.
-    pub fn block_by(&mut self, founder: u8, backlog: bool, txs: Vec<Transaction>) -> Executed {
+    /// A block at the present time, with or without a quorum's word that the grace may end.
+    pub fn block_saying(&mut self, drained: bool, txs: Vec<Transaction>) -> Executed {
         self.height += 1;
         let block = Block {
             height: self.height,
             time: self.time,
-            proposer: ValidatorId([founder; 32]),
-            committee: 4,
-            backlog,
+            drained,
             transactions: &Transaction::check_all(self.authority.network(), txs),
         };
         let filer_came_to = self.execute_filed(&block);
@@ -170,7 +168,7 @@ impl World {
     }
 
     pub fn block(&mut self, transactions: Vec<Transaction>) -> Executed {
-        self.block_by((self.height % 4) as u8, false, transactions)
+        self.block_saying(true, transactions)
     }
 
     pub fn submit(&mut self, transaction: Transaction) -> TxResult {

@@ -33,10 +33,8 @@ pub struct SettledEpoch {
 /// When a relay asks what, after an epoch's end. Every other relay is asking at the same moment.
 #[derive(Clone, Copy, Debug)]
 pub struct PayoutPolling {
-    /// Before it asks for its payout. Nothing settles in the grace, and claims need the way clear.
-    pub first_delay: Duration,
-    /// Before it asks a second validator. They hold the question until the epoch settles, and a
-    /// network with long epochs is a large one, which takes longer about it.
+    /// Before it asks a second validator. The first holds the question until the epoch settles, which
+    /// is about a second after its grace.
     pub hedge_delay: Duration,
     max_measurement_delay: Duration,
 }
@@ -46,8 +44,8 @@ impl PayoutPolling {
     pub fn new(params: &Params) -> Self {
         let grace = Duration::from_millis(params.grace_ms);
         let slack = Duration::from_millis((params.epoch_ms / 600).min(1_000));
-        let hedge_delay = grace / 4 + Duration::from_millis(700) + slack;
-        Self { first_delay: grace * 3 / 4 + slack, hedge_delay, max_measurement_delay: 3 * slack }
+        let hedge_delay = grace + Duration::from_millis(1_200);
+        Self { hedge_delay, max_measurement_delay: 3 * slack }
     }
 
     /// Before it asks how it was measured, so that the others get their payouts first.
@@ -84,7 +82,7 @@ impl Payouts {
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
         let mut oldest = Epoch(0);
         loop {
-            let epoch = self.next_ended(oldest, polling.first_delay).await;
+            let epoch = self.next_ended(oldest).await;
             let (payout, summary) = match uplink
                 .follow_payout(epoch, self.id, |error| self.handle_error(error))
                 .await
@@ -197,13 +195,12 @@ impl Payouts {
         }
     }
 
-    /// Waits until the next epoch that the accounts lack, from `oldest` on, has ended, and `pause` more if it has only just ended.
-    async fn next_ended(&self, oldest: Epoch, pause: Duration) -> Epoch {
+    /// Waits until the next epoch that the accounts lack, from `oldest` on, has ended.
+    async fn next_ended(&self, oldest: Epoch) -> Epoch {
         const LEAST_NAP: Duration = Duration::from_millis(200);
         /// News of the ledger's clock can come with any answer.
         const LONGEST_NAP: Duration = Duration::from_secs(1);
         let mut first = self.earnings.accounts.lock().next_epoch();
-        let mut has_waited = false;
         loop {
             let mut nap = LEAST_NAP;
             if self.status.borrow().has_heard_ledger {
@@ -212,12 +209,8 @@ impl Payouts {
                 let oldest = oldest.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
                 let wanted = first.max(oldest);
                 if wanted < time.current_epoch() {
-                    if has_waited {
-                        sleep(pause).await;
-                    }
                     return wanted;
                 }
-                has_waited = true;
                 nap = nap.max(Duration::from_millis(time.epoch_ends.ms_since(time.now) / 4));
             }
             sleep(nap.min(LONGEST_NAP)).await;

@@ -259,6 +259,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Testify(examples.sign(&examples.relay, testimony(examples)).into()),
         Request::Eras(EraNumber(18)),
         Request::ShowEras(vec![restart(examples)]),
+        Request::Clock,
     ]
 }
 
@@ -368,6 +369,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         })),
         Response::Behind(Some(1)),
         Response::Eras(vec![first_era(examples)]),
+        Response::Clock(Timestamp(14)),
     ]
 }
 

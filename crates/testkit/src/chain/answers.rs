@@ -42,6 +42,7 @@ impl Chain {
                 }
                 Response::Tip(self.tip(state))
             }
+            Request::Clock => Response::Clock(self.time(&self.state.lock())),
             Request::Submit(transaction) => Response::Proof(self.include(transaction).await?),
             Request::Mint(notes) => {
                 self.quorum().await?;

@@ -230,13 +230,10 @@ impl Chain {
         let (mut transactions, submitters): (Vec<_>, Vec<_>) = state.mempool.drain(..).unzip();
         transactions.extend(own);
         let height = state.ledger.checkpoint().map_or(1, |last| last.height + 1);
-        let founders = &self.network().genesis().validators;
         let mut executed = state.ledger.execute(&Block {
             height,
             time: self.time(state),
-            proposer: founders[height as usize % founders.len()],
-            committee: founders.len(),
-            backlog: false,
+            drained: true,
             transactions: &Transaction::check_all(self.network(), transactions.clone()),
         });
         if let Some(observer) = &mut state.observer {

@@ -1,36 +1,34 @@
-//! When a leader may say that an epoch's claims have drained, so that its grace can end.
+//! Which claims an epoch's [grace](super::grace) waits for here.
 //!
 //! Under load some claim is always on its way, so a validator waits only for those that came *in
-//! time*. It is *behind* until they are executed.
+//! time*, which is before its *cutoff*. That is `grace_ms` after the end, unless a crowd moves it.
 //!
-//! Claims are in time until half a grace after the last that came, but those that come after the
-//! bulk of the relays do not move that cutoff. The bulk ends at Tukey's fence for outliers,
+//! Each claim of the crowd moves the cutoff on by as long as that claim was late, up to 1 s. Those that
+//! come after the bulk of the relays do not. The bulk ends at Tukey's fence for outliers,
 //! Q3 + 1.5 x (Q3 - Q1), over the times at which each relay's first claims reached the mempool. So a
 //! crowd is waited for even when it queues where no validator sees it, in sockets or on links. A
 //! stalled leader does not widen the fence.
 //!
 //! A tenth of the roster may collude, and in a quiet epoch it could be the bulk. So the last tenth to
-//! claim moves the cutoff by at most half a grace for each fiftieth of the roster: 5 s in all.
+//! claim moves the cutoff by at most 1 s for each fiftieth of the roster: 5 s in all.
 //! While the log is slow, even a lone claim may be late by as much as the log is, within those 5 s.
 //!
 //! A sender is waited for only while all that it has here fits its quota, which is what an honest
 //! one can have to say. So a flood holds nothing open. Others can forge a sender's name or replay
 //! its claims, so each [`Standing`] has a quota of its own.
-//!
-//! Validators tell each other when they are behind. A word that only liars could be giving is
-//! honoured for one more grace: by then relays have turned to other validators.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tollgate_protocol::{Epoch, PublicKey, RelayId, ValidatorId};
-
-use crate::timers;
+use tollgate_protocol::{PublicKey, RelayId, Timestamp};
 
 /// One relay in this many may collude.
 const COLLUDERS_ONE_IN: usize = 10;
 /// How far they can move the cutoff. A crowd of under 2% of the roster a second is not waited for.
-const COLLUDERS_GRACES: f64 = 2.5;
+const COLLUDERS_UNITS: f64 = 5.0;
+const LONGEST_UNIT: Duration = Duration::from_secs(1);
+/// How far ahead of honest clocks a lying leader can put a block.
+const EARLIEST_END: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -41,6 +39,8 @@ pub struct Backlog {
     tickets: u64,
     /// When a transaction last came that is waited for, and that no peer's batch had yet.
     last_news: Duration,
+    /// The rules' `grace_ms`.
+    grace: Duration,
     closing: Option<Closing>,
 }
 
@@ -77,11 +77,10 @@ pub struct Ticket {
 }
 
 struct Closing {
-    epoch: Epoch,
-    grace: Duration,
+    end: Timestamp,
     /// How many relays may collude.
     colluders: usize,
-    /// When this validator saw the epoch end.
+    /// When the epoch ended, by [`Host::uptime`](tollgate_engine::Host::uptime).
     began: Duration,
     /// The relays that have had claims executed since.
     served: BTreeSet<RelayId>,
@@ -89,10 +88,6 @@ struct Closing {
     served_at: Vec<Duration>,
     /// The longest that any of those then took to be executed.
     latency: Duration,
-    /// When an honest validator was last surely behind.
-    agreed: Duration,
-    /// When each peer last said that it was.
-    peers: BTreeMap<ValidatorId, Duration>,
 }
 
 impl Submission {
@@ -152,77 +147,75 @@ impl Backlog {
         closing.served_at.sort();
     }
 
-    /// Follows the ledger: which epoch has ended and is not settled, if any, and its roster's size.
-    pub fn follow(&mut self, epoch: Option<Epoch>, relays: usize, grace: Duration, now: Duration) {
-        if epoch != self.closing.as_ref().map(|closing| closing.epoch) {
-            self.closing = epoch.map(|epoch| Closing {
-                epoch,
-                grace,
+    /// Follows the ledger: the end of the epoch that is closing, if any, and its roster's size.
+    ///
+    /// The end is seen here a few trips late, so the wall `clock` says when it was. It is believed for only 2/5 of
+    /// the grace beyond the log's `time`, since it may be fast. A log that is over a grace late has stalled for
+    /// more than a dead leader, so relays may have been held up too, and get the other 3/5 from now.
+    pub fn follow(
+        &mut self,
+        end: Option<Timestamp>,
+        relays: usize,
+        grace: Duration,
+        now: Duration,
+        (time, clock): (Timestamp, Timestamp),
+    ) {
+        self.grace = grace;
+        if end == self.closing.as_ref().map(|closing| closing.end) {
+            return;
+        }
+        self.closing = end.map(|end| {
+            let logged =
+                Some(Duration::from_millis(time.ms_since(end))).filter(|late| *late <= grace);
+            let most = logged.unwrap_or_default() + grace * 2 / 5;
+            let late = Duration::from_millis(clock.ms_since(end)).min(most);
+            let early = Duration::from_millis(end.ms_since(clock)).min(EARLIEST_END);
+            Closing {
+                end,
                 colluders: relays.div_ceil(COLLUDERS_ONE_IN).max(1),
-                began: now,
+                began: (now + early).saturating_sub(late),
                 served: BTreeSet::new(),
                 served_at: Vec::new(),
                 latency: Duration::ZERO,
-                agreed: now,
-                peers: BTreeMap::new(),
-            });
-        }
+            }
+        });
     }
 
-    /// Takes note of a committee member's [`Self::word`].
-    pub fn hear(&mut self, peer: ValidatorId, epoch: Epoch, behind: bool, now: Duration) {
-        let Some(closing) = self.closing.as_mut().filter(|closing| closing.epoch == epoch) else {
-            return;
-        };
-        if behind {
-            closing.peers.insert(peer, now);
-        } else {
-            closing.peers.remove(&peer);
-        }
+    /// What waits beyond the least grace are counted in: that grace, but at most 1 s.
+    pub fn unit(&self) -> Duration {
+        self.grace.min(LONGEST_UNIT)
     }
 
-    /// The closing epoch, and whether this validator is behind with it.
-    pub fn word(&self) -> Option<(Epoch, bool)> {
+    /// When the closing epoch ended, and the cutoff.
+    pub fn span(&self) -> Option<(Duration, Duration)> {
         let closing = self.closing.as_ref()?;
-        let cutoff = closing.cutoff(self.last_news);
-        Some((closing.epoch, self.awaited.first().is_some_and(|oldest| oldest.arrived <= cutoff)))
+        let for_crowd = closing.crowds_cutoff(self.last_news, self.unit());
+        Some((closing.began, for_crowd.max(closing.began + self.grace)))
     }
 
-    /// The closing epoch, if there is no reason to keep it open.
-    pub fn drained(&mut self, max_liars: usize, now: Duration) -> Option<Epoch> {
-        let (epoch, behind) = self.word()?;
-        let closing = self.closing.as_mut()?;
-        closing.peers.retain(|_, said| now < *said + timers::BACKLOG_WORD);
-        if behind || closing.peers.len() > max_liars {
-            closing.agreed = now;
-            return None;
-        }
-        let mut due = closing.cutoff(self.last_news);
-        if !closing.peers.is_empty() {
-            due = due.max(closing.agreed) + closing.grace;
-        }
-        (now >= due).then_some(epoch)
+    /// When the oldest submission came that is waited for, if it was in time.
+    pub fn oldest(&self) -> Option<Duration> {
+        self.awaited.first().map(|ticket| ticket.arrived)
     }
 }
 
 impl Closing {
-    /// Until when claims are in time. The end is seen here a block late, and what comes before the
-    /// cutoff needs another: that is the other half of the grace.
-    fn cutoff(&self, last_news: Duration) -> Duration {
+    fn crowds_cutoff(&self, last_news: Duration, unit: Duration) -> Duration {
         let quartile = |k: usize| self.served_at.get(self.served_at.len() * k / 4).copied();
         let fence = quartile(1).zip(quartile(3)).map(|(q1, q3)| q3 + (q3 - q1) * 3 / 2);
         let last_of_bulk = last_news.min(fence.unwrap_or_default());
-        (last_of_bulk + self.grace / 2).min(self.latest_cutoff()).max(self.began + self.grace / 2)
+        let gap = last_of_bulk.saturating_sub(self.began).min(unit);
+        (last_of_bulk + gap).min(self.latest_cutoff(unit))
     }
 
     /// The bound that holds even if all the last relays to claim were colluders.
-    fn latest_cutoff(&self) -> Duration {
+    fn latest_cutoff(&self, unit: Duration) -> Duration {
         let suspects = self.served_at.len().min(self.colluders);
         let earlier = &self.served_at[..self.served_at.len() - suspects];
         let from = earlier.last().map_or(self.began, |arrived| self.began.max(*arrived));
-        let most = self.grace.mul_f64(COLLUDERS_GRACES);
+        let most = unit.mul_f64(COLLUDERS_UNITS);
         let for_crowd = from + most.mul_f64(suspects as f64 / self.colluders as f64);
-        for_crowd.max(self.began + most.min(self.grace / 2 + self.latency))
+        for_crowd.max(self.began + most.min(unit + self.latency))
     }
 }
 
@@ -234,8 +227,6 @@ mod tests {
 
     use super::*;
 
-    const EPOCH: Epoch = Epoch(3);
-
     fn ms(ms: u64) -> Duration {
         Duration::from_millis(ms)
     }
@@ -246,8 +237,13 @@ mod tests {
 
     fn closing_among(relays: usize) -> Backlog {
         let mut backlog = Backlog::default();
-        backlog.follow(Some(EPOCH), relays, ms(2000), ms(0));
+        backlog.follow(Some(Timestamp(0)), relays, ms(1000), ms(0), (Timestamp(0), Timestamp(0)));
         backlog
+    }
+
+    fn is_drained(backlog: &Backlog, now: u64) -> bool {
+        let (_, cutoff) = backlog.span().unwrap();
+        ms(now) >= cutoff && backlog.oldest().is_none_or(|arrived| arrived > cutoff)
     }
 
     fn claims(relay: u64, items: usize) -> Submission {
@@ -275,7 +271,7 @@ mod tests {
                 backlog.served(&[(RelayId(ticket.sender.0), ticket.arrived)], ms(now));
                 backlog.leave(ticket);
             }
-            if backlog.drained(1, ms(now)).is_some() {
+            if is_drained(&backlog, now) {
                 return now;
             }
         }
@@ -285,12 +281,12 @@ mod tests {
     #[test]
     fn claims_that_came_in_time_hold_the_epoch_open_and_later_ones_do_not() {
         let mut backlog = closing();
-        assert_eq!(backlog.drained(1, ms(500)), None);
+        assert!(!is_drained(&backlog, 500));
         let early = backlog.arrive(claims(1, 1), true, ms(900));
         backlog.arrive(claims(2, 1), true, ms(1100));
-        assert_eq!(backlog.drained(1, ms(5000)), None);
+        assert!(!is_drained(&backlog, 5000));
         backlog.leave(early);
-        assert_eq!(backlog.drained(1, ms(5000)), Some(EPOCH));
+        assert!(is_drained(&backlog, 5000));
     }
 
     #[test]
@@ -411,7 +407,7 @@ mod tests {
         let flood = backlog.arrive(claims(1, 101), true, ms(100));
         assert!(!backlog.has_room(claims(1, 1)) && backlog.has_room(claims(2, 101)));
         let small = backlog.arrive(claims(1, 1), true, ms(200));
-        assert_eq!(backlog.drained(1, ms(1000)), Some(EPOCH));
+        assert!(is_drained(&backlog, 1000));
         backlog.leave(flood);
         backlog.leave(small);
         assert!(backlog.loads.is_empty());
@@ -424,21 +420,24 @@ mod tests {
         assert!(backlog.has_room(stale));
         backlog.arrive(stale, true, ms(100));
         assert!(!backlog.has_room(stale) && !backlog.has_room(stale.proven()));
-        assert_eq!(backlog.drained(1, ms(1000)), Some(EPOCH));
+        assert!(is_drained(&backlog, 1000));
         backlog.arrive(claims(1, 50), true, ms(1000));
         assert!(backlog.has_room(claims(1, 50)));
     }
 
     #[test]
-    fn one_validator_delays_an_epoch_briefly_and_two_for_as_long_as_they_say() {
-        let drained_at = |peers: u8, now| {
-            let mut backlog = closing();
-            for peer in 0..peers {
-                backlog.hear(ValidatorId([peer; 32]), EPOCH, true, ms(now));
-            }
-            backlog.drained(1, ms(now)).is_some()
+    fn neither_a_wrong_clock_nor_a_block_that_comes_early_cuts_the_grace_short() {
+        let cutoff_ms = |time_ms, seen_ms, clock_ms| {
+            let mut backlog = Backlog::default();
+            let times = (Timestamp(time_ms), Timestamp(clock_ms));
+            backlog.follow(Some(Timestamp(9_000)), 1, ms(1000), ms(seen_ms), times);
+            backlog.span().unwrap().1.as_millis()
         };
-        assert!(!drained_at(1, 2900) && drained_at(1, 3000));
-        assert!(!drained_at(2, 20_000));
+        assert_eq!(cutoff_ms(9_000, 9_300, 9_300), 10_000);
+        assert_eq!(cutoff_ms(9_000, 8_500, 8_500), 10_000, "a liar's block came early");
+        assert_eq!(cutoff_ms(9_000, 9_300, 99_000), 9_900, "the clock is fast");
+        assert_eq!(cutoff_ms(9_000, 9_300, 0), 10_800, "the clock is slow");
+        assert_eq!(cutoff_ms(9_900, 10_200, 10_200), 10_000, "a leader died");
+        assert_eq!(cutoff_ms(12_000, 12_300, 12_300), 12_900, "the log stalled");
     }
 }

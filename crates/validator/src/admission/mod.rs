@@ -5,6 +5,7 @@ pub mod batcher;
 pub mod bonded;
 pub mod charges;
 pub mod fair_queue;
+pub mod grace;
 pub mod precheck;
 pub mod proof_of_work;
 pub mod queue;

@@ -105,6 +105,7 @@ impl Validator {
             Request::Head(own) => Box::pin(self.heads.show(own.as_deref())).await?,
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::Tip => Response::Tip(self.certifier.newest().await),
+            Request::Clock => Response::Clock(self.context.host.now()),
             Request::Submit(sent) => Response::Proof(self.admission.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
             Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),

@@ -15,6 +15,7 @@ use tollgate_protocol::{
 };
 
 use crate::admission::bonded;
+use crate::admission::grace::Grace;
 use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
@@ -30,6 +31,7 @@ use crate::sync::nullifiers::NullifierStore;
 use crate::sync::snapshots::{self, Snapshots};
 use crate::timers;
 use crate::wire::batch::Payload;
+use crate::wire::grace::Drained;
 
 const WATCH_EVERY: Duration = Duration::from_millis(300);
 /// Replaying a block takes a sync or two, so this many take longer than fetching a small snapshot.
@@ -42,6 +44,7 @@ pub struct Executor {
     pub context: Arc<Context>,
     pub mempool: Arc<Mempool>,
     pub admission: Arc<Admission>,
+    pub grace: Arc<Grace>,
     pub certifier: Arc<Certifier>,
     pub archive: Arc<Archive>,
     pub nullifiers: Arc<NullifierStore>,
@@ -108,14 +111,11 @@ pub fn apply(
     if let Some(version) = payload.signal {
         ledger.signal(block.proposer, version);
     }
-    let block = tollgate_ledger::Block {
-        height: block.height,
-        time: block.time,
-        proposer: block.proposer,
-        committee: members.len(),
-        backlog: payload.drained.is_none() || payload.drained != tip_of(ledger).closing(),
-        transactions,
-    };
+    let drained = ledger.closing().is_some_and(|closing| {
+        Drained::from(closing).has_quorum(&payload.drained, before.committee())
+    });
+    let block =
+        tollgate_ledger::Block { height: block.height, time: block.time, drained, transactions };
     ledger.execute_with(&block, lookup_results)
 }
 
@@ -219,8 +219,7 @@ impl Cursor<'_> {
                 proposer = format_args!("{:.4}", block.proposer),
                 bytes = payload.size(),
                 claimants = claimants.len(),
-                drained = payload.drained.is_some(),
-                behind = admission.backlog(|backlog| backlog.word()).is_some_and(|(_, behind)| behind),
+                drained = !payload.drained.is_empty(),
                 "a block of the grace"
             );
         }
@@ -252,7 +251,7 @@ impl Cursor<'_> {
             self.act_on(event, &ledger, context.now() - began);
         }
         self.log.acknowledge(&ledger.nominees());
-        self.publish(&ledger);
+        self.publish(&ledger, Some(proposer));
         log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
 
@@ -322,23 +321,23 @@ impl Cursor<'_> {
         let Executor { context, archive, .. } = self.executor;
         let ledger = context.ledger.read().await;
         archive.expect(ledger.roots()).await;
-        self.publish(&ledger);
+        self.publish(&ledger, None);
     }
 
-    fn publish(&self, ledger: &Ledger) {
-        let Executor { context, admission, .. } = self.executor;
+    fn publish(&self, ledger: &Ledger, leader: Option<ValidatorId>) {
+        let Executor { context, admission, grace, .. } = self.executor;
         let tip = tip_of(ledger);
         let admitted = self.admit_peers(ledger);
         let committee = self.log.engine_state().committee().clone();
         let now = context.now();
         let params = context.network.params();
-        let closing = tip.closing();
-        // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
-        let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
+        let closing = ledger.closing();
         let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
-        admission.backlog(|backlog| {
-            backlog.follow(closing, relays, Duration::from_millis(params.grace_ms), now)
-        });
+        let least = Duration::from_millis(params.grace_ms);
+        let end = closing.map(|closing| closing.end);
+        let times = (tip.time, context.host.now());
+        admission.backlog(|backlog| backlog.follow(end, relays, least, now, times));
+        grace.follow(closing, leader, now);
         let list = Arc::new(list_of(ledger, &self.log.engine_state()));
         let signal = ledger.signal_of(context.me);
         context.progress.set(Progress { tip, committee, admitted, list, signal, executed_at: now });

@@ -161,6 +161,12 @@ impl Mempool {
         self.pool.lock().arrived(digest).unwrap_or_else(|| self.context.now())
     }
 
+    /// When the oldest batch came that this validator would name if it led.
+    pub fn oldest_nameable(&self) -> Option<Duration> {
+        let committee = self.context.committee();
+        self.pool.lock().oldest_nameable(&committee)
+    }
+
     /// Disseminates this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         self.nullifiers.read_ahead(&checked).await;

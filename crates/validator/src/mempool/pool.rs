@@ -222,6 +222,14 @@ impl<T> Pool<T> {
         self.pending.get(&digest).map(|pending| pending.arrived)
     }
 
+    /// When the oldest batch came that a block could name.
+    pub fn oldest_nameable(&self, committee: &Committee) -> Option<Duration> {
+        let ready = self.pending.values().filter(|pending| pending.is_ready());
+        let nameable =
+            ready.filter(|pending| pending.eager || self.is_available(pending, committee));
+        nameable.map(|pending| pending.arrived).min()
+    }
+
     pub fn is_being_written(&self, digest: Digest) -> bool {
         self.pending.get(&digest).is_some_and(|pending| !pending.durable)
     }

@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
-use tollgate_engine::MAX_PAYLOAD_BYTES;
-use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, Version, Witnesses, codec};
+use tollgate_engine::{MAX_PAYLOAD_BYTES, MAX_VALIDATORS};
+use tollgate_protocol::{Digest, Signed, Transaction, ValidatorId, Version, Witnesses, codec};
+
+use super::grace::Drained;
 
 const VERSION: u8 = 2;
 
@@ -38,8 +40,8 @@ pub struct Entry {
 /// What a leader puts in a block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payload {
-    /// The leader knows of no claims that were in time for this epoch and still wait.
-    pub drained: Option<Epoch>,
+    /// A quorum's signatures for the end of the grace, or none.
+    pub drained: Vec<Signed<Drained>>,
     /// The newest protocol version that the leader is ready for, unless the ledger has that already.
     pub signal: Option<Version>,
     /// The witnesses that the leader's operator wants, unless the log has that already.
@@ -145,6 +147,7 @@ impl Payload {
         let mut named = BTreeSet::new();
         (version == VERSION
             && fits
+            && payload.drained.len() <= MAX_VALIDATORS
             && payload.witnesses.as_ref().is_none_or(|named| named.iter().len() <= Witnesses::MAX)
             && payload.batches.iter().all(|entry| named.insert(entry.digest)))
         .then_some(payload)

@@ -6,6 +6,8 @@ use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Digest, Epoch};
 
+use super::grace::Word;
+
 const VERSION: u8 = 4;
 
 /// Snapshots and epochs travel in pieces of this size, between which votes can pass.
@@ -23,8 +25,8 @@ pub enum PeerMessage {
     Offer(Vec<Digest>),
     /// Those of an offer that the sender lacks.
     Missing(Vec<Digest>),
-    /// Whether the sender still has claims that came in time for this epoch.
-    Behind(Epoch, bool),
+    /// Where the sender stands in a grace.
+    Grace(Word),
     /// A request, under a number of the sender's choosing.
     Ask(u64, Fetch),
     /// What was asked for, unless the sender does not have it.

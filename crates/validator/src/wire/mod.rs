@@ -1,7 +1,9 @@
 //! What passes between validators besides the engine's own messages. It is public for tests.
 
 pub(crate) mod batch;
+pub(crate) mod grace;
 pub(crate) mod message;
 
 pub use batch::{Batch, Entry, Payload};
+pub use grace::{Drained, Word};
 pub use message::{Fetch, PeerMessage, Span};

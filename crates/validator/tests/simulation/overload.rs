@@ -156,10 +156,9 @@ fn validators_that_send_250_messages_a_second_settle_within_30_s_of_their_leader
     assert!(waited <= Duration::from_secs(30), "pay was {waited:?} late");
 }
 
-// An open bug: journal/bugs/bug-n34-starved-validators.md.
 #[test]
-#[should_panic(expected = "starved validators paid late")]
 fn validators_that_send_50_messages_a_second_settle_within_30_s_of_their_leaders_death() {
     let waited = settling_when_starved(20);
+    println!("paid after {waited:?}");
     assert!(waited <= Duration::from_secs(30), "starved validators paid late: {waited:?}");
 }

@@ -9,7 +9,7 @@ use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{Digest, Epoch, Network, Predecessor, Timestamp};
 
 use crate::IN_CALM;
-use crate::cluster::{Cluster, Site, key};
+use crate::cluster::{Cluster, Site};
 
 /// In the year 2109, far ahead of the simulation's clocks.
 const AHEAD: Timestamp = Timestamp(1 << 42);
@@ -17,14 +17,7 @@ const AHEAD: Timestamp = Timestamp(1 << 42);
 fn ledger_that_is_ahead(network: &Network) -> Ledger {
     let mut ledger = Ledger::new(network);
     // An inherited ledger has a time, at height 0.
-    ledger.execute(&Block {
-        height: 0,
-        time: AHEAD,
-        proposer: key(0).id(),
-        committee: 4,
-        backlog: false,
-        transactions: &[],
-    });
+    ledger.execute(&Block { height: 0, time: AHEAD, drained: true, transactions: &[] });
     ledger
 }
 

@@ -1,0 +1,196 @@
+//! How long relays wait for their pay, with validators in Driftway's three regions.
+//!
+//! `TOLLGATE_VALIDATORS=31`, with `--nocapture`, tells the same stories with Driftway's committee.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tollgate_engine::simulation::Simulation;
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{
+    Action, AddressTag, Claims, Params, Rate, Signed, Transaction, TxResult, ValidatorId,
+};
+use tollgate_validator::wire::{PeerMessage, Word};
+
+use crate::clients::Clients;
+use crate::cluster::{Cluster, RELAY, Site, key};
+use crate::one_liar::{Plan, lead_by, ms};
+use crate::{IN_CALM, soon};
+
+/// The shortest that have a whole grace, and time to bond before the first ends.
+const EPOCH_MS: u64 = 10_000;
+/// From the farthest relay to a validator.
+const TRIP_MS: u64 = 100;
+/// When that relay's claims arrive, and their copy at a second validator.
+const CLAIMS_MS: [u64; 2] = [2 * TRIP_MS, 2 * TRIP_MS + 450];
+/// When they reach the last validator that a roll call tries, if all the others have just gone.
+const FAILOVER_MS: u64 = 2_150;
+
+fn one_way(from: usize, to: usize) -> Duration {
+    match (from % 3, to % 3) {
+        (0, 1) | (1, 0) => ms(40),
+        (0, 2) | (2, 0) => ms(70),
+        (1, 2) | (2, 1) => ms(100),
+        _ => ms(1),
+    }
+}
+
+/// While it is on, its validator never admits to being clear.
+#[derive(Default)]
+struct HoldsOut(AtomicBool);
+
+impl Interceptor for HoldsOut {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let body = match (topic, PeerMessage::decode(&body)) {
+            (Topic::Application, Ok(PeerMessage::Grace(word))) if self.0.load(Relaxed) => {
+                PeerMessage::Grace(Word::Waiting(word.subject())).encode()
+            }
+            _ => body,
+        };
+        wire.send(topic, to, body);
+    }
+}
+
+struct World<'a> {
+    cluster: &'a Cluster,
+    clients: Clients<'a>,
+    /// Of the first `f` validators, for when they lie.
+    plan: Plan,
+    holds_out: Arc<HoldsOut>,
+}
+
+impl World<'_> {
+    fn faults(&self) -> usize {
+        (self.cluster.hosts.len() - 1) / 3
+    }
+
+    /// The validators in the order in which they lead, from the present leader on.
+    fn coming_leaders(&self) -> Vec<&Site> {
+        let status = self.cluster.hosts.last().unwrap().status();
+        let mut order = status.committee;
+        let place = order.iter().position(|&id| Some(id) == status.leader).unwrap();
+        order.rotate_left(place);
+        let site = |id| self.cluster.hosts.iter().find(|site| site.machine.id() == id).unwrap();
+        order.into_iter().map(site).collect()
+    }
+
+    /// Crosses an epoch's end, with a fault so long before it, and claims that come at these times after.
+    /// Checks that the payout covers them, and returns how long it took to reach the farthest relay.
+    async fn wait_ms(&self, name: &str, lead_ms: u64, claims_ms: &[u64], fault: impl Fn()) -> u64 {
+        let Cluster { simulation, hosts, network, .. } = self.cluster;
+        let now = || simulation.host().now();
+        let running = || hosts.iter().rev().filter(|site| site.machine.status().is_some());
+        let status = || running().next().unwrap().status();
+        let has_time = || status().epoch_ends_ms.ms_since(now()) > lead_ms;
+        simulation.expect("an epoch with time left", IN_CALM, has_time).await;
+        let (epoch, end) = (status().epoch, status().epoch_ends_ms);
+        simulation.wait(ms(end.ms_since(now()) - lead_ms)).await;
+        fault();
+        let claim = async |(site, &after_ms): (&Site, &u64)| {
+            simulation.wait(ms(end.plus_ms(after_ms).ms_since(now()))).await;
+            let receipts = vec![self.clients.receipt(10_000 * epoch.0 + after_ms)];
+            let claims = Signed::new(network.id(), &key(RELAY), Claims { receipts, close: vec![] });
+            let answer = site.ask(Request::Submit(Transaction::Claims(claims))).await;
+            let Some(Response::Proof(proof)) = answer else { panic!("{name}: {answer:?}") };
+            let result = &proof.verify(network).unwrap().0.result;
+            let is_in_time = matches!(result, TxResult::Saved { epoch: of, .. } if *of == epoch);
+            assert!(
+                is_in_time,
+                "{name}: claims that came {after_ms} ms after the end were shut out"
+            );
+        };
+        let paid = async |site: &Site| {
+            while site.ask(Request::Payout(epoch, key(RELAY).id())).await.is_none() {
+                simulation.wait(ms(10)).await;
+            }
+            now().ms_since(end) + TRIP_MS
+        };
+        let claims = join_all(running().zip(claims_ms).map(claim));
+        let both = async { futures::join!(claims, join_all(running().take(3).map(paid))) };
+        let waited_ms = soon(simulation, name, both).await.1.into_iter().max().unwrap();
+        println!("{} validators, {name}: {waited_ms} ms", hosts.len());
+        waited_ms
+    }
+}
+
+fn tell(story: impl AsyncFnOnce(&World)) {
+    let _ = tracing_subscriber::fmt::try_init();
+    let validators = std::env::var("TOLLGATE_VALIDATORS").map_or(10, |n| n.parse().unwrap());
+    Simulation::run(1, async |simulation| {
+        simulation.set_distances(one_way);
+        let params = Params::for_epoch_ms(EPOCH_MS);
+        let mut cluster = Cluster::with(&simulation, validators, params, 256);
+        let plan = lead_by(&mut cluster);
+        let holds_out = Arc::<HoldsOut>::default();
+        cluster.interceptor = Some(holds_out.clone());
+        for number in 0..validators {
+            if number == (validators - 1) / 3 {
+                (cluster.wrapper, cluster.interceptor) = (None, None);
+            }
+            cluster.add(number, false);
+        }
+        let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
+        simulation.expect("a start", IN_CALM, well).await;
+        let clients = Clients::new(&cluster);
+        let stake = cluster.network.params().relay_stake;
+        let bond = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
+        soon(&simulation, "a bond", clients.order(&key(RELAY), bond)).await;
+        soon(&simulation, "a channel", clients.open_channel()).await;
+        story(&World { cluster: &cluster, clients, plan, holds_out }).await;
+    });
+}
+
+#[test]
+fn relays_are_paid_within_two_and_a_half_seconds_in_calm_and_with_the_next_leader_killed() {
+    tell(async |world| {
+        assert!(world.wait_ms("calm", 0, &CLAIMS_MS, || ()).await <= 2_200);
+        for (lead_ms, turn) in [(1_000, 4), (0, 1)] {
+            let kill = || world.coming_leaders()[turn].machine.kill();
+            let name = format!("a leader killed {lead_ms} ms before the end");
+            assert!(world.wait_ms(&name, lead_ms, &CLAIMS_MS, kill).await <= 2_500);
+        }
+    });
+}
+
+#[test]
+fn with_a_third_of_the_validators_gone_relays_have_time_to_find_a_live_one() {
+    tell(async |world| {
+        let leaders = || world.coming_leaders().into_iter().skip(1).take(world.faults());
+        let kill = || leaders().for_each(|site| site.machine.kill());
+        let name = "the next f leaders killed at the end";
+        assert!(world.wait_ms(name, 0, &[CLAIMS_MS[0], FAILOVER_MS], kill).await <= 5_000);
+        assert!(world.wait_ms("an epoch later", 0, &CLAIMS_MS, || ()).await <= 3_500);
+    });
+}
+
+#[test]
+fn liars_who_censor_and_hold_out_shut_no_claims_out() {
+    tell(async |world| {
+        let hold_out = || world.holds_out.0.store(true, Relaxed);
+        assert!(world.wait_ms("f hold out", 0, &CLAIMS_MS, hold_out).await <= 3_000);
+        world.holds_out.0.store(false, Relaxed);
+        // They vote for nothing now, and their blocks carry neither claims nor signatures.
+        let censor = || *world.plan.lock() = Some(Box::new(Vec::new));
+        assert!(world.wait_ms("f censor", 500, &CLAIMS_MS, censor).await <= 5_000);
+    });
+}
+
+#[test]
+fn wrong_clocks_and_slow_disks_shut_no_claims_out() {
+    tell(async |world| {
+        let sites = &world.cluster.hosts;
+        let skew = |error_ms| {
+            sites[..world.faults()].iter().for_each(|it| it.machine.set_clock_error_ms(error_ms))
+        };
+        assert!(world.wait_ms("f clocks fast", 2_000, &CLAIMS_MS, || skew(480)).await <= 2_500);
+        assert!(world.wait_ms("f clocks slow", 2_000, &CLAIMS_MS, || skew(-3_000)).await <= 3_500);
+        skew(0);
+        let slow = || sites.iter().for_each(|it| it.machine.disk().set_sync_time(ms(250)));
+        // A block then takes 1.5 s, which no view has time for until the timeouts have followed.
+        assert!(world.wait_ms("syncs of 250 ms", 3_000, &CLAIMS_MS, slow).await <= 15_000);
+    });
+}
