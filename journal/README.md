@@ -37,6 +37,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [graces-and-views](graces-and-views.md) | Can forgeries, replays or colluders delay a payout, and why were views lost? |
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
+| [homes](homes.md) | How do 200,000 relays stay listed, and a pass get an honest deal, without calling every validator? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |

@@ -1,6 +1,6 @@
 # K15: One lying validator deals a newcomer only its friend
 
-**Partly fixed.** A newcomer whose only relay forwards to a lying validator can be kept from learning of any other relay, or be given the liar's friends beside an honest validator's choice.
+**Partly fixed.** A newcomer whose only relay forwards to a lying validator can be kept from learning of any other relay.
 
 - **How it showed.** A newcomer knew 1 relay of 3 after 20 s, beside three honest validators.
 - **Cause.** The first answer whose entries were genuine was taken as whole, and a short one as the whole network.
@@ -12,5 +12,5 @@
 - **Tries at breaking it.** A reviewer ran a newcomer all of whose routes end at the liar. She knew 1 relay of 3, which is what is left. The signatures have had no tries but their test's.
   A later tester's walled-in newcomer learned all four relays from a committee of seven, with two down and one wiped, and no liar. Another read the signatures' code, and found [N179](bug-n179-former-validators-crowd-out-an-honest-deal.md).
 - **What is left, and why.** No client can pass that test. All that she hears comes from the liar and its friend, and relays' addresses are secrets, so they need only keep silent about the others. An invitation names 3 relays, and one honest one among them is enough.
-  A liar can also add its friends to an honest deal. Taking only relays that f + 1 validators list would stop that, but would hide every relay that has reached fewer, as after a validator is wiped. That was not built.
-  A client takes 8 relays of a merged answer, in turns. So, by reading, two liars leave an honest validator 2 of its 4, and from 8 liars, which takes 25 validators, none. Taking more would let liars flush the client's 32 contacts.
+- **The second fix.** A liar could also add its friends to an honest deal, and 8 liars could crowd it out. Now `f + 1` validators must sign for the very same relays and addresses, and the one that is asked collects their signatures ([homes](../homes.md)).
+  A wiped validator no longer hides a relay by that rule, since heartbeats refill it. `a_relay_that_forwards_to_a_liar_cannot_choose_its_users_other_relays` tries nine lies.

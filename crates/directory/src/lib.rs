@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AddressTag, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate,
-    Measurement, Network, Payout, ProberId, RelayId, Roster, RoutedPrefix, Signed, Statement,
-    Timestamp, Transaction, TxResult,
+    Measurement, Network, Payout, ProberId, PublicKey, RelayId, Roster, RoutedPrefix, Signed,
+    Statement, Timestamp, Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
@@ -78,9 +78,21 @@ pub struct News {
 #[derive(Debug)]
 pub struct VerifiedNews(Signed<Descriptor>);
 
+impl VerifiedNews {
+    /// The descriptor.
+    pub fn descriptor(&self) -> &Signed<Descriptor> {
+        &self.0
+    }
+}
+
 impl News {
-    /// Spares the pairing, if the descriptor has this certificate, which the caller knows to be genuine.
-    pub fn given(self, genuine: Option<Certified<RoutedPrefix>>) -> Self {
+    /// Spares the pairing, if the descriptor has the certificate that the caller knows to be `genuine` for its prefix.
+    pub fn given(
+        self,
+        genuine: impl FnOnce(RoutedPrefix) -> Option<Certified<RoutedPrefix>>,
+    ) -> Self {
+        let prefix = self.descriptor.unverified().prefix.as_ref();
+        let genuine = prefix.and_then(|prefix| genuine(*prefix.unverified()));
         Self { genuine: genuine.or(self.genuine), ..self }
     }
 
@@ -163,14 +175,16 @@ impl Directory {
         Ok(Some(News { descriptor, genuine: known.map(|known| known.prefix.clone()) }))
     }
 
-    /// The last step. A newer descriptor may have come meanwhile, and then stays. A relay that is not
-    /// listed yet needs a certificate.
-    pub fn accept(&mut self, VerifiedNews(descriptor): VerifiedNews, now: Timestamp) {
+    /// The last step, for a relay that was alive at `heard`. A newer descriptor may have come meanwhile, and
+    /// then stays. A relay that is not listed yet needs a certificate.
+    pub fn accept(&mut self, VerifiedNews(descriptor): VerifiedNews, heard: Timestamp) {
         let last = self.entries.get(&descriptor.signer()).map(|known| &known.prefix);
         if let Some(prefix) = descriptor.unverified().prefix.as_ref().or(last).cloned()
             && !self.is_outranked(&descriptor)
         {
-            self.insert(Announcement { descriptor, prefix, heard: now });
+            let before = self.entries.get(&descriptor.signer()).map(|known| known.heard);
+            let heard = heard.max(before.unwrap_or_default());
+            self.insert(Announcement { descriptor, prefix, heard });
         }
     }
 
@@ -214,7 +228,7 @@ impl Directory {
         request: &Signed<Discover>,
         now: Timestamp,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
-        let dealer = self.dealer()?;
+        self.dealer()?;
         let life_ms = self.network.params().pass_life_ms();
         let owner = request.signer();
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
@@ -223,6 +237,16 @@ impl Directory {
         if outcome.result != TxResult::Pass(owner) || now.ms_since(proved.time) > life_ms {
             return Err(RpcError::Forbidden);
         }
+        self.deal(owner, now)
+    }
+
+    /// The same for a pass's key, whether or not it was paid for. Only a validator may be told.
+    pub fn deal(
+        &self,
+        owner: PublicKey,
+        now: Timestamp,
+    ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
+        let dealer = self.dealer()?;
         let is_fresh =
             |relay| self.entries.get(&relay).is_some_and(|entry| self.is_fresh(entry, now));
         let is_certified = |relay| self.entries.get(&relay).is_some_and(Announcement::is_certified);

@@ -29,7 +29,9 @@ pub fn request(bytes: &[u8]) {
             drop(futures::executor::block_on(answer));
         }
         Request::Mint(notes) => notes.iter().for_each(|(_, note)| _ = note.point()),
-        Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
+        Request::Announce(it) | Request::Heartbeat(it) => {
+            drop(directory().announce(it, |_| true, Timestamp(0)))
+        }
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
         Request::Locate(it) => drop(directory().locate(&it, |_, _, _| true)),
         _ => {}
@@ -78,6 +80,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Inquire(Box::new(Inquiry { nonce: 1, pass: None })),
         Request::ShowValidators(AUTHORITY.certify(Default::default())),
         Request::Announce(descriptor()),
+        Request::Heartbeat(descriptor()),
         Request::Announce(signed(
             0,
             Descriptor { prefix: None, ..descriptor().unverified().clone() },

@@ -250,8 +250,12 @@ impl Load {
         let announce_all = async {
             let announcer = Announcer::default();
             let uplink = connections.uplink(0);
-            let announce =
-                async |(key, _): &_| retry(|| announcer.announce(&uplink, key, true)).await;
+            let announce = async |(key, _): &_| {
+                retry(|| async {
+                    announcer.announce(&uplink, key, &mut Default::default(), true).await
+                })
+                .await
+            };
             join_all(relays.iter().map(announce)).await;
             Ok(true_time().plus_ms(1_000))
         };

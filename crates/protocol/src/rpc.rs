@@ -55,7 +55,7 @@ message! {
         Draw(Epoch),
         /// The IP prefix that this request comes from, and the certificate for its routed prefix.
         IpPrefix,
-        /// Gives this validator a relay's address. Relays tell every validator, every so often.
+        /// Gives this validator a relay's address. A relay tells every validator whenever that changes.
         Announce(Signed<Descriptor>),
         /// The relays that a pass reveals.
         Discover(Signed<Discover>),
@@ -73,7 +73,7 @@ message! {
         Sighting(RelayId),
         /// Shows a validator a list that may be newer than its disk.
         ShowValidators(Certified<ValidatorList>),
-        /// Like `Discover`, for a user who must count the validators behind a relay.
+        /// Like `Discover`, with the signatures of more validators than can lie.
         Inquire(Box<Inquiry>),
         /// Which settled epochs this validator can show.
         Holdings,
@@ -87,6 +87,8 @@ message! {
         ShowEras(Vec<EraProof>),
         /// The validator's clock. It answers at once, and only if it would take claims.
         Clock,
+        /// Like `Announce`, but the validator passes it on to the others. It is answered like `Sighting`.
+        Heartbeat(Signed<Descriptor>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].

@@ -140,6 +140,7 @@ impl Authority {
                 };
                 gateway(sealed.key).answer(&sealed, answer).await
             }
+            Request::Inquire(inquiry) => self.attest(epoch, *inquiry, answer).await,
             request => answer(request).await,
         }
     }
@@ -159,11 +160,11 @@ impl Authority {
             None => Vec::new(),
         };
         let key = Self::validator_key();
-        let list =
+        let validators =
             self.certify(ValidatorList { epoch, members: vec![key.id()], ..Default::default() });
-        Ok(Response::Attested(
-            inquiry.answer(self.network.id(), &key, epoch, listings, list).into(),
-        ))
+        let dealt = listings.iter().map(|listing| &listing.descriptor);
+        let attestations = vec![inquiry.question().attest(self.network.id(), &key, epoch, dealt)];
+        Ok(Response::Attested(crate::Attested { listings, attestations, validators }.into()))
     }
 
     /// A note that nobody paid for.

@@ -15,7 +15,7 @@ use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
     Locate, Params, Rate, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
 };
-use tollgate_uplink::{Announced, Backoff, CallError};
+use tollgate_uplink::{Announced, Backoff, CallError, Homes};
 
 use crate::Reachability;
 use crate::identity::Proofs;
@@ -59,7 +59,8 @@ pub(crate) async fn run(
     let ingress = Ingress::restore(&host, listening);
     let ip_prefix = last_prefix(&host.config);
     let serial = Serial::load(&host.config.data);
-    let listing = Listing { ip_prefix, is_recorded: false, listening, ingress, serial };
+    let homes = Homes::default();
+    let listing = Listing { ip_prefix, is_recorded: false, listening, ingress, serial, homes };
     let mut registrar = Registrar { host, registration, registered: None, listing };
     let mut backoff = Backoff::default();
     // Each try holds a request open at every validator, so a crowd that kept trying would never get in.
@@ -109,6 +110,7 @@ struct Listing {
     listening: SocketAddr,
     ingress: Option<Ingress>,
     serial: Serial,
+    homes: Homes,
 }
 
 /// The serial of the last descriptor, which the next must exceed or be ignored.
@@ -124,6 +126,13 @@ struct Serial {
 impl Registrar {
     async fn renew(&mut self, claim: Rate) -> Result<(), RegistrationError> {
         let Self { host, registration, registered, listing } = self;
+        if let Some(held) = held_certificate(host, listing.ip_prefix)
+            && *registered == Some((claim, held.tag()))
+            && registration.borrow().error.is_none()
+            && listing.heartbeat(host, held).await
+        {
+            return Ok(());
+        }
         listing.observe(host).await?;
         let ip_prefix = listing.ip_prefix;
         let held = held_certificate(host, ip_prefix);
@@ -183,6 +192,26 @@ impl Registrar {
 }
 
 impl Listing {
+    /// Tells its homes that it lives, and says whether that is enough: nothing has changed, and they agree.
+    async fn heartbeat(&mut self, host: &Host, prefix: Certified<RoutedPrefix>) -> bool {
+        let Host { uplink, config, key, .. } = host;
+        let contact = match &self.ingress {
+            Some(ingress) if self.is_recorded && ingress.still_serves(self.ip_prefix).await => {
+                ingress.contact.clone()
+            }
+            _ => return false,
+        };
+        let serial = self.serial.next(ledger_time(uplink).now).await;
+        let exit = config.exit.published();
+        let descriptor = Descriptor { contact, exit, prefix: Some(prefix), serial };
+        let signed = Signed::new(uplink.network().id(), key, descriptor);
+        let Some(answers) = self.homes.heartbeat(uplink, signed).await else { return false };
+        let (sightings, clocks) = answers.into_iter().unzip();
+        keep_sightings(host, self.ip_prefix, sightings);
+        self.serial.follow(clocks, uplink.max_liars());
+        true
+    }
+
     /// Follows the relay's public address and the validators' clocks, which takes no quorum.
     async fn observe(&mut self, host: &Host) -> Result<(), CallError> {
         let Host { uplink, config, server, key, .. } = host;
@@ -202,7 +231,7 @@ impl Listing {
         Ok(())
     }
 
-    /// Opens a way in if there is none, and tells the directory.
+    /// Opens a way in if there is none, and tells every validator.
     async fn announce(
         &mut self,
         host: &Host,
@@ -239,8 +268,9 @@ impl Listing {
         {
             self.serial.last = last.serial;
             let serial = self.serial.next(ledger_time(uplink).now).await;
-            announce(Descriptor { serial, ..descriptor }).await?;
+            announce(Descriptor { serial, ..descriptor.clone() }).await?;
         }
+        self.homes.told_all(uplink, descriptor, self.ip_prefix);
         Ok(())
     }
 }

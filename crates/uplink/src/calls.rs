@@ -9,9 +9,9 @@ use tollgate_protocol::census::{CensusReport, SinkTicket};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
-    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, Epoch, Generation, Listing, Locate,
-    Note, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix, SecretKey, Sighting, Signed,
-    Timestamp, Transaction, TxResult,
+    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, Discover, Epoch, Generation,
+    Inquiry, Listing, Locate, Note, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix,
+    SecretKey, Sighting, Signed, Timestamp, Transaction, TxResult,
 };
 
 use crate::Uplink;
@@ -309,7 +309,7 @@ impl Uplink {
     }
 
     /// The relays that a pass reveals, each checked. `Request::Discover` names the pass. This is one
-    /// validator's word, which may leave some out. It is empty only if no route has more to say.
+    /// validator's word, which may leave some out or add others. It is empty only if no route has more to say.
     pub async fn listings(&self, request: &Request) -> Result<Vec<Listing>, CallError> {
         let is_empty = AtomicBool::new(false);
         let listings = self.ask(request, |response| {
@@ -322,6 +322,20 @@ impl Uplink {
             Err(CallError::Forged) if is_empty.load(Relaxed) => Ok(Vec::new()),
             listings => listings,
         }
+    }
+
+    /// The relays that a pass reveals, each checked, as an honest validator deals them: `f + 1` have signed for them.
+    pub async fn deal(&self, pass: Signed<Discover>) -> Result<Vec<Listing>, CallError> {
+        let inquiry = Inquiry::new(Some(pass));
+        let epoch = self.latest().map_or(Epoch(0), |tip| tip.epoch);
+        self.ask(&Request::Inquire(inquiry.clone().into()), |response| {
+            let Response::Attested(answer) = response else { return None };
+            let is_genuine = |listing: &Listing| listing.verify(self.network()).is_ok();
+            (inquiry.is_confirmed(self.network(), &answer, epoch)
+                && answer.listings.iter().all(is_genuine))
+            .then_some(answer.listings)
+        })
+        .await
     }
 
     /// The newest descriptors of the relays that a prober asks for, each checked. Every route is

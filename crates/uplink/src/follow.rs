@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rand::seq::SliceRandom;
 use tokio::time::timeout;
 use tollgate_config::network_file::LocalNetwork;
 use tollgate_platform::files::FileError;
@@ -25,6 +26,10 @@ use crate::{Direct, Route, Uplink};
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Polls come at least half an epoch apart, so a live network gives a newer list within this many.
 const POLLS_PER_LIST: u32 = 3;
+/// While the committee stays as it is, a poll asks only so many at random, since relays are many.
+const SAMPLE: usize = 3;
+/// Then everyone is asked again, in case one has moved without telling the ledger.
+const SAMPLES_PER_POLL: u32 = 24;
 const FALLBACK_LIST: &str = "validators.toml";
 
 /// Makes a route that only the endpoint's validator can answer.
@@ -47,6 +52,8 @@ struct Follower {
     known: BTreeMap<Endpoint, Arc<dyn Route>>,
     /// How many polls in a row have brought no newer list, or only from as few as may lie.
     polls_without_news: u32,
+    /// How many more samples may stand in for a poll.
+    samples_left: u32,
 }
 
 struct Answer {
@@ -148,6 +155,7 @@ impl Follower {
             seats,
             known,
             polls_without_news: 0,
+            samples_left: 0,
         }
     }
 
@@ -186,7 +194,9 @@ impl Follower {
         let had_list = self.epoch > Epoch(0);
         let height = self.height;
         let seeds = ask_seeds(&file.seeds, source);
-        self.poll(async { [file.original.clone(), seeds.await].concat() }).await;
+        if !self.sample().await {
+            self.poll(async { [file.original.clone(), seeds.await].concat() }).await;
+        }
         let after = self.endpoints();
         // The saved epoch keeps a restarted node from taking a list that is older than its file.
         let is_first_list = !had_list && self.epoch > Epoch(0);
@@ -199,9 +209,33 @@ impl Follower {
         after != before
     }
 
+    /// Asks a few validators, and says whether they show a recent list that changes nothing.
+    async fn sample(&mut self) -> bool {
+        if self.is_wary || self.samples_left == 0 || self.known.len() <= 2 * SAMPLE {
+            return false;
+        }
+        self.samples_left -= 1;
+        let mut some = self.endpoints();
+        some.shuffle(&mut tollgate_runtime::rng());
+        some.truncate(SAMPLE);
+        let lists = self.ask(some).await.into_iter().map(|answer| answer.list);
+        let Some(list) = lists.max_by_key(|list| (list.epoch, list.height)) else { return false };
+        let stale = if list.epoch > self.epoch { 0 } else { self.polls_without_news + 1 };
+        let is_same = list.members.iter().eq(self.known.keys().map(|known| &known.id))
+            && list.endpoints.iter().all(|listed| self.known.contains_key(listed));
+        let is_enough = is_same && list.epoch >= self.epoch && stale < POLLS_PER_LIST;
+        if is_enough {
+            self.epoch = list.epoch;
+            self.height = self.height.max(list.height);
+            self.polls_without_news = stale;
+        }
+        is_enough
+    }
+
     /// Takes up the newest list. It asks `elsewhere` too if the known validators are silent, or keep
     /// giving an old list, as one that has been evicted might.
     async fn poll(&mut self, elsewhere: impl Future<Output = Vec<Endpoint>>) {
+        self.samples_left = 0;
         let mut answers = self.ask(self.endpoints()).await;
         // A network file has no epoch, so a list that replaces it may be older. One that would cost the
         // node its quorum takes more answers than there can be liars, unless the rest stay silent.
@@ -255,6 +289,7 @@ impl Follower {
         if !known.is_empty() {
             self.known = known;
             self.seats = list.members.len();
+            self.samples_left = if self.polls_without_news == 0 { SAMPLES_PER_POLL } else { 0 };
         }
     }
 

@@ -6,10 +6,9 @@
 //! A validator that has left still has the keys of its time, and may run the relay. Certificates never
 //! expire, so this route seals a request only while it has a recent one, which shows what key is due.
 //!
-//! Neither the directory nor a halt can be certified. For those, this route collects validators' own signatures,
-//! until it has more than there can be liars.
+//! Neither the directory nor a halt can be certified. For those, it takes the signatures of more validators than
+//! there can be liars.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -18,14 +17,11 @@ use parking_lot::Mutex;
 use tollgate_platform::clock;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Certified, Checkpoint, Digest, Discover, Epoch, GatewayKey, Genesis, Inquiry, Listing, Network,
-    Query, RelayId, Signed, Timestamp, Transaction, Witness,
+    Certified, Checkpoint, Digest, Epoch, GatewayKey, Genesis, Inquiry, Network, Query, Timestamp,
+    Transaction, Witness,
 };
 
 use crate::{Route, work};
-
-/// More than an honest validator lists for one pass.
-const MAX_LISTINGS: usize = 2 * Discover::RELAYS;
 
 /// Seals every request before it goes over the route to a relay.
 pub struct Oblivious<Relay> {
@@ -38,7 +34,6 @@ pub struct Oblivious<Relay> {
 pub struct GatewayKeys {
     network: Network,
     known: Arc<Mutex<Known>>,
-    knows_relay: Arc<dyn Fn(RelayId) -> bool + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -55,12 +50,7 @@ struct Known {
 impl GatewayKeys {
     /// None yet.
     pub fn new(network: Network) -> Self {
-        Self { network, known: Arc::default(), knows_relay: Arc::new(|_| false) }
-    }
-
-    /// Says which relays the user knows already. One validator's word is enough for where those are.
-    pub fn knowing(self, knows_relay: impl Fn(RelayId) -> bool + Send + Sync + 'static) -> Self {
-        Self { knows_relay: Arc::new(knows_relay), ..self }
+        Self { network, known: Arc::default() }
     }
 
     /// Wraps a route that carries bytes to a relay's ledger service.
@@ -186,19 +176,22 @@ impl<Relay: Route> Oblivious<Relay> {
             match (&request, self.fetch_tip().await) {
                 // A halted ledger has no recent checkpoint, and none at all once its validators have restarted.
                 // A relay that has moved must still be found.
-                (Request::Discover(_), Err(RpcError::CatchingUp)) => {
+                (Request::Discover(_) | Request::Inquire(_), Err(RpcError::CatchingUp)) => {
                     self.confirm_key(first).await?
                 }
                 (_, Err(error)) => return Err(error),
                 (Request::Tip, tip) => return Ok(rpc::encode(&tip).into()),
                 _ if self.keys.is_up_to_date() => {}
-                (Request::Discover(_), _) => self.confirm_key(first).await?,
+                (Request::Discover(_) | Request::Inquire(_), _) => self.confirm_key(first).await?,
                 _ => self.challenge(first).await?,
             }
         }
-        if let Request::Discover(pass) = request {
-            let listings = self.discover(first, pass).await?;
-            return Ok(rpc::encode(&Reply::Ok(Response::Listings(listings))).into());
+        if let Request::Inquire(inquiry) = request {
+            let is_confirmed = |response| {
+                let Response::Attested(answer) = response else { return false };
+                inquiry.is_confirmed(&self.keys.network, &answer, self.keys.epoch())
+            };
+            return self.ask_in_turn(first, encoded, is_confirmed).await;
         }
         let transaction = request.transaction().map(Transaction::digest);
         self.ask_in_turn(first, encoded, |response| self.keys.check(&response, transaction)).await
@@ -213,56 +206,11 @@ impl<Relay: Route> Oblivious<Relay> {
             let Response::Attested(answer) = response else { return false };
             // Whoever has an old key can put the inquiry to the sitting validators.
             let retired = GatewayKey::period(self.keys.epoch()).plus(2 * GatewayKey::EPOCHS);
-            let witness = inquiry.witness(&self.keys.network, &answer);
-            witnesses.extend(witness.filter(|witness| witness.epoch < retired));
+            let signers = inquiry.witnesses(&self.keys.network, &answer);
+            witnesses.extend(signers.into_iter().filter(|witness| witness.epoch < retired));
             Witness::are_enough(&witnesses)
         };
         self.ask_in_turn(first, request, is_confirmed).await.map(drop)
-    }
-
-    /// The relays that a pass reveals. A new one is returned only together with what an honest validator
-    /// lists, so a relay that forwards to a liar can keep the rest from its user, but cannot choose them.
-    async fn discover(&self, first: u8, pass: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
-        let GatewayKeys { network, knows_relay, .. } = &self.keys;
-        let is_known = |listing: &Listing| knows_relay(listing.descriptor.signer());
-        let inquiry = Inquiry::new(Some(pass));
-        let request = rpc::encode(&Request::Inquire(inquiry.clone().into())).into();
-        let mut witnesses = Vec::new();
-        let mut signers = BTreeSet::new();
-        let mut answers = Vec::new();
-        let mut of_old_lists = Vec::new();
-        let is_enough = |response| {
-            let Response::Attested(answer) = response else { return false };
-            if signers.is_empty() && answer.listings.iter().all(is_known) {
-                answers.push(answer.listings);
-                return true;
-            }
-            // Members who have left could make up a majority of an old list.
-            let is_recent = |witness: &Witness| {
-                witness.list.epoch.plus(2 * GatewayKey::EPOCHS) >= self.keys.epoch()
-            };
-            let Some(witness) = inquiry.witness(network, &answer) else { return false };
-            if signers.insert(witness.validator) {
-                if is_recent(&witness) {
-                    answers.push(answer.listings);
-                    witnesses.push(witness);
-                } else {
-                    of_old_lists.push(answer.listings);
-                }
-            }
-            Witness::are_enough(&witnesses)
-        };
-        if let Err(error) = self.ask_in_turn(first, request, is_enough).await {
-            answers.append(&mut of_old_lists);
-            answers.iter_mut().for_each(|listings| listings.retain(is_known));
-            if answers.iter().all(Vec::is_empty) {
-                return Err(error);
-            }
-        }
-        Ok(match <[_; 1]>::try_from(answers) {
-            Ok([only]) => only,
-            Err(answers) => merge(network, &answers),
-        })
     }
 
     /// The relay's checkpoint may be old, or the device's clock wrong. An empty query tells nothing to
@@ -300,23 +248,6 @@ impl<Relay: Route> Oblivious<Relay> {
         }
         Err(denial.unwrap_or(RpcError::Unreachable))
     }
-}
-
-/// Each relay's newest genuine listing. The answers take turns, so that a long one crowds out no other.
-fn merge(network: &Network, answers: &[Vec<Listing>]) -> Vec<Listing> {
-    let mut merged = Vec::<Listing>::new();
-    let serial = |listing: &Listing| listing.descriptor.unverified().serial;
-    let in_turn = |rank| answers.iter().filter_map(move |listings: &Vec<_>| listings.get(rank));
-    for listing in (0..MAX_LISTINGS).flat_map(in_turn) {
-        let relay: RelayId = listing.descriptor.signer();
-        match merged.iter_mut().find(|known| relay == known.descriptor.signer()) {
-            Some(known) if serial(known) >= serial(listing) => {}
-            _ if listing.verify(network).is_err() => {}
-            Some(known) => *known = listing.clone(),
-            None => merged.push(listing.clone()),
-        }
-    }
-    merged
 }
 
 #[async_trait]

@@ -10,10 +10,10 @@ use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, BlindSignature, BlindedNote, BridgeSecret, Certified, Challenge, Checkpoint,
-    Contact, Denomination, Descriptor, Digest, Discover, Endpoint, Epoch, Gateway, GatewayKey,
-    GatewaySecret, Generation, Inquiry, Listing, NoteRequest, Outcome, Params, Query, Refusal,
-    SecretKey, Signed, Timestamp, Transaction, TxResult, ValidatorList, Version,
+    Allocation, Attested, BlindSignature, BlindedNote, BridgeSecret, Certified, Challenge,
+    Checkpoint, Contact, Denomination, Descriptor, Digest, Discover, Endpoint, Epoch, Gateway,
+    GatewayKey, GatewaySecret, Generation, Inquiry, Listing, NoteRequest, Outcome, Params, Query,
+    Refusal, SecretKey, Signed, Timestamp, Transaction, TxResult, ValidatorList, Version,
 };
 
 use crate::{CallError, Direct, GatewayKeys, Route, Uplink};
@@ -185,7 +185,7 @@ impl Route for FormerValidators {
                 let read = |request: Request, _| {
                     self.read.lock().push(request.clone());
                     std::future::ready(match request {
-                        Request::Inquire(inquiry) => Ok(attest(&inquiry, member, epoch, &[])),
+                        Request::Inquire(inquiry) => Ok(attest(&inquiry, &[member], epoch, &[])),
                         _ => Err(RpcError::Busy),
                     })
                 };
@@ -205,8 +205,8 @@ fn numbered_key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
 }
 
-/// The answer of one of four members, with the relays of these numbers and the list of its epoch.
-fn attest(inquiry: &Inquiry, member: u8, epoch: u64, relays: &[u8]) -> Response {
+/// An answer that some of four members have signed, with the relays of these numbers and the list of its epoch.
+fn attest(inquiry: &Inquiry, signers: &[u8], epoch: u64, relays: &[u8]) -> Response {
     let authority = Authority::default();
     let id = authority.network().id();
     let listing = |&number: &u8| {
@@ -224,9 +224,23 @@ fn attest(inquiry: &Inquiry, member: u8, epoch: u64, relays: &[u8]) -> Response 
     };
     let epoch = Epoch(epoch);
     let members = (0..4).map(|member| numbered_key(member).id()).collect();
-    let list = authority.certify(ValidatorList { epoch, members, ..Default::default() });
-    let listings = relays.iter().map(listing).collect();
-    Response::Attested(inquiry.answer(id, &numbered_key(member), epoch, listings, list).into())
+    let validators = authority.certify(ValidatorList { epoch, members, ..Default::default() });
+    let listings: Vec<_> = relays.iter().map(listing).collect();
+    let sign = |&member: &u8| {
+        let dealt = listings.iter().map(|listing| &listing.descriptor);
+        inquiry.question().attest(id, &numbered_key(member), epoch, dealt)
+    };
+    let attestations = signers.iter().map(sign).collect();
+    Response::Attested(Attested { listings, attestations, validators }.into())
+}
+
+/// An answer in the ledger's epoch 60, after `change`.
+fn altered(inquiry: &Inquiry, change: impl FnOnce(&mut Attested)) -> Response {
+    let Response::Attested(mut answer) = attest(inquiry, &[0, 1], 60, &[20, 21, 22, 23]) else {
+        unreachable!()
+    };
+    change(&mut answer);
+    Response::Attested(answer)
 }
 
 fn pass() -> Signed<Discover> {
@@ -304,51 +318,60 @@ impl Route for Choosing {
     }
 }
 
-/// The first 8 relays that a user is shown who knows only relay 10, which is as many as a client takes.
+/// The relays that a user is dealt.
 async fn relays_shown(answers: &[fn(&Inquiry) -> Response]) -> Vec<u8> {
     let keys = GatewayKeys::new(Authority::default().network().clone());
-    let keys = keys.knowing(|relay| relay == numbered_key(10).id());
     keys.learn(&gateway_key(60));
     keys.observe_checkpoint(&checkpoint(1, tollgate_platform::clock::now().0));
     let route = Arc::new(keys.through(Choosing(answers.to_vec())));
     let uplink = Uplink::new(Authority::default().network().clone(), vec![route]);
-    let listings = uplink.listings(&Request::Discover(pass())).await.unwrap_or_default();
+    let listings = uplink.deal(pass()).await.unwrap_or_default();
     let number = |listing: &Listing| match listing.descriptor.unverified().contact.address {
         std::net::SocketAddr::V4(address) => address.ip().octets()[3],
         other => panic!("{other}"),
     };
-    listings.iter().take(8).map(number).collect()
+    listings.iter().map(number).collect()
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_forwards_to_a_liar_cannot_choose_its_users_other_relays() {
-    let liar = |inquiry: &_| attest(inquiry, 0, 60, &[10, 11, 12, 13, 14, 15, 16, 17]);
-    let false_witnesses: [fn(&Inquiry) -> Response; 4] = [
-        liar,
-        |inquiry| attest(inquiry, 7, 60, &[11]),
-        |inquiry| attest(&Inquiry { nonce: 0, ..inquiry.clone() }, 1, 60, &[11]),
-        |inquiry| attest(&Inquiry { pass: None, ..inquiry.clone() }, 1, 60, &[]),
+    let lies: [fn(&Inquiry) -> Response; 9] = [
+        |inquiry| attest(inquiry, &[0], 60, &[10, 11]),
+        |inquiry| attest(inquiry, &[0, 0], 60, &[10, 11]),
+        |inquiry| attest(inquiry, &[0, 7], 60, &[10, 11]),
+        |inquiry| attest(&Inquiry { nonce: 0, ..inquiry.clone() }, &[0, 1], 60, &[11]),
+        |inquiry| attest(&Inquiry { pass: Some(pass()), ..*inquiry }, &[0, 1], 60, &[11]),
+        |inquiry| attest(&Inquiry { pass: None, ..*inquiry }, &[0, 1], 60, &[]),
+        |inquiry| altered(inquiry, |answer| answer.listings.truncate(1)),
+        |inquiry| {
+            let Response::Attested(friend) = attest(inquiry, &[], 60, &[10]) else { panic!() };
+            altered(inquiry, |answer| answer.listings.extend(friend.listings))
+        },
+        |inquiry| {
+            altered(inquiry, |answer| {
+                let mut descriptor = answer.listings.pop().unwrap().descriptor.unverified().clone();
+                descriptor.contact.address.set_port(1);
+                let id = Authority::default().network().id();
+                let descriptor = Signed::new(id, &numbered_key(23), descriptor);
+                answer.listings.push(Listing { descriptor, payout: None });
+            })
+        },
     ];
-    for false_witness in false_witnesses {
-        assert_eq!(relays_shown(&[liar, false_witness]).await, [10]);
+    let honest = |inquiry: &_| altered(inquiry, |_| {});
+    for lie in lies {
+        assert_eq!(relays_shown(&[lie]).await, [0u8; 0]);
+        assert_eq!(relays_shown(&[lie, honest]).await, [20, 21, 22, 23]);
     }
-    let of_an_old_list: [fn(&Inquiry) -> Response; 2] =
-        [|inquiry| attest(inquiry, 0, 0, &[10, 11]), |inquiry| attest(inquiry, 1, 0, &[11])];
-    assert_eq!(relays_shown(&of_an_old_list).await, [10]);
-
-    let honest = |inquiry: &_| attest(inquiry, 1, 60, &[20, 21, 22, 23]);
-    assert_eq!(relays_shown(&[liar, liar, honest]).await, [10, 20, 11, 21, 12, 22, 13, 23]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_answers_of_an_old_lists_members_crowd_out_no_honest_one() {
-    let answers: [fn(&Inquiry) -> Response; 4] = [
-        |inquiry| attest(inquiry, 2, 0, &[30, 31, 32, 33]),
-        |inquiry| attest(inquiry, 3, 0, &[40, 41, 42, 43]),
-        |inquiry| attest(inquiry, 0, 60, &[10, 11, 12, 13]),
-        |inquiry| attest(inquiry, 1, 60, &[20, 21, 22, 23]),
+    let answers: [fn(&Inquiry) -> Response; 2] = [
+        |inquiry| attest(inquiry, &[2, 3], 0, &[30, 31, 32, 33]),
+        |inquiry| attest(inquiry, &[0, 1], 60, &[20, 21, 22, 23]),
     ];
-    assert_eq!(relays_shown(&answers).await, [10, 20, 11, 21, 12, 22, 13, 23]);
+    assert_eq!(relays_shown(&answers[..1]).await, [0u8; 0]);
+    assert_eq!(relays_shown(&answers).await, [20, 21, 22, 23]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,7 +71,7 @@ struct Inner {
 
 impl Uplink {
     /// A few round trips and a block or two.
-    const HEDGE_DELAY: Duration = Duration::from_millis(1500);
+    pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(1500);
     /// A validator's longest wait, and time for a large answer.
     const TIMEOUT: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
 
@@ -337,7 +337,17 @@ impl Uplink {
         self.ask_all_for(1, request, |_| {}).await
     }
 
-    /// The same, but it waits for all routes except as many as may lie, and fails with fewer.
+    /// The same, by at most so many routes, picked at random.
+    pub async fn ask_some(
+        &self,
+        most: usize,
+        request: &Request,
+    ) -> Result<Vec<Response>, CallError> {
+        let some = shuffled(self.routes().to_vec()).iter().take(most).cloned().collect();
+        self.sibling(some).ask_all(request).await
+    }
+
+    /// Like [`Self::ask_all`], but it waits for all routes except as many as may lie, and fails with fewer.
     pub(crate) async fn ask_quorum(&self, request: &Request) -> Result<Vec<Response>, CallError> {
         let quorum = self.routes().len().saturating_sub(self.max_liars());
         self.ask_all_for(quorum.max(1), request, |_| {}).await

@@ -11,7 +11,7 @@ use tollgate_protocol::{ValidatorId, codec};
 
 use crate::context::Context;
 use crate::head::chain::Chain;
-use crate::standing::Standing;
+use crate::standing::{Service, Standing};
 use crate::sync::batches::ANSWER_BYTES;
 use crate::timers;
 use crate::validator::{Status, Validator};
@@ -32,6 +32,8 @@ const OVER_LIMIT_PAUSE: Duration = Duration::from_millis(20);
 enum Reader {
     Batches(ValidatorId),
     Files(ValidatorId),
+    /// Users wait for these.
+    Deals(ValidatorId),
 }
 
 /// Bounds what peers have read from this disk, at a time and in a second.
@@ -74,6 +76,9 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
         match PeerMessage::decode(&body) {
             Ok(PeerMessage::Batch { .. } | PeerMessage::Offer(_) | PeerMessage::Needs(_))
                 if !context.is_admitted(from) => {}
+            Ok(PeerMessage::Heartbeats(_) | PeerMessage::Ask(_, Fetch::Deal(_)))
+                if !context.is_admitted(from) => {}
+            Ok(PeerMessage::Heartbeats(batch)) => validator.directory.hear(from, batch),
             Ok(PeerMessage::Batch { eager, bytes }) => mempool.receive(from, eager, bytes.into()),
             Ok(PeerMessage::Held(digests)) => mempool.held(from, &digests),
             Ok(PeerMessage::Vouch(digest)) => mempool.vouched(from, digest),
@@ -97,6 +102,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             Ok(PeerMessage::Ask(serial, want)) => {
                 let reader = match want {
                     Fetch::Batches(_) | Fetch::Backlog(_) => Reader::Batches(from),
+                    Fetch::Deal(_) => Reader::Deals(from),
                     _ => Reader::Files(from),
                 };
                 let validator = validator.clone();
@@ -138,6 +144,10 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::Cosignatures => {
             Some(codec::encode(&validator.context.chain.read(Chain::cosignatures)))
         }
+        Fetch::Deal(question) if validator.standing().serves(Service::Directory) => {
+            Some(codec::encode(&validator.directory.attest(question).await.ok()?))
+        }
+        Fetch::Deal(_) => None,
         Fetch::Manifest => validator.snapshots.serve_manifest(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

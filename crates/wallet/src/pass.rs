@@ -36,6 +36,11 @@ impl Pass {
         Request::Discover(self.request.clone())
     }
 
+    /// What it is shown with.
+    pub fn signed(&self) -> Signed<Discover> {
+        self.request.clone()
+    }
+
     /// The ledger's time when it was first proved.
     pub fn bought(&self) -> Timestamp {
         self.bought

@@ -150,9 +150,6 @@ impl Access {
         }
 
         let roster = Arc::new(Mutex::new(roster));
-        let table = roster.clone();
-        let gateway_keys =
-            gateway_keys.knowing(move |relay| table.lock().known.relays.contains_key(&relay));
         let uplink = Uplink::new(network, Vec::new());
         greeting.iter().flat_map(|greeting| greeting.tip).for_each(|tip| uplink.observe(tip));
         uplink.latest().inspect(|tip| gateway_keys.observe_checkpoint(tip));

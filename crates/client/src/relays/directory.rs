@@ -10,6 +10,7 @@ use tollgate_protocol::rpc::{Response, RpcError};
 use tollgate_protocol::{Discover, Listing, Params, PublicKey, RelayId, Timestamp};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Discovery, PassPolicy};
+use tollgate_uplink::CallError;
 use tollgate_wallet::{Pass, Wallet};
 
 use crate::error::ConnectError;
@@ -26,13 +27,14 @@ pub(crate) struct Directory {
     policy: tokio::sync::Mutex<PassPolicy>,
     /// When the passes were last asked again for new descriptors.
     refreshed: tokio::sync::Mutex<Option<Instant>>,
-    /// The last pass about which several validators were asked, and how many relays they showed.
-    cross_checked: parking_lot::Mutex<Option<(PublicKey, usize)>>,
+    /// The last pass whose deal was confirmed, and how many relays that had.
+    confirmed: parking_lot::Mutex<Option<(PublicKey, usize)>>,
 }
 
 impl Directory {
-    /// Asking by every route is costly, so only the newest passes are.
+    /// Asking by several routes is costly, so only the newest passes are.
     const SURVEYED_PASSES: usize = 3;
+    const SURVEY_ROUTES: usize = 3;
 
     pub fn new(treasury: Arc<Treasury>, paths: Arc<Paths>) -> Self {
         let wallet = treasury.wallet.clone();
@@ -44,7 +46,7 @@ impl Directory {
             paths,
             policy,
             refreshed: Default::default(),
-            cross_checked: Default::default(),
+            confirmed: Default::default(),
         }
     }
 
@@ -74,16 +76,19 @@ impl Directory {
                     return Ok(());
                 }
             }
-            let mut has_news = shown.as_deref().is_some_and(|shown| self.learn(shown));
-            // A pass that is not full has shown the whole network, unless a liar hid some.
+            let mut has_news = false;
             let mut is_exhausted = false;
-            if let Some(count) = shown.map(|shown| shown.len()).filter(|&it| it < Discover::RELAYS)
-            {
-                let most = || self.cross_checked.lock().filter(|(key, _)| *key == pass.key());
-                if most().is_none_or(|(_, most)| count < most) {
-                    has_news |= self.cross_check(pass).await;
+            if let Some(shown) = shown {
+                has_news = self.update(&shown);
+                // A pass that is not full has shown the whole network, unless a liar hid some.
+                let is_short = shown.len() < Discover::RELAYS;
+                let most = || self.confirmed.lock().filter(|(key, _)| *key == pass.key());
+                if self.has_strangers(&shown)
+                    || (is_short && most().is_none_or(|(_, most)| shown.len() < most))
+                {
+                    has_news |= self.confirm(pass).await;
                 }
-                is_exhausted = most().is_some_and(|(_, most)| most < Discover::RELAYS);
+                is_exhausted = is_short && most().is_some_and(|(_, most)| most < Discover::RELAYS);
             }
             if has_news || need < Discovery::Buy || (is_exhausted && need < Discovery::Urgent) {
                 return Ok(());
@@ -106,11 +111,15 @@ impl Directory {
         if passes.is_empty() {
             self.discover(Discovery::Ask).await.ok();
         }
+        let mut unconfirmed = Vec::new();
         for pass in passes {
             if let Ok(shown) = self.wallet.uplink().listings(&pass.request()).await {
-                self.learn(&shown);
+                self.update(&shown);
+                unconfirmed.extend(self.has_strangers(&shown).then_some(pass));
             }
         }
+        // Last, since in a halt there may be too few validators to confirm any.
+        futures::future::join_all(unconfirmed.iter().map(|pass| self.confirm(pass))).await;
         *refreshed = Some(Instant::now());
     }
 
@@ -158,7 +167,7 @@ impl Directory {
         }
     }
 
-    /// Learns what the passes show, and what they have stopped showing. The newest are asked by every route,
+    /// Learns what the passes show, and what they have stopped showing. The newest are asked by several routes,
     /// since one relay could show only its friends.
     async fn ask_every_pass(&self) {
         let passes = self.paths.roster.lock().known.passes.clone();
@@ -169,7 +178,8 @@ impl Directory {
             let is_in_force = pass.is_in_force(self.params(), self.now());
             let mut answers = Vec::new();
             if place < Self::SURVEYED_PASSES {
-                let responses = self.wallet.uplink().ask_all(&pass.request()).await;
+                let responses =
+                    self.wallet.uplink().ask_some(Self::SURVEY_ROUTES, &pass.request()).await;
                 for response in responses.into_iter().flatten() {
                     if let Response::Listings(listings) = response {
                         answers.push(listings);
@@ -180,8 +190,11 @@ impl Directory {
             }
             is_whole &=
                 !is_in_force || answers.iter().any(|answer| answer.len() >= Discover::RELAYS);
+            if answers.iter().any(|answer| self.has_strangers(answer)) {
+                self.confirm(pass).await;
+            }
             for listings in answers {
-                self.learn(&listings);
+                self.update(&listings);
                 shown.extend(listings.iter().map(|it| it.descriptor.unverified().contact.relay));
             }
         }
@@ -250,14 +263,12 @@ impl Directory {
     async fn buy_pass(&self, policy: &mut PassPolicy) -> Result<(), ConnectError> {
         self.treasury.ready().await?;
         let pass = self.wallet.buy_pass().await?;
-        let request = pass.request();
         self.paths.roster.lock().keep_pass(pass.clone());
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();
-        let shown = self.wallet.uplink().listings(&request).await;
+        let shown = self.deal(&pass).await;
         if let Ok(shown) = &shown {
             self.learn(shown);
-            self.cross_check(&pass).await;
         }
         let revealed = shown.as_ref().ok().filter(|shown| !shown.is_empty());
         let revealed = revealed.map(|_| self.known_relays().difference(&known).copied().collect());
@@ -268,22 +279,29 @@ impl Directory {
         Ok(())
     }
 
-    /// Learns what several validators show for a pass, since one could show only its friends. It says
-    /// whether any of that is new.
-    async fn cross_check(&self, pass: &Pass) -> bool {
-        let request = pass.request();
-        let ask = self.wallet.uplink().ask_several(&request);
-        let Ok(Ok(responses)) = timeout(timers::DIRECTORY_REFRESH, ask).await else { return false };
-        let mut has_news = false;
-        let mut most = 0;
-        for response in responses {
-            if let Response::Listings(listings) = response {
-                has_news |= self.learn(&listings);
-                most = most.max(listings.len());
-            }
-        }
-        *self.cross_checked.lock() = Some((pass.key(), most));
-        has_news
+    /// What a pass shows, by the word of more validators than can lie.
+    async fn deal(&self, pass: &Pass) -> Result<Vec<Listing>, CallError> {
+        let dealt = self.wallet.uplink().deal(pass.signed()).await?;
+        *self.confirmed.lock() = Some((pass.key(), dealt.len()));
+        Ok(dealt)
+    }
+
+    /// Learns of those relays, and says whether any is new or has a new address.
+    async fn confirm(&self, pass: &Pass) -> bool {
+        let dealt = timeout(timers::DIRECTORY_REFRESH, self.deal(pass)).await;
+        dealt.is_ok_and(|dealt| dealt.is_ok_and(|dealt| self.learn(&dealt)))
+    }
+
+    /// Takes one validator's word for where known relays are, and says whether any has moved. For others that is
+    /// not enough, since a liar would show its friends.
+    fn update(&self, shown: &[Listing]) -> bool {
+        let known = self.known_relays();
+        self.learn(shown.iter().filter(|listing| known.contains(&listing.descriptor.signer())))
+    }
+
+    fn has_strangers(&self, shown: &[Listing]) -> bool {
+        let known = self.known_relays();
+        shown.iter().any(|listing| !known.contains(&listing.descriptor.signer()))
     }
 
     fn known_relays(&self) -> BTreeSet<RelayId> {
@@ -304,8 +322,8 @@ impl Directory {
     }
 
     /// Adds listings to the roster, and says whether any is new or has a new address.
-    fn learn(&self, listings: &[Listing]) -> bool {
-        /// More than any pass shows, and few enough that a liar cannot flush the roster.
+    fn learn<'a>(&self, listings: impl IntoIterator<Item = &'a Listing>) -> bool {
+        /// More than any pass shows. Each may take a pairing to check.
         const MOST: usize = 8;
         /// A proof of an older score is genuine, and no longer true.
         const FRESH_EPOCHS: u64 = 4;
@@ -314,7 +332,7 @@ impl Directory {
         let now = self.now();
         let mut has_news = false;
         for (descriptor, row) in
-            listings.iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
+            listings.into_iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
         {
             let life = FRESH_EPOCHS + 1;
             let row = row.filter(|row| {

@@ -120,6 +120,7 @@ pub async fn announce(world: Arc<World>, index: usize) {
     let member = Member::Relay(index);
     let pause = || tollgate_relay::announce_pause(&world.setup.params);
     world.sleep_until(Instant::now() + pause().mul_f64(rand::random())).await;
+    let mut homes = tollgate_uplink::Homes::default();
     loop {
         let identity = me.state.lock().identity.clone();
         if let Some(identity) = identity.filter(|_| me.is_running(&world)) {
@@ -129,7 +130,8 @@ pub async fn announce(world: Arc<World>, index: usize) {
                 world.connections.own_uplink(&world.reach(member))
             };
             let is_exit = world.setup.all.relays[index].exit;
-            let announcing = Box::pin(world.announcer.announce(&uplink, &identity.key, is_exit));
+            let announcing =
+                Box::pin(world.announcer.announce(&uplink, &identity.key, &mut homes, is_exit));
             world.counters.announcements.add(announcing.await.is_ok().into());
         }
         world.sleep_until(Instant::now() + pause()).await;

@@ -6,7 +6,7 @@ use tokio::sync::OnceCell;
 use tollgate_protocol::{
     BridgeSecret, Certified, Contact, Descriptor, Digest, RoutedPrefix, SecretKey, Signed,
 };
-use tollgate_uplink::{CallError, Uplink};
+use tollgate_uplink::{CallError, Homes, Uplink};
 
 use crate::libc_shim::true_time;
 
@@ -17,14 +17,14 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    /// Asks every validator where it sees a relay, and sends each a new descriptor, as the real relay does.
+    /// Sends a relay's heartbeat, or else asks every validator where it is and tells each, as the real relay does.
     pub async fn announce(
         &self,
         uplink: &Uplink,
         key: &SecretKey,
+        homes: &mut Homes,
         is_exit: bool,
     ) -> Result<(), CallError> {
-        uplink.sightings(key.id()).await?;
         let prefix = self.prefix.get_or_try_init(|| uplink.prefix(None)).await?;
         let contact = Contact {
             relay: key.id(),
@@ -40,6 +40,17 @@ impl Announcer {
             prefix: Some(prefix.clone()),
             serial: true_time().0,
         };
-        uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await.map(drop)
+        let signed = Signed::new(uplink.network().id(), key, descriptor.clone());
+        if homes.heartbeat(uplink, signed.clone()).await.is_none() {
+            let sightings = uplink.sightings(key.id()).await?;
+            uplink.announce(signed).await?;
+            let seen = sightings.iter().map(|(sighting, _)| sighting.unverified().address);
+            let mut seen: Vec<_> = seen.collect();
+            seen.sort_unstable();
+            if let Some(&address) = seen.get(seen.len() / 2) {
+                homes.told_all(uplink, descriptor, address);
+            }
+        }
+        Ok(())
     }
 }

@@ -21,7 +21,7 @@ pub struct UserWallet {
     treasury: Treasury,
     users: NonZeroU32,
     /// Whether its pass has shown its relays. Until then, one validator's word for them is not enough.
-    knows_relays: Arc<AtomicBool>,
+    knows_relays: AtomicBool,
 }
 
 /// A relay that carries a user's request.
@@ -49,9 +49,8 @@ impl UserWallet {
         hop: impl Fn(usize) -> Option<Hop> + Clone + Send + Sync + 'static,
         wrap: impl FnOnce(Routes) -> Routes,
     ) -> Self {
-        let knows_relays = Arc::new(AtomicBool::new(false));
-        let knows = knows_relays.clone();
-        let gateway_keys = GatewayKeys::new(network.clone()).knowing(move |_| knows.load(Relaxed));
+        let knows_relays = AtomicBool::new(false);
+        let gateway_keys = GatewayKeys::new(network.clone());
         let route = |place| {
             let hop = hop.clone();
             Arc::new(gateway_keys.through(RelayRoute(move || hop(place)))) as _
@@ -90,7 +89,7 @@ impl UserWallet {
         open_channel(self.wallet(), relay, size.unwrap_or(first_size)).await
     }
 
-    /// Buys a pass. A newcomer then asks for its relays, and has several validators confirm them.
+    /// Buys a pass. A newcomer then asks for its relays.
     /// Returns it, and how many relays it showed.
     pub async fn buy_pass(&self) -> Result<(Pass, usize), WalletError> {
         insist(|| self.treasury.ready()).await?;
@@ -99,10 +98,8 @@ impl UserWallet {
             return Ok((pass, 0));
         }
         let uplink = self.wallet().uplink();
-        let request = pass.request();
-        let listings = insist(|| async { Ok(uplink.listings(&request).await?) }).await?;
+        let listings = insist(|| async { Ok(uplink.deal(pass.signed()).await?) }).await?;
         self.knows_relays.store(true, Relaxed);
-        uplink.ask_several(&request).await.ok();
         Ok((pass, listings.len()))
     }
 

@@ -40,7 +40,7 @@ impl Route for NoQuorum {
             Request::Sighting(relay) => {
                 return Ok(rpc::encode(&Reply::Ok(self.chain.sight(relay, self.sees))).into());
             }
-            Request::Announce(descriptor) => {
+            Request::Announce(descriptor) | Request::Heartbeat(descriptor) => {
                 self.announced.send_replace(Some(descriptor.unverified().clone()));
             }
             _ => {}
@@ -87,7 +87,7 @@ impl Route for Halting {
         match (rpc::decode_request(&request).unwrap(), old_tip) {
             (Request::Submit(_), Some(_)) => std::future::pending().await,
             (Request::Tip, Some(tip)) => return Ok(tip),
-            (Request::Announce(descriptor), _) => {
+            (Request::Announce(descriptor) | Request::Heartbeat(descriptor), _) => {
                 self.serials.lock().push(descriptor.unverified().serial);
             }
             _ => {}
@@ -116,7 +116,12 @@ impl Route for Remembering {
                 *self.last.lock() = new;
                 Ok(Response::Announced)
             }
-            Request::Announce(_) => Err(RpcError::Outranked),
+            Request::Heartbeat(new)
+                if !self.lies && new.unverified().serial > last.unverified().serial =>
+            {
+                return self.chain.exchange(request).await;
+            }
+            Request::Announce(_) | Request::Heartbeat(_) => Err(RpcError::Outranked),
             Request::Locate(_) => {
                 Ok(Response::Listings(vec![Listing { descriptor: last, payout: None }]))
             }

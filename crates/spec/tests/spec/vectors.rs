@@ -260,6 +260,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Eras(EraNumber(18)),
         Request::ShowEras(vec![restart(examples)]),
         Request::Clock,
+        Request::Heartbeat(examples.descriptor()),
     ]
 }
 
@@ -323,13 +324,17 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Gateway::new(&authority.certify(GatewaySecret { from: GatewayKey::period(EPOCH) }));
     let payout = examples.row_proof(examples.payout());
     let listing = Listing { descriptor: examples.descriptor(), payout: Some(payout.clone()) };
-    let attested = Inquiry { nonce: 15, pass: None }.answer(
+    let attestation = Inquiry { nonce: 15, pass: None }.question().attest(
         authority.network().id(),
         &testing::Authority::validator_key(),
         EPOCH,
-        Vec::new(),
-        validator_list(examples),
+        [&listing.descriptor],
     );
+    let attested = Attested {
+        listings: vec![listing.clone()],
+        attestations: vec![attestation],
+        validators: validator_list(examples),
+    };
     vec![
         Response::Network(Box::new(NetworkFile { genesis, endpoints })),
         Response::Tip(examples.channel_proof().checkpoint().clone()),

@@ -94,14 +94,13 @@ impl Chain {
             }
             Request::Sighting(relay) => self.sight(relay, from),
             Request::Announce(descriptor) => {
-                let state = &mut *self.state.lock();
-                let now = self.time(state);
-                state.directory.announce(
-                    descriptor,
-                    |relay| is_bonded(&state.ledger, relay),
-                    now,
-                )?;
+                self.announce(descriptor)?;
                 Response::Announced
+            }
+            Request::Heartbeat(descriptor) => {
+                let relay = descriptor.signer();
+                self.announce(descriptor)?;
+                self.sight(relay, from)
             }
             Request::Discover(pass) => {
                 self.list(|state, now| state.directory.discover(&pass, now))?
@@ -122,6 +121,12 @@ impl Chain {
             })?,
             _ => return Err(RpcError::NotFound),
         })
+    }
+
+    fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
+        let state = &mut *self.state.lock();
+        let now = self.time(state);
+        state.directory.announce(descriptor, |relay| is_bonded(&state.ledger, relay), now)
     }
 
     async fn include(&self, transaction: Transaction) -> Result<Proof, RpcError> {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, EraProof, Generation, Inquiry, IpPrefix,
-    Measurement, NetworkFile, Note, RelayId, Sealed, Transaction,
+    Attested, BlindedMessage, Descriptor, DrawProof, Endpoint, Epoch, EraProof, Generation,
+    Inquiry, IpPrefix, Measurement, NetworkFile, Note, RelayId, Sealed, Signed, Transaction,
 };
 
 use crate::admission::charges::{Category, Requester};
+use crate::signing::deals;
 use crate::standing::Service;
 use crate::storage::epoch::{Listed, Settled};
 use crate::validator::Validator;
@@ -160,6 +161,7 @@ impl Validator {
                 Box::pin(self.directory.announce(descriptor, from)).await?;
                 Response::Announced
             }
+            Request::Heartbeat(descriptor) => Box::pin(self.heartbeat(descriptor, from)).await?,
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.directory.discover(request)).await?)
@@ -198,14 +200,30 @@ impl Validator {
         Ok(Response::Shown)
     }
 
+    async fn heartbeat(&self, descriptor: Signed<Descriptor>, from: IpPrefix) -> Reply {
+        self.charge_lookup(from)?;
+        let relay = descriptor.signer();
+        self.directory.heartbeat(descriptor, from).await?;
+        Ok(Response::Sighting(self.directory.sight(relay, from), self.context.host.now()))
+    }
+
     async fn attest(&self, inquiry: Inquiry) -> Result<Attested, RpcError> {
         let context = &self.context;
-        let list = self.list_signer.best().ok_or(RpcError::NotYet)?;
+        let validators = self.list_signer.best().ok_or(RpcError::NotYet)?;
         let listings = match inquiry.pass.clone() {
             Some(pass) => self.directory.discover(pass).await?,
             None => Vec::new(),
         };
-        Ok(inquiry.answer(context.network.id(), &context.key, context.tip().epoch, listings, list))
+        let question = inquiry.question();
+        let dealt = listings.iter().map(|listing| &listing.descriptor);
+        let own = question.attest(context.network.id(), &context.key, context.tip().epoch, dealt);
+        let attestations = match question.pass {
+            Some(_) => deals::confirm(context, &self.peers, validators.unverified(), question, own)
+                .await
+                .ok_or(RpcError::NotYet)?,
+            None => vec![own],
+        };
+        Ok(Attested { listings, attestations, validators })
     }
 
     fn network_file(&self, from: IpPrefix) -> Result<NetworkFile, RpcError> {
@@ -282,6 +300,7 @@ fn service(request: &Request) -> Service {
         | Request::Discover(_)
         | Request::FindRendezvous(_)
         | Request::GatewayKey
+        | Request::Heartbeat(_)
         | Request::Inquire(_)
         | Request::Locate(_)
         | Request::Sealed(_) => Service::Directory,

@@ -323,7 +323,11 @@ async fn exchange(
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
         if !matches!(
             request,
-            Request::IpPrefix | Request::Sighting(_) | Request::Announce(_) | Request::Validators
+            Request::IpPrefix
+                | Request::Sighting(_)
+                | Request::Announce(_)
+                | Request::Heartbeat(_)
+                | Request::Validators
         ) {
             is_regular.0.store(true, Relaxed);
         }
@@ -346,7 +350,10 @@ async fn exchange(
 fn work_elsewhere(request: &Request) -> Duration {
     match request {
         Request::Discover(_) | Request::Inquire(_) => Duration::from_micros(request.cost_us()),
-        Request::Announce(_) | Request::Locate(_) | Request::FindRendezvous(_) => SIGNATURE,
+        Request::Announce(_)
+        | Request::Heartbeat(_)
+        | Request::Locate(_)
+        | Request::FindRendezvous(_) => SIGNATURE,
         _ => Duration::ZERO,
     }
 }

@@ -4,21 +4,23 @@
 //! word. So a relay asks all of them, and no liar can have other people's IP prefixes signed in order to
 //! learn whose tag is whose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, Semaphore};
-use tollgate_directory::{Directory, DirectorySecret};
+use tollgate_directory::{Directory, DirectorySecret, News};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Certified, Descriptor, Discover, Epoch, FindRendezvous, IpPrefix, Listing, Locate, RelayId,
-    Role, RoutedPrefix, Sighting, Signed, codec,
+    Attestation, Certified, Descriptor, Discover, Epoch, FindRendezvous, IpPrefix, Listing, Locate,
+    Question, RelayId, Role, RoutedPrefix, Sighting, Signed, Timestamp, ValidatorId, codec,
 };
 
 use crate::context::Context;
+use crate::signing::heartbeats::{self, Heartbeats};
+use crate::signing::prefixes::Prefixes;
 use crate::storage::epoch::Settled;
 use crate::storage::secrets;
 use crate::sync::epochs::Archive;
@@ -26,7 +28,8 @@ use crate::sync::epochs::Archive;
 const FILE: &str = "directory/heard";
 const VERSION: u8 = 5;
 const SAVES_PER_EPOCH: u64 = 20;
-const REMEMBERED_PREFIXES: usize = 1 << 17;
+/// With many relays the file is saved less often. Heartbeats soon make up for an old one.
+const SAVED_BYTES_PER_S: f64 = (128 << 10) as f64;
 
 pub struct DirectoryService {
     context: Arc<Context>,
@@ -37,8 +40,8 @@ pub struct DirectoryService {
     heard_anew: Mutex<BTreeSet<RelayId>>,
     /// The newest settled epoch, from which listings take their scores.
     standings: Mutex<Option<Arc<Settled>>>,
-    /// Genuine certificates: those that were made here, and those that relays have announced.
-    prefixes: Mutex<BTreeMap<RoutedPrefix, Certified<RoutedPrefix>>>,
+    prefixes: Mutex<Prefixes>,
+    heartbeats: Arc<Heartbeats>,
     signings: Limit<IpPrefix>,
     /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
     listers: Semaphore,
@@ -49,9 +52,11 @@ impl DirectoryService {
         let mut directory = recall(&context);
         let saved_secret = secrets::load(&context, secrets::DIRECTORY);
         saved_secret.inspect(|secret| directory.unlock(secret));
-        let prefixes = directory.prefixes().map(|known| (*known.unverified(), known.clone()));
+        let mut prefixes = Prefixes::default();
+        prefixes.set_listed(directory.prefixes());
         let this = Arc::new(Self {
-            prefixes: Mutex::new(prefixes.collect()),
+            prefixes: Mutex::new(prefixes),
+            heartbeats: Heartbeats::start(context.clone()),
             directory: Arc::new(RwLock::new(directory)),
             unsaved: Notify::new(),
             heard_anew: Mutex::default(),
@@ -77,29 +82,21 @@ impl DirectoryService {
         line: IpPrefix,
     ) -> Result<Certified<RoutedPrefix>, RpcError> {
         let prefix = line.routed();
-        if let Some(known) = self.prefixes.lock().get(&prefix) {
-            return Ok(known.clone());
+        if let Some(known) = self.prefixes.lock().get(prefix) {
+            return Ok(known);
         }
         if !self.signings.allows(line, 1, self.context.now()) {
             return Err(RpcError::Busy);
         }
         let certified = self.context.engine.sign_unless_busy(prefix).await.ok_or(RpcError::Busy)?;
-        self.remember(&certified);
+        self.prefixes.lock().insert(&certified);
         Ok(certified)
-    }
-
-    fn remember(&self, certified: &Certified<RoutedPrefix>) {
-        let mut prefixes = self.prefixes.lock();
-        if prefixes.len() >= REMEMBERED_PREFIXES {
-            prefixes.clear();
-        }
-        prefixes.insert(*certified.unverified(), certified.clone());
     }
 
     /// Whether to sign a prefix for a peer, which has lost the certificate by restarting. Only one that
     /// a request from there has already had signed, so the peer learns of no other.
     pub fn endorses(&self, prefix: RoutedPrefix) -> bool {
-        self.prefixes.lock().contains_key(&prefix)
+        self.prefixes.lock().get(prefix).is_some()
     }
 
     pub async fn is_bonded(&self, relay: RelayId) -> bool {
@@ -121,26 +118,89 @@ impl DirectoryService {
         {
             return Err(RpcError::Forbidden);
         }
-        let relay = descriptor.signer();
-        let prefix = descriptor.unverified().prefix.clone();
+        let is_firsthand =
+            RoutedPrefix::of(descriptor.unverified().contact.address.ip()) == from.routed();
         let Some(news) = self.directory.read().await.news(descriptor)? else { return Ok(()) };
-        let known = |prefix: &Certified<_>| self.prefixes.lock().get(prefix.unverified()).cloned();
-        let news = news.given(prefix.as_ref().and_then(known));
-        // At a launch hundreds come each second, and their pairings would fill the lock's one core.
-        let verified = {
-            let _permit = self.listers.acquire().await;
-            let context = self.context.clone();
-            self.context.host.compute(move || news.verify(&context.network)).await?
-        };
-        if let Some(prefix) = &prefix {
-            self.remember(prefix);
+        self.take(vec![news], is_firsthand).await
+    }
+
+    /// Takes a descriptor as one of its relay's homes. It is passed on even if it is no news here, since
+    /// a lying home may have told only this validator.
+    pub async fn heartbeat(
+        &self,
+        descriptor: Signed<Descriptor>,
+        from: IpPrefix,
+    ) -> Result<(), RpcError> {
+        if descriptor.unverified().prefix.is_none() {
+            return Err(RpcError::Forbidden);
         }
-        self.directory.write().await.accept(verified, self.context.tip().time);
-        if !self.context.engine.status().caught_up {
-            self.heard_anew.lock().insert(relay);
+        self.announce(descriptor.clone(), from).await?;
+        self.heartbeats.pass_on(descriptor).then_some(()).ok_or(RpcError::Busy)
+    }
+
+    /// Takes the heartbeats that a peer has passed on.
+    pub fn hear(self: &Arc<Self>, from: ValidatorId, mut batch: Vec<Signed<Descriptor>>) {
+        let Some(room) = self.heartbeats.admit(from) else { return };
+        batch.truncate(heartbeats::BATCH);
+        batch.retain(|descriptor| descriptor.unverified().prefix.is_some());
+        let this = self.clone();
+        self.context.spawn(async move {
+            let ledger = this.context.ledger.read().await;
+            batch.retain(|descriptor| ledger.stake(descriptor.signer(), Role::Relay).is_some());
+            drop(ledger);
+            let directory = this.directory.read().await;
+            let news = batch.into_iter().filter_map(|it| directory.news(it).ok().flatten());
+            let news = news.collect();
+            drop(directory);
+            if this.take(news, false).await.is_err() {
+                this.heartbeats.penalise(from);
+            }
+            drop(room);
+        });
+    }
+
+    /// Verifies descriptors and lists them, unless one is forged. Whoever passes one on may have held it back,
+    /// so unless it is `firsthand` it shows only that its relay was alive at the time that its serial gives.
+    async fn take(&self, news: Vec<News>, is_firsthand: bool) -> Result<(), RpcError> {
+        if news.is_empty() {
+            return Ok(());
+        }
+        let news: Vec<_> = {
+            let prefixes = self.prefixes.lock();
+            news.into_iter().map(|news| news.given(|prefix| prefixes.get(prefix))).collect()
+        };
+        // At a launch hundreds come each second, and their pairings would fill the lock's one core.
+        let verified: Vec<_> = {
+            let _permit = self.listers.acquire().await;
+            let network = self.context.network.clone();
+            let verify = move || -> Result<_, _> {
+                news.into_iter().map(|news| news.verify(&network)).collect()
+            };
+            self.context.host.compute(verify).await?
+        };
+        let now = self.context.tip().time;
+        let is_caught_up = self.context.engine.status().caught_up;
+        let mut directory = self.directory.write().await;
+        for news in verified {
+            let Descriptor { contact, prefix, serial, .. } = news.descriptor().unverified();
+            prefix.as_ref().inspect(|prefix| self.prefixes.lock().insert(prefix));
+            if !is_caught_up {
+                self.heard_anew.lock().insert(contact.relay);
+            }
+            let heard = if is_firsthand { now } else { now.min(Timestamp(*serial)) };
+            directory.accept(news, heard);
         }
         self.unsaved.notify_one();
         Ok(())
+    }
+
+    /// This validator's signature on what it deals to a pass, for the peer that was shown the pass.
+    pub async fn attest(&self, question: Question) -> Result<Signed<Attestation>, RpcError> {
+        let Context { network, key, .. } = &*self.context;
+        let tip = self.context.tip();
+        let pass = question.pass.ok_or(RpcError::Forbidden)?;
+        let dealt = self.directory.read().await.deal(pass, tip.time)?;
+        Ok(question.attest(network.id(), key, tip.epoch, &self.only_sure(dealt)))
     }
 
     pub async fn discover(&self, request: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
@@ -184,16 +244,21 @@ impl DirectoryService {
         self.context.host.compute(move || pick(&directory)).await
     }
 
+    /// Leaves out the addresses that may be from an old disk.
+    fn only_sure(&self, mut picked: Vec<Signed<Descriptor>>) -> Vec<Signed<Descriptor>> {
+        if !self.context.engine.status().caught_up {
+            let heard_anew = self.heard_anew.lock();
+            picked.retain(|descriptor| heard_anew.contains(&descriptor.signer()));
+        }
+        picked
+    }
+
     /// Some relays, each with the proof of its newest payout and score.
     async fn list(
         &self,
         pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
     ) -> Result<Vec<Listing>, RpcError> {
-        let mut picked = self.pick(pick).await?;
-        if !self.context.engine.status().caught_up {
-            let heard_anew = self.heard_anew.lock();
-            picked.retain(|descriptor| heard_anew.contains(&descriptor.signer()));
-        }
+        let picked = self.only_sure(self.pick(pick).await?);
         let settled = self.standings.lock().clone();
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
@@ -217,9 +282,10 @@ impl DirectoryService {
                 let content = codec::encode(&(VERSION, directory.save()));
                 drop(directory);
                 disk.write(FILE, &[blake3::hash(&content).as_bytes(), &*content].concat());
+                Duration::from_secs_f64(content.len() as f64 / SAVED_BYTES_PER_S)
             };
-            self.context.host.compute(write).await;
-            self.context.host.sleep(gap).await;
+            let pause = self.context.host.compute(write).await;
+            self.context.host.sleep(pause.max(gap)).await;
         }
     }
 
@@ -232,6 +298,7 @@ impl DirectoryService {
             let mut directory = self.directory.clone().write_owned().await;
             let ledger = self.context.ledger.clone().read_owned().await;
             let now = self.context.tip().time;
+            let this = self.clone();
             let settle = move || {
                 let is_bonded = |relay: RelayId| ledger.stake(relay.key(), Role::Relay).is_some();
                 let summary = settled.summary.unverified();
@@ -239,6 +306,8 @@ impl DirectoryService {
                 let roster = settled.draw.as_ref().map(|draw| &draw.roster);
                 directory.note_census(settled.probes.rows());
                 directory.settle(settled.payouts.rows(), roster, length_ms, is_bonded, now);
+                drop(ledger);
+                this.prefixes.lock().set_listed(directory.prefixes());
                 directory.known()
             };
             let known = self.context.host.compute(settle).await;

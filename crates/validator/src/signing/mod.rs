@@ -1,8 +1,11 @@
 //! What the committee signs with its threshold keys, and when this validator adds its share.
 
 pub mod checkpoints;
+pub mod deals;
 pub mod directory;
 pub mod gateway;
+pub mod heartbeats;
 pub mod mint;
 mod mint_queue;
+pub mod prefixes;
 pub mod validator_list;

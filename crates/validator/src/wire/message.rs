@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
-use tollgate_protocol::{Digest, Epoch};
+use tollgate_protocol::{Descriptor, Digest, Epoch, Question, Signed};
 
 use super::grace::Word;
 
@@ -35,6 +35,8 @@ pub enum PeerMessage {
     Vouch(Digest),
     /// The sender is catching up from this height, so a snapshot at or before it should be kept.
     Needs(u64),
+    /// Descriptors that relays have sent to the sender, as one of their homes.
+    Heartbeats(Vec<Signed<Descriptor>>),
 }
 
 /// What one validator can fetch from another.
@@ -61,6 +63,8 @@ pub enum Fetch {
     NullifierPage { span: Span, page: u64 },
     /// Each witness's newest cosignature.
     Cosignatures,
+    /// Its [attestation](tollgate_protocol::Attestation) of the relays that a pass reveals.
+    Deal(Question),
 }
 
 /// The epochs from `start` until just before `end`, all of one generation.

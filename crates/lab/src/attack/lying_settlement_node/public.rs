@@ -43,7 +43,15 @@ async fn serve(State(front): State<Arc<Front>>, request: HttpRequest, next: Next
         return next.run(request).await;
     }
     let (head, body) = request.into_parts();
-    let body = to_bytes(body, rpc::MAX_REQUEST_BYTES).await.unwrap_or_default();
+    let mut body = to_bytes(body, rpc::MAX_REQUEST_BYTES).await.unwrap_or_default();
+    // A victim gets the answer that a home gives, and its heartbeat goes no further.
+    if let Ok(Request::Heartbeat(descriptor)) = rpc::decode_request(&body)
+        && front.liar.does(Lie::IgnoreVictims)
+        && front.liar.picks_on(descriptor.signer(), false)
+    {
+        front.liar.told(Lie::IgnoreVictims);
+        body = rpc::encode(&Request::Sighting(descriptor.signer())).into();
+    }
     if let Ok(request) = rpc::decode_request(&body)
         && let Some(reply) = front.intercept(&request).await
     {

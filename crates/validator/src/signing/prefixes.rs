@@ -1,0 +1,62 @@
+//! The IP prefixes' certificates that are known to be genuine, each of which would cost a quorum's signatures or a pairing.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{Certified, RoutedPrefix, ThresholdSignature};
+
+/// Anyone can have prefixes signed, so only the newest of those that no relay is listed in are kept.
+const UNLISTED: usize = 1 << 16;
+
+type Signatures = BTreeMap<RoutedPrefix, ThresholdSignature>;
+
+/// Those of all listed relays, however many, and two generations of others.
+#[derive(Default)]
+pub struct Prefixes {
+    listed: Signatures,
+    newer: Signatures,
+    older: Signatures,
+}
+
+impl Prefixes {
+    pub fn get(&self, prefix: RoutedPrefix) -> Option<Certified<RoutedPrefix>> {
+        let signature =
+            [&self.listed, &self.newer, &self.older].into_iter().find_map(|it| it.get(&prefix));
+        Some(Certified::new(prefix, *signature?))
+    }
+
+    pub fn insert(&mut self, genuine: &Certified<RoutedPrefix>) {
+        if self.listed.contains_key(genuine.unverified()) {
+            return;
+        }
+        if self.newer.len() >= UNLISTED {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.insert(*genuine.unverified(), genuine.signature());
+    }
+
+    pub fn set_listed<'a>(&mut self, listed: impl Iterator<Item = &'a Certified<RoutedPrefix>>) {
+        self.listed = listed.map(|genuine| (*genuine.unverified(), genuine.signature())).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_prefixes_pushes_out_no_listed_one_and_no_recent_one() {
+        let certificate = |number: usize| {
+            let prefix = RoutedPrefix::of(Ipv4Addr::from_bits((number as u32) << 8).into());
+            Certified::new(prefix, ThresholdSignature([0; 48]))
+        };
+        let mut prefixes = Prefixes::default();
+        let listed = Vec::from_iter((0..300_000).map(certificate));
+        prefixes.set_listed(listed.iter());
+        let flood = 300_000..300_000 + 3 * UNLISTED;
+        flood.clone().for_each(|number| prefixes.insert(&certificate(number)));
+        let has = |number| prefixes.get(*certificate(number).unverified()).is_some();
+        assert!((0..300_000).chain(flood.end - UNLISTED..flood.end).all(has) && !has(flood.start));
+    }
+}

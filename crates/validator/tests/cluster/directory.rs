@@ -1,0 +1,81 @@
+//! Homes that pass heartbeats on, and deals that several validators sign.
+
+use tollgate_protocol::rpc::{Request, Response, RpcError};
+use tollgate_protocol::{
+    BridgeSecret, Contact, Descriptor, Digest, Discover, Generation, Purpose, Signed,
+};
+
+use crate::rig::{Rig, eventually};
+
+/// The bonded relay's descriptor on any port, and a pass.
+async fn relay_and_pass(
+    rig: &Rig,
+) -> (impl Fn(u16) -> Signed<Descriptor> + use<>, Signed<Discover>) {
+    let id = rig.network.id();
+    let key = rig.relay.clone();
+    let prefix = eventually("a prefix", async || rig.uplink.prefix(None).await.ok()).await;
+    let descriptor = move |port| {
+        let contact = Contact {
+            relay: key.id(),
+            address: ([127, 0, 0, 1], port).into(),
+            pin: Digest::ZERO,
+            bridge_secret: BridgeSecret([0; 16]),
+            disguise: Default::default(),
+            via: None,
+        };
+        let serial = tollgate_platform::clock::now().0;
+        Signed::new(
+            id,
+            &key,
+            Descriptor { contact, exit: None, prefix: Some(prefix.clone()), serial },
+        )
+    };
+    let (owner, pass) = rig.buy(Purpose::Pass).await;
+    (descriptor, Signed::new(id, &owner.bind(Generation(0)), Discover { pass: pass.proof }))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_heartbeat_to_one_home_reaches_every_validator_and_cannot_be_repeated_at_once() {
+    let rig = Rig::started(600_000).await;
+    let (descriptor, pass) = relay_and_pass(&rig).await;
+    let descriptor = descriptor(443);
+    let heartbeat = Request::Heartbeat(descriptor.clone());
+    let answer = eventually("a home", async || rig.through(0).ask_all(&heartbeat).await.ok()).await;
+    assert!(matches!(answer[..], [Response::Sighting(..)]));
+    // One of the two repeats may begin a new period.
+    let mut repeats = Vec::new();
+    for _ in 0..2 {
+        repeats.push(rig.through(0).ask_all(&heartbeat).await.err());
+    }
+    assert!(repeats.contains(&Some(RpcError::Busy.into())));
+
+    let request = Request::Discover(pass);
+    for validator in 0..4 {
+        let listed = async || rig.through(validator).listings(&request).await.ok()?.pop();
+        assert_eq!(eventually("the listing", listed).await.descriptor, descriptor);
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deal_takes_one_request_and_two_validators_that_agree_even_in_a_halt() {
+    let mut rig = Rig::started(600_000).await;
+    let (descriptor, pass) = relay_and_pass(&rig).await;
+    let old = descriptor(443);
+    for validator in 0..4 {
+        let told = async || rig.through(validator).announce(old.clone()).await.ok();
+        eventually("an announcement", told).await;
+    }
+    let deal = async |rig: &Rig, validator| rig.through(validator).deal(pass.clone()).await;
+    let dealt = eventually("a deal", async || deal(&rig, 0).await.ok()).await;
+    assert_eq!(dealt[0].descriptor, old);
+
+    let new = descriptor(8443);
+    rig.through(0).announce(new.clone()).await.unwrap();
+    assert_eq!(deal(&rig, 0).await, Err(RpcError::NotYet.into()));
+    rig.through(1).announce(new.clone()).await.unwrap();
+    rig.stop(2).await;
+    rig.stop(3).await;
+    assert_eq!(deal(&rig, 0).await.unwrap()[0].descriptor, new);
+    rig.finish().await;
+}

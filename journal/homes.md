@@ -1,0 +1,46 @@
+# Homes, and deals that take one request
+
+## The problem
+
+Every relay asked every validator for a sighting and sent each its descriptor, about every 100 s. At 200,000 relays that is 2,000 TLS handshakes and 4,000 requests a second at each validator, whatever the committee's size: 2 to 4 cores.
+A new pass took `f + 1 + 3 x (2f + 1)` requests, which is 74 with 31 validators, each charged a pairing. And a liar could still add its friends to the deal ([K15](bugs/bug-k15-one-validator-deals.md)).
+
+## Announcing
+
+Only the chosen design was built. The others' figures are computed for 200,000 relays and 31 validators.
+
+| Design | For each validator | Verdict |
+| --- | --- | --- |
+| Descriptors on the log, encrypted | 2,000 a second, kept and replayed | No. A halt would stop the directory, which is when it matters most. |
+| Everything through homes | 130 handshakes and 2,000 signatures a second | No. Lying homes could hide a move, and an uncertified address must be seen firsthand. |
+| **Changes to everyone, heartbeats through 2 homes** | The same, and 3 changes a second | Chosen |
+| Heartbeats as `(relay, serial, signature)` | 104 B, not about 300 | Not built. It saves 6 Mbit/s beside a log of 110, and a wiped validator would need a second message. |
+| Homes for a whole epoch | A fifth of the handshakes | No. Two liars would then hide a relay for half of the 2 epochs that it stays fresh. |
+
+Homes move on by 2 places in a fixed order. With random homes a bound holds only with some probability. With a fixed order, 8 heartbeats reach 16 different validators, which is more than can lie among 46.
+
+**Our wrong guesses.**
+
+- *A home that sees the relay elsewhere starts a call to everyone.* With 10 liars that is 55% of all heartbeats. A vote among the first few in line still errs one time in five. So a relay remembers the last `f` that raised an alarm, and does not heed them again.
+- *A home passes on only what is news to it.* A lying home could then tell the other home first, and nobody else.
+- *A heartbeat shows that the relay lives now.* A liar could save some up, and keep a dead relay listed. One that does not come from the relay's prefix counts from its serial, which is a time.
+
+Three other costs grew with the relays. Each asked every validator for the committee's list once an epoch, which is 450 handshakes a second. It now asks 3, and everyone only if the list has changed or stalled.
+ The directory's file was rewritten 20 times an epoch, which is 1.6 GB at 200,000 relays, and is now held to 128 KiB a second. The cache of prefixes' certificates emptied itself at 131,072, and now keeps those of all listed relays.
+
+## A pass
+
+| Design | A user's requests | Validators' work for a pass | Verdict |
+| --- | ---: | --- | --- |
+| The union of `f + 1` answers, by every route | 74 | 74 pairings | Removed |
+| A threshold certificate on the deal | 1 | 21 partial signatures, a recovery and a pairing | No. It needs a quorum that agrees exactly. |
+| A certified root of the directory | 1 | None | No. To check a deal, a user would need the secret and 256 other relays. |
+| **The validator collects `f + 1` Ed25519 signatures on the same deal** | 1 | 1 pairing, and 11 deals and signatures | Chosen |
+
+Peers do not check the pass, since a member knows every address anyway. The signed digest leaves out serials, in which honest validators differ all the time, and covers contacts, so that a liar cannot spoil an honest deal with old addresses.
+If the validator that is asked is the odd one out, it says so and the user asks the next. A survey of a pass asks 3 routes for one validator's word, and asks for signatures only if that shows a stranger.
+
+## What is left
+
+- A prober still asks every validator where its relays are: 540 MB an epoch from each, at the target.
+- [N105](bugs/bug-n105-restart-in-a-halt.md) is as it was. A wiped validator in a halt lacks the directory's secret, and an old disk does not know who has left.
