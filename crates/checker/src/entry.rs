@@ -60,10 +60,10 @@ pub enum Entry {
     Checkpoint(Checkpoint),
     /// A quorum certified this epoch.
     Summary(EpochSummary),
-    /// A certified epoch's whole payout table.
-    Payouts(Epoch, Vec<Payout>),
-    /// A certified epoch's whole probe table.
-    Measurements(Epoch, Vec<Measurement>),
+    /// A piece of a certified epoch's payout table.
+    Payouts(Epoch, Rows<Payout>),
+    /// A piece of its probe table.
+    Measurements(Epoch, Rows<Measurement>),
     /// A validator's JSON showed a part of an epoch, with this digest.
     Shown { by: ValidatorId, epoch: Epoch, part: EpochPart, digest: Digest },
     /// A validator's JSON showed this supply.
@@ -130,4 +130,22 @@ impl Span {
 pub fn system_time() -> Timestamp {
     let since = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     Timestamp(u64::try_from(since.as_millis()).unwrap_or(u64::MAX))
+}
+
+/// The rows in one piece of a table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rows<R> {
+    /// Which piece, from 0.
+    pub piece: u32,
+    /// How many the table has.
+    pub pieces: u32,
+    /// Its rows.
+    pub rows: Vec<R>,
+}
+
+impl<R> From<Vec<R>> for Rows<R> {
+    /// A whole table.
+    fn from(rows: Vec<R>) -> Self {
+        Self { piece: 0, pieces: 1, rows }
+    }
 }

@@ -1,11 +1,13 @@
 //! What a request and its reply put on record. An answer that does not verify is a liar's or a
 //! broken link's, and says nothing about the ledger.
 
+use crate::entry::Rows;
 use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Epoch, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
-    Report, Reports, Row, SignatureBatch, Signed, Spend, Timestamp, Transaction, TxResult,
+    Action, Checkpoint, Digest, Epoch, EpochSummary, Network, Piece, ProbeDisclosure, ProberId,
+    Purpose, Query, Refusal, Report, Reports, Row, SignatureBatch, Signed, Spend, Timestamp,
+    Transaction, TxResult,
 };
 
 use crate::{Entry, QueryId, ReadSource};
@@ -107,17 +109,11 @@ pub(crate) fn answered(
             let denial = row.is_none().then_some(Entry::NoPayout(summary.epoch, relay));
             [Entry::Summary(summary.clone())].into_iter().chain(denial).collect()
         }
-        (_, Response::Payouts(summary, rows)) => {
-            let summary = summary.verify(network).ok()?;
-            let table = Entry::Payouts(summary.epoch, rows.clone());
-            let covered = Row::tree(rows, summary.version).root() == summary.payouts;
-            [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
+        (_, Response::Payouts(summary, piece)) => {
+            rows(summary.verify(network).ok()?, piece, Entry::Payouts)
         }
-        (_, Response::Measurements(summary, rows)) => {
-            let summary = summary.verify(network).ok()?;
-            let table = Entry::Measurements(summary.epoch, rows.clone());
-            let covered = Row::tree(rows, summary.version).root() == summary.probes;
-            [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
+        (_, Response::Measurements(summary, piece)) => {
+            rows(summary.verify(network).ok()?, piece, Entry::Measurements)
         }
         (_, Response::Draw(draw)) => {
             let covered = *draw.beacon.verify(network).ok()? == draw.roster.beacon();
@@ -125,6 +121,16 @@ pub(crate) fn answered(
         }
         _ => return None,
     })
+}
+
+fn rows<R: Row>(
+    summary: &EpochSummary,
+    piece: &Piece<R>,
+    entry: fn(Epoch, Rows<R>) -> Entry,
+) -> Vec<Entry> {
+    let rows = Rows { piece: piece.number(), pieces: piece.count(), rows: piece.rows.clone() };
+    let covered = piece.verify(summary, piece.number()).map(|_| entry(summary.epoch, rows));
+    [Entry::Summary(summary.clone())].into_iter().chain(covered).collect()
 }
 
 fn outcomes(

@@ -115,10 +115,26 @@ pub(crate) struct EpochHistory {
     pub denied: HashSet<RelayId>,
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
+    /// Of each table, until it is whole.
+    payout_pieces: BTreeMap<u32, Vec<Payout>>,
+    measurement_pieces: BTreeMap<u32, Vec<Measurement>>,
     pub draws: Vec<DrawProof>,
     pub census: crate::promises::census::Signings,
     pub reported: HashMap<(RelayId, ProberId), Reported>,
     pub shown: BTreeSet<(EpochPart, ValidatorId, Digest)>,
+}
+
+fn assemble<R>(
+    new: crate::entry::Rows<R>,
+    pieces: &mut BTreeMap<u32, Vec<R>>,
+    table: &mut Option<Vec<R>>,
+) {
+    if table.is_none() || new.pieces == 1 {
+        pieces.insert(new.piece, new.rows);
+    }
+    if pieces.keys().copied().eq(0..new.pieces) {
+        *table = Some(std::mem::take(pieces).into_values().flatten().collect());
+    }
 }
 
 /// The highest figures that one prober signed for one relay.
@@ -221,8 +237,14 @@ impl History {
             Entry::Root(epoch, root) => distinct(&mut self.epoch(epoch).roots, root),
             Entry::NoPayout(epoch, relay) => _ = self.epoch(epoch).denied.insert(relay),
             Entry::Totals(relay, record) => self.totals.push((relay, *record)),
-            Entry::Payouts(epoch, rows) => self.epoch(epoch).payouts = Some(rows),
-            Entry::Measurements(epoch, rows) => self.epoch(epoch).measurements = Some(rows),
+            Entry::Payouts(epoch, rows) => {
+                let known = self.epoch(epoch);
+                assemble(rows, &mut known.payout_pieces, &mut known.payouts);
+            }
+            Entry::Measurements(epoch, rows) => {
+                let known = self.epoch(epoch);
+                assemble(rows, &mut known.measurement_pieces, &mut known.measurements);
+            }
             Entry::Shown { by, epoch, part, digest } => {
                 self.epoch(epoch).shown.insert((part, by, digest));
             }

@@ -222,16 +222,21 @@ impl Reader {
                 .map(|settlement| (settlement.payouts.is_some(), settlement.measurements.is_some()))
                 .unwrap_or_default()
         })?;
-        let request = if payouts { Request::Epoch(epoch) } else { Request::Payouts(epoch) };
-        self.call(validator, &request).await;
+        // The record is made from the pieces as they pass.
+        let uplink = &self.uplinks[&validator.id];
+        if payouts {
+            self.call(validator, &Request::Epoch(epoch)).await;
+        } else {
+            tokio::time::timeout(TIMEOUT, uplink.payouts(epoch)).await.ok();
+        }
         if !measurements {
-            self.call(validator, &Request::Measurements(epoch)).await;
+            tokio::time::timeout(TIMEOUT, uplink.measurements(epoch)).await.ok();
         }
         let lacks_draw = self.recorder.with_history(|history| {
             history.epochs.get(&epoch).is_some_and(EpochHistory::lacks_draw)
         })?;
         if lacks_draw {
-            self.call(validator, &Request::Draw(epoch)).await;
+            self.call(validator, &Request::Draw(epoch, None)).await;
         }
         Ok(())
     }

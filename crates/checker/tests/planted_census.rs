@@ -109,9 +109,9 @@ fn is_caught(bug: Bug) -> bool {
         let payout = Payout { dealt_bps, ..testing::payout(relay, Some(score), ByteCount::ZERO) };
         recorder.record(Entry::Measurements(
             now,
-            vec![Measurement { census, ..testing::measurement(relay, score) }],
+            vec![Measurement { census, ..testing::measurement(relay, score) }].into(),
         ));
-        recorder.record(Entry::Payouts(now, vec![payout]));
+        recorder.record(Entry::Payouts(now, vec![payout].into()));
     }
     let violations = recorder.check(network).expect("it is in memory");
     violations.iter().any(|violation| violation.breach == Breach::Misdealt)

@@ -4,7 +4,6 @@
 use std::future::ready;
 
 use tollgate_directory::{Directory, DirectorySecret};
-use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::*;
 
@@ -55,8 +54,11 @@ pub fn reply(bytes: &[u8]) {
         }
         Ok(Response::Payout(row)) => _ = row.verify(network(), key(0).id()),
         Ok(Response::Measurement(row)) => _ = row.verify(network(), key(0).id()),
-        Ok(Response::Payouts(_, rows)) => _ = Tree::new(&rows).root(),
-        Ok(Response::Measurements(_, rows)) => rows.iter().for_each(|row| _ = row.remedy()),
+        Ok(Response::Payouts(summary, piece)) => drop(piece.verify(summary.unverified(), 0)),
+        Ok(Response::DrawChanges(changes)) => {
+            drop(changes.apply(&crate::ledger::sample().draw.expect("it draws").roster))
+        }
+        Ok(Response::Measurements(_, piece)) => piece.rows.iter().for_each(|row| _ = row.remedy()),
         Ok(Response::Draw(draw)) => drop(draw.verify(network())),
         Ok(Response::Listings(all)) => all.iter().for_each(|listing| _ = listing.verify(network())),
         Ok(_) => {}
@@ -110,8 +112,9 @@ pub fn replies() -> Vec<Vec<u8>> {
         Response::Proof(channel_proof(1)),
         Response::Minted(Denomination::all().take(2).map(mint).collect()),
         Response::Payout(Box::new(RowAnswer::Row(row.clone()))),
-        Response::Payouts(summary.clone(), settled.payouts),
-        Response::Measurements(summary, settled.measurements),
+        Response::Payouts(summary.clone(), tollgate_protocol::testing::piece(&settled.payouts)),
+        Response::Measurements(summary, tollgate_protocol::testing::piece(&settled.measurements)),
+        Response::DrawChanges(tollgate_protocol::DrawChanges::between(&draw.roster, &draw).into()),
         Response::Draw(draw),
         Response::Sighting(signed(1, crate::punch::sighting()), Timestamp(1)),
         Response::Listings(vec![Listing { descriptor: descriptor(), payout: Some(row) }]),

@@ -168,14 +168,12 @@ impl ProberState {
         }
         self.status.set_problem(None);
         self.spawn(self.clone().watch_account());
-        let mut next = Epoch(0);
-        let mut spread = Duration::ZERO;
+        let mut last: Option<Arc<Draw>> = None;
         let mut backoff = Backoff::default();
         loop {
-            match self.follow(next, spread).await {
+            match self.follow(last.as_deref().map(Draw::roster)).await {
                 Ok(draw) => {
-                    next = draw.roster().epoch.next();
-                    spread = download_spread(self.uplink.network().params(), draw.roster());
+                    last = Some(draw);
                     backoff = Backoff::default();
                 }
                 Err(CallError::Unanswered(tollgate_protocol::rpc::RpcError::NotYet)) => {}
@@ -230,13 +228,12 @@ impl ProberState {
         Ok(())
     }
 
-    /// Waits for the draw of `next` or a later epoch, and sets to work on it.
-    async fn follow(
-        self: &Arc<Self>,
-        next: Epoch,
-        spread: Duration,
-    ) -> Result<Arc<Draw>, CallError> {
+    /// Waits for a later draw than the `last`, and sets to work on it.
+    async fn follow(self: &Arc<Self>, last: Option<&Roster>) -> Result<Arc<Draw>, CallError> {
         let network = self.uplink.network().clone();
+        let next = last.map_or(Epoch(0), |roster| roster.epoch.next());
+        let spread =
+            last.map_or(Duration::ZERO, |roster| download_spread(network.params(), roster));
         let unsettled = self.uplink.tip().await?.settled.map_or(Epoch(0), Epoch::next);
         // A long wait is hedged to every validator, and each would send the whole draw.
         if next > unsettled {
@@ -245,7 +242,8 @@ impl ProberState {
         // Relays are fetching their payouts now, and come first.
         sleep(spread.mul_f32(tollgate_runtime::random_range(0.3..1.0))).await;
         let hedge_delay = Duration::from_millis((network.params().epoch_ms / 60).max(1_500));
-        let proof = self.uplink.with_hedge_delay(hedge_delay).draw(next.max(unsettled)).await?;
+        let proof =
+            self.uplink.with_hedge_delay(hedge_delay).draw_after(last, next.max(unsettled)).await?;
         // With 40,000 relays this takes long enough to spoil the timing of a fetch.
         let draw = tollgate_runtime::spawn_blocking(move || proof.verify(&network)).await;
         let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;
@@ -258,7 +256,7 @@ impl ProberState {
 
 /// Over how long probers spread their downloads of a draw like this one: 6.4 s for 40,000 relays and 400 probers.
 fn download_spread(params: &Params, roster: &Roster) -> Duration {
-    /// About 1.7 Gbps from all validators together.
+    /// About 1.7 Gbps from all validators together if every prober needs the whole draw, and 0.25 if none does.
     const ROWS_PER_MS: u64 = 2_500;
     let rows = roster.relays.len() as u64 * roster.probers.len() as u64;
     Duration::from_millis((rows / ROWS_PER_MS).min(params.epoch_ms / 40))

@@ -246,7 +246,8 @@ mod tests {
     #[test]
     fn a_user_cannot_ask_in_the_relays_name() {
         let nested = Request::Sealed(seal(&Request::Tip).0);
-        for request in [Request::IpPrefix, Request::Payouts(Epoch(0)), Request::Network, nested] {
+        for request in [Request::IpPrefix, Request::Payouts(Epoch(0), 0), Request::Network, nested]
+        {
             assert_eq!(ask(&request), Err(RpcError::Forbidden));
         }
     }

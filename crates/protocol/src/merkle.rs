@@ -26,16 +26,34 @@ impl Tree {
 
     /// What a certificate signs.
     pub fn root(&self) -> Digest {
-        let top = self.levels.last().and_then(|level| level.first());
-        root(self.leaves(), top.copied().unwrap_or(Digest::ZERO))
+        root(self.leaves(), self.top())
     }
 
     /// The path from one item to the root, if there is an item at that place.
     pub fn path(&self, index: usize) -> Option<Path> {
         self.levels[0].get(index)?;
-        let siblings = (self.levels.iter().enumerate())
+        self.subtree_path(0, index)
+    }
+
+    /// The path from a run of `2^height` items, if there are so many runs. The last is shorter, and is empty if the tree is.
+    pub fn subtree_path(&self, height: usize, number: usize) -> Option<Path> {
+        let index = number.checked_mul(1 << height)?;
+        let siblings = (self.levels.iter().enumerate().skip(height))
             .filter_map(|(height, level)| level.get((index >> height) ^ 1).copied());
-        Some(Path { index: index as u64, leaves: self.leaves(), siblings: siblings.collect() })
+        (index == 0 || index < self.levels[0].len()).then(|| Path {
+            index: index as u64,
+            leaves: self.leaves(),
+            siblings: siblings.collect(),
+        })
+    }
+
+    /// The tree over all the items of these trees.
+    pub fn joining(trees: Vec<Self>) -> Self {
+        Self::over(trees.into_iter().flat_map(|mut tree| tree.levels.swap_remove(0)).collect())
+    }
+
+    fn top(&self) -> Digest {
+        self.levels.last().and_then(|level| level.first()).copied().unwrap_or(Digest::ZERO)
     }
 
     fn over(leaves: Vec<Digest>) -> Self {
@@ -74,9 +92,26 @@ impl Path {
 
     /// Whether this path leads from the item to the root.
     pub fn proves<T: BorshSerialize>(&self, from: &T, to: Digest) -> bool {
-        let mut index = self.index;
-        let mut width = self.leaves;
-        let mut hash = leaf(from);
+        self.index < self.leaves && self.leads(0, leaf(from), to)
+    }
+
+    /// Whether this path leads to the root from a whole run of `2^height` items, which are those of `from`.
+    pub fn proves_subtree(&self, height: usize, from: &Tree, to: Digest) -> bool {
+        (self.index == 0 || self.index < self.leaves)
+            && self.index.is_multiple_of(1 << height)
+            && from.leaves() == (self.leaves - self.index).min(1 << height)
+            && self.leads(height, from.top(), to)
+    }
+
+    /// This path within a subtree, and then that subtree's own.
+    pub fn followed_by(mut self, outer: &Self) -> Self {
+        self.siblings.extend(&outer.siblings);
+        Self { index: outer.index + self.index, leaves: outer.leaves, siblings: self.siblings }
+    }
+
+    fn leads(&self, height: usize, mut hash: Digest, to: Digest) -> bool {
+        let mut index = self.index >> height;
+        let mut width = self.leaves.div_ceil(1 << height);
         let mut siblings = self.siblings.iter();
         while width > 1 {
             if index ^ 1 < width {
@@ -90,7 +125,7 @@ impl Path {
             index /= 2;
             width = width.div_ceil(2);
         }
-        self.index < self.leaves && siblings.next().is_none() && root(self.leaves, hash) == to
+        siblings.next().is_none() && root(self.leaves, hash) == to
     }
 }
 

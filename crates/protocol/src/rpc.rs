@@ -8,11 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
-    Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
-    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof, Extension,
-    FindRendezvous, GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing, Locate,
-    Measurement, NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix,
-    RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
+    Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Digest,
+    Discover, Disowned, DrawChanges, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof,
+    Extension, FindRendezvous, GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing,
+    Locate, Measurement, NetworkFile, Payout, Piece, Proof, ProofOfWork, Refusal, RelayId,
+    RoutedPrefix, RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction,
+    ValidatorList,
 };
 
 /// Where requests are posted.
@@ -22,7 +23,7 @@ pub const PATH: &str = "/v1/rpc";
 pub const VERSION: u8 = 11;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
-/// The longest response: a whole epoch's measurements.
+/// The longest response: a whole draw, of up to 1.8 million relays.
 pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The longest that a validator holds a request for something that is about to happen, before it
 /// answers [`RpcError::NotYet`].
@@ -47,12 +48,13 @@ message! {
         Payout(Epoch, RelayId),
         /// One relay's measurement, likewise.
         Measurement(Epoch, RelayId),
-        /// All of a settled epoch's payouts.
-        Payouts(Epoch),
-        /// All of a settled epoch's measurements.
-        Measurements(Epoch),
-        /// An epoch's roster and beacon. It waits for the next draw.
-        Draw(Epoch),
+        /// One piece of a settled epoch's payouts. The first says how many there are.
+        Payouts(Epoch, u32),
+        /// One piece of its measurements, likewise.
+        Measurements(Epoch, u32),
+        /// An epoch's roster and beacon. It waits for the next draw. Whoever gives the digest of the
+        /// roster before it may get [`Response::DrawChanges`] instead.
+        Draw(Epoch, Option<Digest>),
         /// The IP prefix that this request comes from, and the certificate for its routed prefix.
         IpPrefix,
         /// Gives this validator a relay's address. A relay tells every validator whenever that changes.
@@ -102,8 +104,8 @@ message! {
         Epoch(Certified<EpochSummary>),
         Payout(Box<RowAnswer<Payout>>),
         Measurement(Box<RowAnswer<Measurement>>),
-        Payouts(Certified<EpochSummary>, Vec<Payout>),
-        Measurements(Certified<EpochSummary>, Vec<Measurement>),
+        Payouts(Certified<EpochSummary>, Piece<Payout>),
+        Measurements(Certified<EpochSummary>, Piece<Measurement>),
         Draw(DrawProof),
         IpPrefix(IpPrefix, Certified<RoutedPrefix>),
         Announced,
@@ -125,6 +127,7 @@ message! {
         Extension(Box<Extension>),
         /// Likewise: the validator's log ends before the witness's head. It may want copies, from this height on.
         Behind(Option<u64>),
+        DrawChanges(Box<DrawChanges>),
         /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
         Eras(Vec<EraProof>),
         Clock(Timestamp),
@@ -185,6 +188,7 @@ impl Response {
             Self::Payout(answer) => answer.newest_era(),
             Self::Measurement(answer) => answer.newest_era(),
             Self::Draw(draw) => draw.beacon.era(),
+            Self::DrawChanges(changes) => changes.beacon().era(),
             Self::IpPrefix(_, prefix) => prefix.era(),
             Self::Listings(all) => all.iter().map(Listing::newest_era).max().unwrap_or_default(),
             Self::GatewayKey(key) => key.era(),
@@ -192,7 +196,12 @@ impl Response {
             Self::Head(head, _) => head.era(),
             Self::Extension(extension) => extension.head.era(),
             // The key that a request was sealed to has named the era already.
-            Self::Sealed(_) | Self::Attested(_) => EraNumber::GENESIS,
+            Self::Sealed(_) => EraNumber::GENESIS,
+            Self::Attested(answer) => answer
+                .listings
+                .iter()
+                .map(Listing::newest_era)
+                .fold(answer.validators.era(), Ord::max),
             Self::Network(_)
             | Self::Minted(_)
             | Self::Announced

@@ -226,3 +226,51 @@ pub fn measurement(relay: RelayId, score: Rate) -> Measurement {
         census: Default::default(),
     }
 }
+
+/// A table of measurements of the usual size: 9 reports each, from so many probers, and 5 pulls.
+pub fn measurements(relays: usize, probers: u64) -> Vec<Measurement> {
+    use crate::{Digest, ProbeStatus, ProberId, ProberReport, Pull};
+    let probers = Vec::from_iter((0..probers).map(|it| ProberId(Digest::of("prober", &it).0)));
+    let mut ids = Vec::from_iter((0..relays).map(|it| RelayId(Digest::of("relay", &it).0)));
+    ids.sort_unstable();
+    let row = |relay: RelayId| {
+        let mut stream = blake3::Hasher::new_keyed(&relay.0).finalize_xof();
+        let mut noise = [[0; 4]; 48];
+        stream.fill(noise.as_flattened_mut());
+        let mut noise = noise.into_iter().cycle().map(u32::from_le_bytes);
+        let mut below = |bound: usize| noise.next().unwrap_or(0) as usize % bound;
+        let committee = Vec::from_iter((0..9).map(|_| probers[below(probers.len())]));
+        let level = 20_000_000 + below(200_000_000);
+        let mut rate = || Rate((level + below(level / 8)) as u64);
+        let report = |&prober| ProberReport {
+            prober,
+            bps: rate(),
+            status: ProbeStatus::Measured,
+            pull_bps: None,
+        };
+        let reports = committee.iter().map(report).collect();
+        let pull = |_| Pull { bps: rate(), prefix_bps: rate(), probe_bps: rate() };
+        let pulls: Vec<_> = (0..5).map(pull).collect();
+        let in_prefix = pulls.iter().map(|pull| pull.bps).collect();
+        Measurement {
+            relay,
+            committee,
+            reports,
+            tickets: Vec::new(),
+            sustained_bps: pulls[2].bps,
+            capacity_bps: Some(pulls[2].bps),
+            reason: Reason::Sustained,
+            claim_bps: Rate::mbps(250),
+            before: ScoreHistory { pulls, in_prefix, majority_bps: rate(), ..Default::default() },
+            open_probe_channels: Vec::new(),
+            census: Default::default(),
+        }
+    };
+    ids.into_iter().map(row).collect()
+}
+
+/// The only piece of a small table.
+pub fn piece<R: crate::Row>(rows: &[R]) -> crate::Piece<R> {
+    let tree = R::tree(rows, crate::Version::FIRST);
+    crate::Piece::of(rows, &tree, 0).expect("every table has a first piece")
+}

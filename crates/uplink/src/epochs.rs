@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::rpc::{Request, Response};
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
-    Certified, Digest, DrawProof, Epoch, EpochSummary, Holdings, Measurement, Payout, Query,
-    RelayId, RelayRecord, Row, RowAnswer, Transaction, TxResult,
+    Certified, Digest, DrawProof, Epoch, EpochSummary, Holdings, Measurement, Payout, Piece, Query,
+    RelayId, RelayRecord, Roster, Row, RowAnswer, Transaction, TxResult,
 };
 
 use crate::{Backoff, CallError, Uplink};
@@ -138,8 +139,23 @@ impl Uplink {
 
     /// An epoch's roster and beacon, checked. If it is about to be drawn, this waits.
     pub async fn draw(&self, epoch: Epoch) -> Result<DrawProof, CallError> {
-        self.ask(&Request::Draw(epoch), |response| {
-            let Response::Draw(draw) = response else { return None };
+        self.draw_after(None, epoch).await
+    }
+
+    /// The same, in a seventh of the bytes if the caller has the roster of the epoch before.
+    pub async fn draw_after(
+        &self,
+        before: Option<&Roster>,
+        epoch: Epoch,
+    ) -> Result<DrawProof, CallError> {
+        let before = before.filter(|roster| roster.epoch.next() == epoch);
+        let request = Request::Draw(epoch, before.map(|roster| roster.beacon().roster));
+        self.ask(&request, |response| {
+            let draw = match response {
+                Response::Draw(draw) => draw,
+                Response::DrawChanges(changes) => changes.apply(before?)?,
+                _ => return None,
+            };
             let beacon = *draw.beacon.verify(self.network()).ok()?;
             (beacon.epoch == epoch && beacon == draw.roster.beacon()).then_some(draw)
         })
@@ -176,11 +192,11 @@ impl Uplink {
         epoch: Epoch,
         root: Option<Digest>,
     ) -> Result<(Vec<Payout>, EpochSummary), CallError> {
-        self.ask(&Request::Payouts(epoch), |response| {
-            let Response::Payouts(summary, rows) = response else { return None };
-            table(self.summary(&summary, epoch, root)?, rows)
-        })
-        .await
+        let read = |response| match response {
+            Response::Payouts(summary, piece) => Some((summary, piece)),
+            _ => None,
+        };
+        self.table(epoch, root, Request::Payouts, read).await
     }
 
     async fn measurements_with(
@@ -188,11 +204,51 @@ impl Uplink {
         epoch: Epoch,
         root: Option<Digest>,
     ) -> Result<(Vec<Measurement>, EpochSummary), CallError> {
-        self.ask(&Request::Measurements(epoch), |response| {
-            let Response::Measurements(summary, rows) = response else { return None };
-            table(self.summary(&summary, epoch, root)?, rows)
-        })
-        .await
+        let read = |response| match response {
+            Response::Measurements(summary, piece) => Some((summary, piece)),
+            _ => None,
+        };
+        self.table(epoch, root, Request::Measurements, read).await
+    }
+
+    /// Fetches a table's first piece, and then a few others at a time, all under the same summary.
+    async fn table<R: Row>(
+        &self,
+        epoch: Epoch,
+        root: Option<Digest>,
+        request: fn(Epoch, u32) -> Request,
+        read: fn(Response) -> Option<(Certified<EpochSummary>, Piece<R>)>,
+    ) -> Result<(Vec<R>, EpochSummary), CallError> {
+        const PIECES_AT_ONCE: usize = 4;
+        /// A validator's limit on rows is reached in the middle of a large table.
+        const TRIES_WHILE_BUSY: usize = 8;
+        let fetch = |number, root| async move {
+            let accept = |response| {
+                let (summary, piece) = read(response)?;
+                let summary = self.summary(&summary, epoch, root)?;
+                piece.verify(&summary, number).map(|_| (piece, summary))
+            };
+            self.ask(&request(epoch, number), accept).await
+        };
+        let (first, summary) = fetch(0, root).await?;
+        let root = Some(summary.root());
+        let insist = |number| async move {
+            let mut backoff = Backoff::default();
+            for _ in 1..TRIES_WHILE_BUSY {
+                match fetch(number, root).await {
+                    Err(CallError::Unanswered(RpcError::Busy)) => {}
+                    outcome => return outcome,
+                }
+                backoff.pause().await;
+            }
+            fetch(number, root).await
+        };
+        let mut rest = stream::iter(1..first.count()).map(insist).buffered(PIECES_AT_ONCE);
+        let mut rows = first.rows;
+        while let Some((piece, _)) = rest.try_next().await? {
+            rows.extend(piece.rows);
+        }
+        Ok((rows, summary))
     }
 
     fn summary(
@@ -215,8 +271,4 @@ impl Uplink {
         let (row, summary) = answer.verify(self.network(), relay).ok()?;
         (summary.epoch == epoch).then(|| (row.cloned(), summary.clone()))
     }
-}
-
-fn table<R: Row>(summary: EpochSummary, rows: Vec<R>) -> Option<(Vec<R>, EpochSummary)> {
-    (R::table(&summary) == R::tree(&rows, summary.version).root()).then_some((rows, summary))
 }

@@ -676,3 +676,45 @@ async fn work_is_done_when_it_is_asked_for_but_not_without_end() {
         assert!(read(&uplink(&[greedy, greedy, Honest])).await.is_ok());
     }
 }
+
+/// A validator with a table of payouts. A liar alters a row of one piece, and another is busy at first.
+struct Tabled {
+    rows: Vec<tollgate_protocol::Payout>,
+    false_piece: Option<u32>,
+    asked: AtomicUsize,
+}
+
+#[async_trait]
+impl Route for Tabled {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        use tollgate_protocol::{EpochSummary, Piece, Row};
+        let Ok(Request::Payouts(epoch, number)) = rpc::decode_request(&request) else { panic!() };
+        if (1..4).contains(&self.asked.fetch_add(1, Relaxed)) {
+            return Err(RpcError::Busy);
+        }
+        let tree = Row::tree(&self.rows, Version::FIRST);
+        let blank: EpochSummary = borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let summary =
+            EpochSummary { epoch, payouts: tree.root(), version: Version::FIRST, ..blank };
+        let mut piece = Piece::of(&self.rows, &tree, number).unwrap();
+        piece.rows[0].amount.0 += u64::from(self.false_piece == Some(number));
+        let response = Response::Payouts(Authority::default().certify(summary), piece);
+        Ok(rpc::encode(&rpc::Reply::Ok(response)).into())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_is_put_together_from_whoever_has_each_true_piece() {
+    use tollgate_protocol::{ByteCount, PIECE_ROWS, RelayId, testing};
+    let row = |number| testing::payout(RelayId(Digest::of("", &number).0), None, ByteCount(7));
+    let rows = Vec::from_iter((0..2 * PIECE_ROWS + 1).map(row));
+    let fetch = async |liars: &[u32]| {
+        let route = |&piece| {
+            Arc::new(Tabled { rows: rows.clone(), false_piece: Some(piece), asked: 0.into() }) as _
+        };
+        let network = Authority::default().network().clone();
+        Uplink::new(network, liars.iter().map(route).collect()).payouts(Epoch(3)).await
+    };
+    assert_eq!(fetch(&[1, 2]).await.unwrap().0, rows);
+    assert_eq!(fetch(&[2]).await, Err(CallError::Forged));
+}

@@ -2,12 +2,18 @@
 
 mod format1;
 mod holdings;
+mod piece;
 mod proof;
 mod totals;
+
+use std::io::{self, Read, Write};
+
+use borsh::BorshDeserialize;
 
 use self::format1::Leaf;
 pub use self::format1::{HasV1, MeasurementV1, PayoutV1};
 pub use self::holdings::{EpochRanges, Holdings};
+pub use self::piece::{PIECE_ROWS, Piece};
 pub use self::proof::{Absence, RowAnswer, RowProof};
 pub use self::totals::{MonthTotal, RelayRecord, RelayTotals};
 use crate::merkle::Tree;
@@ -118,12 +124,22 @@ impl Supply {
 }
 
 /// A line in one of an epoch's tables.
-pub trait Row: HasV1 {
+pub trait Row: HasV1 + BorshDeserialize {
     /// The root of the table that it belongs to.
     fn table(summary: &EpochSummary) -> Digest;
 
     /// Whom it is about.
     fn relay(&self) -> RelayId;
+
+    /// Writes the rows of a [`Piece`].
+    fn pack(rows: &[Self], to: &mut impl Write) -> io::Result<()> {
+        borsh::to_writer(to, rows)
+    }
+
+    /// Reads them back.
+    fn unpack(from: &mut impl Read) -> io::Result<Vec<Self>> {
+        Vec::deserialize_reader(from)
+    }
 
     /// The Merkle tree over a table of an epoch that this version settled.
     fn tree(rows: &[Self], version: Version) -> Tree {
@@ -144,6 +160,14 @@ impl Row for Payout {
 impl Row for Measurement {
     fn table(summary: &EpochSummary) -> Digest {
         summary.probes
+    }
+
+    fn pack(rows: &[Self], to: &mut impl Write) -> io::Result<()> {
+        piece::pack_measurements(rows, to)
+    }
+
+    fn unpack(from: &mut impl Read) -> io::Result<Vec<Self>> {
+        piece::unpack_measurements(from)
     }
 
     fn relay(&self) -> RelayId {

@@ -70,7 +70,16 @@ impl<R: Row> RowAnswer<R> {
     /// Looks a relay up in a whole table, of which `tree` is the tree.
     pub fn new(rows: &[R], tree: &Tree, summary: Certified<EpochSummary>, relay: RelayId) -> Self {
         let proved = |place: usize| Some((rows.get(place)?.clone(), tree.path(place)?));
-        let place = rows.partition_point(|row| row.relay() < relay);
+        Self::at(rows.partition_point(|row| row.relay() < relay), proved, summary, relay)
+    }
+
+    /// The same, given the relay's [place](Self::place), and the row and its path for any place.
+    pub fn at(
+        place: usize,
+        proved: impl Fn(usize) -> Option<(R, Path)>,
+        summary: Certified<EpochSummary>,
+        relay: RelayId,
+    ) -> Self {
         match proved(place) {
             Some((row, path)) if row.relay() == relay => Self::Row(RowProof { row, path, summary }),
             above => Self::Absent(Absence {
@@ -103,6 +112,16 @@ impl<R: Row> RowAnswer<R> {
         match self {
             Self::Row(proof) => proof.newest_era(),
             Self::Absent(absence) => absence.summary.newest_era(),
+        }
+    }
+
+    /// How many rows come before the relay's, or before where it would be.
+    pub fn place(&self) -> usize {
+        match self {
+            Self::Row(proof) => proof.path.index() as usize,
+            Self::Absent(Absence { below, .. }) => {
+                below.as_ref().map_or(0, |(_, path)| path.index() as usize + 1)
+            }
         }
     }
 

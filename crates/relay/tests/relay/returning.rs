@@ -549,7 +549,7 @@ struct HasPrunedAll(Arc<Chain>);
 impl Route for HasPrunedAll {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         match rpc::decode_request(&request).unwrap() {
-            Request::Payout(..) | Request::Payouts(_) => Err(RpcError::Pruned),
+            Request::Payout(..) | Request::Payouts(..) => Err(RpcError::Pruned),
             _ => self.0.exchange(request).await,
         }
     }
@@ -589,7 +589,7 @@ struct HasPruned(Arc<Chain>);
 impl Route for HasPruned {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         match rpc::decode_request(&request).unwrap() {
-            Request::Payout(Epoch(1), _) | Request::Payouts(Epoch(1)) => Err(RpcError::Pruned),
+            Request::Payout(Epoch(1), _) | Request::Payouts(Epoch(1), _) => Err(RpcError::Pruned),
             _ => self.0.exchange(request).await,
         }
     }

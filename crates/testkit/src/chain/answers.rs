@@ -10,7 +10,7 @@ use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     Certified, Descriptor, Epoch, EpochSummary, IpPrefix, Listing, NetworkFile, NoteRequest,
-    Payout, Proof, RelayId, RowAnswer, Signed, Timestamp, Transaction,
+    Payout, Piece, Proof, RelayId, RowAnswer, Signed, Timestamp, Transaction,
 };
 
 use super::{Chain, Pace, Settled, State, is_bonded};
@@ -69,15 +69,18 @@ impl Chain {
                 );
                 Response::Measurement(proof.into())
             }
-            Request::Payouts(epoch) => {
+            Request::Payouts(epoch, number) => {
                 let settled = self.settled(epoch).await?;
-                Response::Payouts(self.summary(&settled), settled.tables.payouts.clone())
+                let piece = Piece::of(&settled.tables.payouts, &settled.tables.payout_tree, number);
+                Response::Payouts(self.summary(&settled), piece.ok_or(RpcError::NotFound)?)
             }
-            Request::Measurements(epoch) => {
+            Request::Measurements(epoch, number) => {
                 let settled = self.settled(epoch).await?;
-                Response::Measurements(self.summary(&settled), settled.tables.measurements.clone())
+                let tables = &settled.tables;
+                let piece = Piece::of(&tables.measurements, &tables.measurement_tree, number);
+                Response::Measurements(self.summary(&settled), piece.ok_or(RpcError::NotFound)?)
             }
-            Request::Draw(epoch) => {
+            Request::Draw(epoch, _) => {
                 let find = |state: &State| match state.draws.get(&epoch) {
                     None if state.settled.contains_key(&epoch) => Some(Err(RpcError::NotFound)),
                     draw => draw.cloned().map(Ok),

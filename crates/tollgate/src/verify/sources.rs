@@ -180,7 +180,7 @@ mod tests {
         async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
             let certified = |epoch| self.0.certify(summary(epoch, self.1));
             let reply: Reply = Ok(match (rpc::decode_request(&request).unwrap(), self.1) {
-                (_, Silent) | (Request::Payouts(_), Bluffs) => std::future::pending().await,
+                (_, Silent) | (Request::Payouts(..), Bluffs) => std::future::pending().await,
                 (Request::Holdings, conduct) => Response::Holdings(Holdings {
                     end: Epoch(EPOCHS),
                     summaries: (0..EPOCHS).map(Epoch).collect(),
@@ -188,9 +188,11 @@ mod tests {
                 }),
                 (Request::Epoch(epoch), _) => Response::Epoch(certified(epoch)),
                 (_, Pruned) => return Err(RpcError::Pruned),
-                (Request::Payouts(epoch), _) => Response::Payouts(certified(epoch), Vec::new()),
-                (Request::Measurements(epoch), _) => {
-                    Response::Measurements(certified(epoch), Vec::new())
+                (Request::Payouts(epoch, _), _) => {
+                    Response::Payouts(certified(epoch), tollgate_protocol::testing::piece(&[]))
+                }
+                (Request::Measurements(epoch, _), _) => {
+                    Response::Measurements(certified(epoch), tollgate_protocol::testing::piece(&[]))
                 }
                 _ => return Err(RpcError::NotFound),
             });

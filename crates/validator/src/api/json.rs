@@ -3,30 +3,18 @@
 //! An answer is [never older than the question](crate::api::linearizable). A validator that cannot reach a
 //! quorum says 503 instead.
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_ledger::{Candidate, Ledger};
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout, RelayId};
 
 use crate::api::state::ApiState;
-use crate::storage::epoch::Listed;
-use crate::storage::epoch::Settled;
-
-/// Which rows of a table are wanted. By default, all.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct Selection {
-    /// The start of a relay's id.
-    pub relay: String,
-    pub offset: usize,
-    limit: Option<usize>,
-}
+use crate::api::tables::table;
 
 /// Why there is no answer.
 pub struct Failure(RpcError);
@@ -102,29 +90,6 @@ async fn validators(api: State<ApiState>) -> Result<Json<Value>, Failure> {
     let rows =
         |ledger: &Ledger| ledger.validators().into_iter().map(|each| row(ledger, each)).collect();
     Ok(Json(api.validator.read_ledger(rows).await?))
-}
-
-async fn table<R: Listed>(
-    api: State<ApiState>,
-    Extension(from): Extension<IpPrefix>,
-    Path(epoch): Path<Epoch>,
-    Query(selection): Query<Selection>,
-) -> Result<Response, Failure> {
-    /// How much longer a row is in JSON.
-    const SWELLING: usize = 3;
-    let validator = &api.validator;
-    let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await?;
-    validator.charge_rows(from, selection.of::<R>(&settled).len() * R::WEIGHT * SWELLING)?;
-    let encode = move || serde_json::to_vec(selection.of::<R>(&settled));
-    let json = validator.context.host.compute(encode).await.expect("rows have only plain fields");
-    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
-}
-
-impl Selection {
-    fn of<'a, R: Listed>(&self, settled: &'a Settled) -> &'a [R] {
-        let rest = R::of(settled).search(&self.relay).get(self.offset..).unwrap_or_default();
-        self.limit.and_then(|limit| rest.get(..limit)).unwrap_or(rest)
-    }
 }
 
 impl From<RpcError> for Failure {

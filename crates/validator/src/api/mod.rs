@@ -7,3 +7,4 @@ pub mod linearizable;
 pub mod rpc;
 pub mod server;
 pub mod state;
+pub mod tables;

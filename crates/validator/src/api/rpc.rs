@@ -1,19 +1,20 @@
 //! Answers to [`Request`]s.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Attested, BlindedMessage, Descriptor, DrawProof, Endpoint, Epoch, EraProof, Generation,
-    Inquiry, IpPrefix, Measurement, NetworkFile, Note, RelayId, Sealed, Signed, Transaction,
+    Attested, BlindedMessage, Descriptor, Digest, DrawChanges, DrawProof, Endpoint, Epoch,
+    EraProof, Generation, Inquiry, IpPrefix, NetworkFile, Note, Piece, RelayId, Sealed, Signed,
+    Transaction,
 };
 
 use crate::admission::charges::{Category, Requester};
 use crate::signing::deals;
 use crate::standing::Service;
-use crate::storage::epoch::{Listed, Settled};
+use crate::storage::epoch::Listed;
+use crate::storage::epoch_files::Summary;
 use crate::validator::Validator;
 
 impl Validator {
@@ -124,28 +125,20 @@ impl Validator {
                 Response::Holdings(self.archive.holdings())
             }
             Request::Payout(epoch, relay) => {
-                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
-                Response::Payout(payouts.prove(relay, summary).into())
+                Response::Payout(self.archive.row(self.near(epoch)?, relay).await?.into())
             }
             Request::Measurement(epoch, relay) => {
-                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
-                Response::Measurement(probes.prove(relay, summary).into())
+                Response::Measurement(self.archive.row(self.near(epoch)?, relay).await?.into())
             }
-            Request::Payouts(epoch) => {
-                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
-                self.charge_rows(from, payouts.rows().len())?;
-                Response::Payouts(summary.clone(), payouts.rows().to_vec())
+            Request::Payouts(epoch, number) => {
+                let (summary, piece) = Box::pin(self.piece(epoch, number, from)).await?;
+                Response::Payouts(summary, piece)
             }
-            Request::Measurements(epoch) => {
-                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
-                self.charge_rows(from, probes.rows().len() * Measurement::WEIGHT)?;
-                Response::Measurements(summary.clone(), probes.rows().to_vec())
+            Request::Measurements(epoch, number) => {
+                let (summary, piece) = Box::pin(self.piece(epoch, number, from)).await?;
+                Response::Measurements(summary, piece)
             }
-            Request::Draw(epoch) => {
-                let draw = self.draw(epoch).await?;
-                self.charge_rows(from, draw.roster.relays.len() + draw.roster.probers.len())?;
-                Response::Draw(DrawProof::clone(&draw))
-            }
+            Request::Draw(epoch, base) => Box::pin(self.draw(epoch, base, from)).await?,
             Request::IpPrefix => {
                 Response::IpPrefix(from, Box::pin(self.directory.certify_prefix(from)).await?)
             }
@@ -269,15 +262,32 @@ impl Validator {
         self.mint.sign(notes, &paid).await.map(Response::Minted)
     }
 
-    async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
-        self.archive.get(self.near(epoch)?).await
+    async fn piece<R: Listed>(
+        &self,
+        epoch: Epoch,
+        number: u32,
+        from: IpPrefix,
+    ) -> Result<(Summary, Piece<R>), RpcError> {
+        let (summary, piece) = self.archive.piece::<R>(self.near(epoch)?, number).await?;
+        self.charge_rows(from, piece.rows.len() * R::WEIGHT)?;
+        Ok((summary, piece))
     }
 
-    async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {
-        match self.draws.get(self.near(epoch)?).await {
-            Some(draw) => Ok(draw),
-            None => self.settled(epoch).await?.draw.clone().ok_or(RpcError::NotFound),
+    async fn draw(&self, epoch: Epoch, base: Option<Digest>, from: IpPrefix) -> Reply {
+        const ROW_BYTES: usize = 100;
+        let current = self.draws.get(self.near(epoch)?).await;
+        if let Some((draw, base)) = current.clone().zip(base)
+            && let Some(changes) = self.archive.draw_changes(draw, base).await
+        {
+            self.charge_rows(from, changes.size().div_ceil(ROW_BYTES))?;
+            return Ok(Response::DrawChanges(DrawChanges::clone(&changes).into()));
         }
+        let draw = match current {
+            Some(draw) => draw,
+            None => self.archive.get(epoch).await?.draw.clone().ok_or(RpcError::NotFound)?,
+        };
+        self.charge_rows(from, draw.roster.relays.len() + draw.roster.probers.len())?;
+        Ok(Response::Draw(DrawProof::clone(&draw)))
     }
 
     /// Requests wait only for what could happen while they do.

@@ -69,7 +69,7 @@ const SIGNATURE: Duration = Duration::from_micros(60);
 
 /// Marks an answer whose body is charged.
 #[derive(Clone)]
-struct Charged;
+pub(super) struct Charged;
 
 /// Marks a request that came over TLS.
 #[derive(Clone)]
@@ -302,6 +302,9 @@ async fn show(
     let busy = StatusCode::SERVICE_UNAVAILABLE;
     let _waiting = api.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
     let (head, body) = next.run(request).await.into_parts();
+    if head.extensions.get::<Charged>().is_some() {
+        return Ok(Response::from_parts(head, body));
+    }
     let body = body.collect().await.or(Err(busy))?.to_bytes();
     Ok((head, Extension(Charged), Body::from(api.charge(to, body.into()).or(Err(busy))?))
         .into_response())

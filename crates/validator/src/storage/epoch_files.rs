@@ -6,8 +6,9 @@
 use borsh::BorshDeserialize;
 use tollgate_protocol::{Certified, Digest, Epoch, EpochSummary, Network, codec};
 
-use crate::storage::disk::{Disk, EPOCHS_DIR};
+use crate::storage::disk::{Disk, EPOCHS_DIR, SYNC_BYTES};
 use crate::storage::epoch::Settled;
+use crate::storage::epoch_file::{self, EpochFile, HEAD_BYTES, Unpacker};
 
 const SUMMARIES: &str = "epochs/summaries";
 /// Begins each record, so that a reader finds the next one after damage.
@@ -23,7 +24,7 @@ pub struct EpochFiles<'a> {
     pub disk: &'a dyn Disk,
 }
 
-impl EpochFiles<'_> {
+impl<'a> EpochFiles<'a> {
     pub fn name(epoch: Epoch) -> String {
         format!("{EPOCHS_DIR}/{epoch}")
     }
@@ -67,26 +68,30 @@ impl EpochFiles<'_> {
 
     /// The certified summary at the head of an epoch's file. It may be a fork's.
     pub fn head(self, epoch: Epoch) -> Option<Summary> {
-        Settled::summary_of(self.network, epoch, &self.bytes(epoch, Settled::HEAD_BYTES)?)
+        epoch_file::summary_of(self.network, epoch, &self.bytes(epoch, HEAD_BYTES)?)
     }
 
     /// An epoch with its rows, if its file is sound and has this root.
     pub fn read(self, epoch: Epoch, root: Digest) -> Option<Settled> {
-        self.parse(epoch, root, &self.bytes(epoch, Settled::MAX_BYTES)?)
+        let mut parts = self.parts(epoch);
+        let first = parts.next().filter(|first| epoch_file::root_of(first) == Some(root))?;
+        let unpacker = Unpacker::start(self.network, epoch, &first)?;
+        parts.try_fold(unpacker, |unpacker, part| unpacker.push(&part))?.finish(self.network)
     }
 
-    /// The same, of a file from elsewhere.
-    pub fn parse(self, epoch: Epoch, root: Digest, file: &[u8]) -> Option<Settled> {
-        (Settled::root_of(file)? == root).then(|| Settled::from_file(self.network, epoch, file))?
+    /// An epoch's file, to read single pieces from, if it has this root.
+    pub fn open(self, epoch: Epoch, root: Digest) -> Option<EpochFile<'a>> {
+        let read = move |offset, limit| self.disk.read(&Self::name(epoch), offset, limit);
+        EpochFile::open(self.network, epoch, root, read)
     }
 
     /// Whether an epoch's file has this root and passes its checksum. It unpacks nothing.
     pub fn is_sound(self, epoch: Epoch, root: Digest) -> bool {
-        self.bytes(epoch, Settled::MAX_BYTES).is_some_and(|file| {
-            Settled::root_of(&file) == Some(root)
-                && Settled::is_whole(&file)
-                && !Settled::is_pruned(&file)
-        })
+        let mut parts = self.parts(epoch).peekable();
+        let has_rows = |first: &Vec<u8>| {
+            epoch_file::root_of(first) == Some(root) && !epoch_file::is_pruned(first)
+        };
+        parts.peek().is_some_and(has_rows) && epoch_file::is_whole(parts)
     }
 
     /// Returns the file's size.
@@ -112,7 +117,18 @@ impl EpochFiles<'_> {
 
     /// Whether an epoch's file has its summary alone, as format 1 left a pruned epoch.
     pub fn has_no_rows(self, epoch: Epoch) -> bool {
-        self.bytes(epoch, Settled::HEAD_BYTES).is_some_and(|file| Settled::is_pruned(&file))
+        self.bytes(epoch, HEAD_BYTES).is_some_and(|file| epoch_file::is_pruned(&file))
+    }
+
+    /// An epoch's file, for as far as it can be read.
+    fn parts(self, epoch: Epoch) -> impl Iterator<Item = Vec<u8>> + use<'a> {
+        let mut next = Some(0);
+        std::iter::from_fn(move || {
+            let offset = next.take()?;
+            let part = self.disk.read(&Self::name(epoch), offset, SYNC_BYTES)?;
+            next = (part.len() == SYNC_BYTES).then_some(offset + SYNC_BYTES as u64);
+            Some(part)
+        })
     }
 
     fn bytes(self, epoch: Epoch, limit: usize) -> Option<Vec<u8>> {

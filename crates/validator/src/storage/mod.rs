@@ -4,6 +4,7 @@ pub mod batches;
 pub mod catalogue;
 pub mod disk;
 pub mod epoch;
+pub mod epoch_file;
 pub mod epoch_files;
 pub mod page;
 pub mod secrets;

@@ -8,6 +8,7 @@
 
 mod backfill;
 mod index;
+mod reads;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -20,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use tollgate_engine::Watch;
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Digest, DrawProof, Epoch, EpochSummary, Holdings, ValidatorId};
+use tollgate_protocol::{
+    Digest, DrawChanges, DrawProof, Epoch, EpochSummary, Holdings, ValidatorId,
+};
 
 use self::backfill::Age;
 use self::index::Index;
@@ -69,6 +72,8 @@ pub struct Archive {
     /// that reads holds it, since a reader who hangs up does not stop that thread.
     older: Arc<tokio::sync::Mutex<()>>,
     last_read: Mutex<VecDeque<Arc<Settled>>>,
+    /// Those that lead to the newest draw.
+    draw_changes: tokio::sync::Mutex<Option<Arc<DrawChanges>>>,
 }
 
 impl Archive {
@@ -76,7 +81,8 @@ impl Archive {
         let index = Watch::new(Index::new(history));
         let older = Default::default();
         let last_read = Default::default();
-        let archive = Arc::new(Self { context, peers, index, older, last_read });
+        let draw_changes = Default::default();
+        let archive = Arc::new(Self { context, peers, index, older, last_read, draw_changes });
         archive.context.spawn(archive.clone().backfill(Age::Recent));
         archive.context.spawn(archive.clone().backfill(Age::Old));
         archive.context.spawn(archive.clone().scrub());

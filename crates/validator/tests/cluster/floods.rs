@@ -241,9 +241,11 @@ async fn readers_of_history_get_one_thread_even_if_they_hang_up() {
         timeout(Duration::from_millis(500), answer).await.is_ok()
     };
     let mut answered = Vec::new();
-    for request in
-        [Request::Payouts(Epoch(0)), Request::Payouts(Epoch(1)), Request::Measurements(Epoch(2))]
-    {
+    for request in [
+        Request::Payouts(Epoch(0), 0),
+        Request::Payouts(Epoch(1), 0),
+        Request::Measurements(Epoch(2), 0),
+    ] {
         answered.push(is_answered(request).await);
     }
     let pipe = fs::File::options().read(true).write(true).open(&first).unwrap();

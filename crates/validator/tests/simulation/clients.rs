@@ -147,10 +147,10 @@ impl<'a> Clients<'a> {
     /// Promise 3: whatever a validator shows of an epoch is certified, and what all others showed.
     /// Returns the bytes newly saved in it.
     pub async fn read_epoch(&self, site: &Site, epoch: Epoch) -> Option<u64> {
-        let Response::Payouts(summary, rows) = site.ask(Request::Payouts(epoch)).await? else {
+        let Response::Payouts(summary, rows) = site.ask(Request::Payouts(epoch, 0)).await? else {
             return None;
         };
-        let shown = (summary.verify(&self.cluster.network).unwrap().clone(), rows);
+        let shown = (summary.verify(&self.cluster.network).unwrap().clone(), rows.rows);
         // A fast clock may be 0.9 s ahead, and is given half a second more.
         let now = self.cluster.simulation.host().now();
         assert!(shown.0.end_ms <= now.plus_ms(1_400), "{epoch:?} was closed early");

@@ -177,7 +177,7 @@ fn keeps_no_epoch_of_a_fork(reboots: bool, harm: fn(&Disk, &str)) {
             current.machine.kill();
             current.machine.boot();
         } else {
-            let reads = epochs.map(|epoch| Request::Payouts(Epoch(epoch)));
+            let reads = epochs.map(|epoch| Request::Payouts(Epoch(epoch), 0));
             current.ask_together(reads.collect()).await;
         }
         simulation.heal();
@@ -221,7 +221,7 @@ fn damaged_rows_are_repaired_behind_an_epoch_that_nobody_has() {
         site.machine.disk().write("epochs/1", damaged.into());
         site.machine.boot();
         simulation.wait(Duration::from_secs(30)).await;
-        site.ask_together(vec![Request::Payouts(Epoch(1))]).await;
+        site.ask_together(vec![Request::Payouts(Epoch(1), 0)]).await;
         let is_repaired = || site.machine.disk().read("epochs/1").as_ref() == Some(&sound);
         simulation.expect("the rows to be repaired", IN_CALM, is_repaired).await;
     });

@@ -83,7 +83,7 @@ async fn reboot(simulation: &Simulation, site: &Site) {
 }
 
 async fn rows(site: &Site) -> Result<(), RpcError> {
-    site.ask_together(vec![Request::Payouts(Epoch(1))]).await.unwrap().remove(0).map(drop)
+    site.ask_together(vec![Request::Payouts(Epoch(1), 0)]).await.unwrap().remove(0).map(drop)
 }
 
 #[test]

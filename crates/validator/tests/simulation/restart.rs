@@ -209,7 +209,7 @@ fn the_draw_of_a_lost_epoch_is_said_to_be_pruned() {
             site.machine.boot();
         }
         simulation.wait(Duration::from_secs(30)).await;
-        let asked = cluster.hosts[0].ask_together(vec![Request::Draw(Epoch(1))]).await;
+        let asked = cluster.hosts[0].ask_together(vec![Request::Draw(Epoch(1), None)]).await;
         assert_eq!(asked.unwrap().remove(0).err(), Some(RpcError::Pruned));
     });
 }

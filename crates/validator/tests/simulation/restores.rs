@@ -368,10 +368,11 @@ fn latencies(seed: u64, one_way: Duration, appointed: usize) -> [Duration; 2] {
                 let first = cluster.hosts[0].status().epoch;
                 let mut times = Vec::new();
                 for epoch in (0..5).map(|later| first.plus(later)) {
-                    let end = cluster.insist(Request::Payouts(epoch), |response| match response {
-                        Response::Payouts(summary, _) => Some(summary.unverified().end_ms),
-                        _ => None,
-                    });
+                    let end =
+                        cluster.insist(Request::Payouts(epoch, 0), |response| match response {
+                            Response::Payouts(summary, _) => Some(summary.unverified().end_ms),
+                            _ => None,
+                        });
                     let end = end.await;
                     times.push(Duration::from_millis(host.now().ms_since(end)));
                 }

@@ -138,8 +138,9 @@ impl Front {
                     _ => Err(RpcError::NotFound),
                 }
             }
-            Response::Payouts(summary, rows) if lies => {
-                Ok(Response::Payouts(summary, rows.into_iter().map(inflate).collect()))
+            Response::Payouts(summary, mut piece) if lies => {
+                piece.rows = piece.rows.into_iter().map(inflate).collect();
+                Ok(Response::Payouts(summary, piece))
             }
             _ => return None,
         };

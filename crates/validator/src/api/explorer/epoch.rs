@@ -9,8 +9,8 @@ use tollgate_web::page::{self, Markup, Tone, exact, html, section, table, text, 
 
 use super::{bytes, frame_or_excuse, money, score, speed};
 use crate::api::history::Totals;
-use crate::api::json::Selection;
 use crate::api::state::ApiState;
+use crate::api::tables::Selection;
 use crate::storage::epoch::Settled;
 
 const PAGE_ROWS: usize = 50;

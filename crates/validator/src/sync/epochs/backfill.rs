@@ -17,12 +17,15 @@ use tollgate_protocol::{Digest, Epoch, Holdings, ValidatorId};
 use super::Archive;
 use super::index::{Gap, Index};
 use crate::storage::epoch::Settled;
+use crate::storage::epoch_file::{self, Unpacker};
 use crate::storage::epoch_files::EpochFiles;
 use crate::sync::peers::Attempt;
 use crate::wire::message::{CHUNK_BYTES, Fetch};
 
 const FETCHES_AT_ONCE: usize = 4;
-/// Every holder gets a short turn before any gets a longer one. The last is Driftway's 50 MB across 200 ms.
+/// For each fetch. All of them together stay within the reads that one peer serves at a time.
+const CHUNKS_AT_ONCE: usize = 8;
+/// Every holder gets a short turn before any gets a longer one. The last is 500 MB across 200 ms.
 const TURNS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(10), Duration::from_secs(60)];
 /// The one member that still has an epoch's rows may be the last to connect.
@@ -196,7 +199,7 @@ impl Round<'_> {
         for turn in TURNS {
             for (peer, holdings) in std::mem::take(&mut holders) {
                 let attempt = Attempt { peer, ends: archive.context.now() + turn };
-                let Some(file) = self.download(attempt, epoch, root).await else {
+                let Some(fetched) = self.download(attempt, epoch, root).await else {
                     if archive.context.now() >= attempt.ends && Some(&turn) != TURNS.last() {
                         holders.push((peer, holdings));
                     } else {
@@ -204,7 +207,7 @@ impl Round<'_> {
                     }
                     continue;
                 };
-                match archive.on_disk(move |files| files.parse(epoch, root, &file)).await {
+                match fetched {
                     Some(settled) => {
                         self.failures.lock().remove(&peer);
                         return archive.store(Arc::new(settled)).await;
@@ -217,17 +220,29 @@ impl Round<'_> {
         }
     }
 
-    /// It stops after the first chunk of a file with another root.
-    async fn download(&self, attempt: Attempt, epoch: Epoch, root: Digest) -> Option<Vec<u8>> {
-        let mut file = Vec::new();
-        for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
-            let piece = self.archive.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
-            file.extend_from_slice(&piece);
-            if piece.len() != CHUNK_BYTES || Settled::root_of(&file) != Some(root) {
-                break;
-            }
+    /// `None` if the peer fails to answer, and `Some(None)` as soon as its file proves to be unsound.
+    async fn download(
+        &self,
+        attempt: Attempt,
+        epoch: Epoch,
+        root: Digest,
+    ) -> Option<Option<Settled>> {
+        let archive = self.archive;
+        let ask = |chunk| archive.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk });
+        let first = ask(0).await?;
+        let mut is_over = first.len() != CHUNK_BYTES;
+        let start = move |files: EpochFiles| {
+            (epoch_file::root_of(&first)? == root)
+                .then(|| Unpacker::start(files.network, epoch, &first))?
+        };
+        let mut unpacker = archive.on_disk(start).await;
+        let mut chunks = stream::iter(1..).map(ask).buffered(CHUNKS_AT_ONCE);
+        while let Some(sound) = unpacker.take_if(|_| !is_over) {
+            let chunk = chunks.next().await??;
+            is_over = chunk.len() != CHUNK_BYTES;
+            unpacker = archive.context.host.compute(move || sound.push(&chunk)).await;
         }
-        Some(file)
+        Some(archive.on_disk(move |files| unpacker?.finish(files.network)).await)
     }
 
     /// Those that have said what they have, in the order in which to ask them.
