@@ -2,13 +2,15 @@
 //!
 //! Memory levels off only after two days, when abandoned channels begin to expire, and no run of real
 //! validators lasts that long. So this drives the real [`Ledger`] alone, with the usual lifetimes, one
-//! block for each second. It snapshots and flushes in each epoch as a validator does. Nothing is
+//! block for each second. It snapshots and flushes in each epoch as a validator does, with idle
+//! channels in real files in a temporary folder. Nothing is
 //! signed, and there are no receipts, since they leave no records.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +24,7 @@ use tollgate_protocol::{
     Rate, RelayId, Signature, Signed, Spend, ThresholdSignature, Timestamp, Transaction, TxResult,
     Verified, codec,
 };
+use tollgate_validator::{Folder, IdleArchive};
 use tollgate_wallet::ChannelSize;
 
 use crate::usage::{GIB, Usage};
@@ -64,7 +67,14 @@ impl Soak {
                 .try_for_each(|second| sender.send(self.block(&network, second)))
         });
         let mut out = io::stdout();
-        writeln!(out, "epoch,channels,accounts,nullifiers,resident_gib,peak_gib")?;
+        writeln!(
+            out,
+            "epoch,channels,accounts,nullifiers,resident_gib,peak_gib,idle,files_gib,snapshot_gib,longest_block_ms"
+        )?;
+        let folder = tempfile::tempdir()?;
+        let disk = Arc::new(Folder::new(folder.path()));
+        let mut archive = IdleArchive::default();
+        let mut longest_block = Duration::ZERO;
         let mut snapshot_writer = None;
         for (second, transactions) in (0..).zip(blocks) {
             let epoch = Epoch(second / EPOCH_S);
@@ -73,6 +83,9 @@ impl Soak {
             let results = tollgate_ledger::gather_results(
                 lookups.into_iter().map(|lookup| (lookup.fingerprint, None)),
             );
+            let began = Instant::now();
+            let idle = archive.answer(&*disk, &ledger.idle_lookups(&transactions));
+            ledger.provide(idle.context("a file of idle channels is damaged")?);
             let block = Block {
                 height: second + 1,
                 time: Timestamp(second * 1000),
@@ -84,23 +97,40 @@ impl Soak {
                     bail!("in second {second} a transaction was refused: {refusal}");
                 }
             }
+            longest_block = longest_block.max(began.elapsed());
             if second % EPOCH_S == EPOCH_S / 2 {
+                let archive = archive.clone();
+                let disk = disk.clone();
                 let mut snapshot = ledger.snapshot();
                 snapshot_writer = Some(thread::spawn(move || {
                     let flushed = snapshot.flush_nullifiers();
-                    snapshot.write(io::sink()).map(|_| flushed.before)
+                    let archive = archive.flush(&*disk, &flushed.runs)?;
+                    let mut written = Counter(0);
+                    snapshot.write(&mut written).ok()?;
+                    Some((flushed.before, archive, written.0))
                 }));
             }
             if second % EPOCH_S == EPOCH_S - 1
                 && let Some(writer) = snapshot_writer.take()
             {
-                ledger.drop_nullifiers(writer.join().ok().context("a snapshot failed")??);
+                let (flushed, later, written) =
+                    writer.join().ok().flatten().context("a snapshot failed")?;
+                archive = later;
+                ledger.drop_nullifiers(flushed);
+                ledger.drop_idle_channels(flushed);
                 let counts = ledger.record_counts();
                 let usage = Usage::of(std::process::id()).context("cannot read the memory used")?;
                 let resident = usage.bytes as f64 / GIB;
                 let peak = usage.peak_bytes as f64 / GIB;
                 write!(out, "{epoch},{},{},", counts.channels, counts.accounts)?;
-                writeln!(out, "{},{resident:.3},{peak:.3}", counts.nullifiers)?;
+                write!(
+                    out,
+                    "{},{resident:.3},{peak:.3},{},",
+                    counts.nullifiers, counts.idle_channels
+                )?;
+                let [files, snapshot] = [archive.bytes(), written].map(|bytes| bytes as f64 / GIB);
+                let longest_ms = std::mem::take(&mut longest_block).as_millis();
+                writeln!(out, "{files:.3},{snapshot:.3},{longest_ms}")?;
             }
         }
         Ok(ExitCode::SUCCESS)
@@ -182,6 +212,20 @@ impl Soak {
 
     fn relay(self, channel: u64) -> RelayId {
         RelayId(Digest::of("relay", &(channel % self.relays)).0)
+    }
+}
+
+/// Counts the bytes that are written to it.
+struct Counter(u64);
+
+impl Write for Counter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

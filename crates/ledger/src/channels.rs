@@ -3,6 +3,8 @@
 //! A channel's saved total only rises, and never past its deposit. Each rise moves that much from
 //! escrow to its relay's earnings. The channel closes when it is spent, when its relay says so, or when
 //! the last epoch of its claim window has settled; its client has no way to hasten that.
+//!
+//! An open channel that nothing changes for an hour moves out of the table, to the [idle](crate::idle) ones.
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
@@ -10,6 +12,7 @@ use tollgate_protocol::{
 };
 
 use crate::earnings::{Earnings, RelayIndex};
+use crate::idle::{Idle, IdleAnswers};
 use crate::table::{Deadline, Position, Record, Table};
 
 state! {
@@ -18,9 +21,10 @@ state! {
     pub struct Channels {
         table: Table<Channel>,
         escrow: Amount,
+        idle: Idle,
     }
 
-    struct Channel {
+    pub(crate) struct Channel {
         id: ChannelId,
         deposit: ByteCount,
         saved: ByteCount,
@@ -28,7 +32,7 @@ state! {
         fresh: u32,
         relay: RelayIndex,
         expires: Deadline,
-        /// The epoch's lowest bits, which repeat only long after any channel is gone.
+        /// When it last changed: the epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
         closed: bool,
         /// A prober has owned up to it.
@@ -49,28 +53,67 @@ pub struct Change {
 }
 
 impl Channels {
+    /// Channels of which none is idle yet, as format 1 had them.
+    pub(crate) fn all_active(table: Table<Channel>, escrow: Amount) -> Self {
+        Self { table, escrow, idle: Idle::default() }
+    }
+
     /// The deposits of open channels, less what is saved on them.
     pub fn escrow(&self) -> Amount {
         self.escrow
     }
 
-    /// The same, counted afresh.
+    /// The same, counted afresh but for the idle ones.
     pub fn recount(&self) -> u128 {
-        let open = self.table.iter().filter(|channel| !channel.closed);
-        open.map(|channel| u128::from(channel.deposit.saturating_sub(channel.saved).0)).sum()
+        let active = self.table.iter().map(|channel| u128::from(channel.escrow().0));
+        active.sum::<u128>() + u128::from(self.idle.escrow().0)
     }
 
-    /// How many there are, closed ones included.
+    /// How many there are, closed and idle ones included.
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.table.len() + self.idle.len()
     }
 
-    /// A channel as it is now.
+    pub(crate) fn idle(&self) -> &Idle {
+        &self.idle
+    }
+
+    pub(crate) fn idle_mut(&mut self) -> &mut Idle {
+        &mut self.idle
+    }
+
+    /// A channel that the running block names, as it is now.
     pub fn state(&self, earnings: &Earnings, id: ChannelId) -> Option<ChannelState> {
-        let &Channel { deposit, saved, relay, expires, closed, .. } = self.table.get(&id)?;
-        let terms =
-            ChannelTerms { id, relay: earnings.relay(relay), deposit, expires: expires.into() };
-        Some(ChannelState { terms, saved, closed })
+        self.get(&id).map(|channel| channel.state(earnings))
+    }
+
+    /// Any channel or that there is none, unless that takes an answer from disk which is not among these.
+    pub fn state_given(
+        &self,
+        earnings: &Earnings,
+        id: ChannelId,
+        answers: &IdleAnswers,
+    ) -> Option<Option<ChannelState>> {
+        let channel = match self.table.get(&id) {
+            None => self.idle.find(&id, answers)?.map(|(_, channel)| channel),
+            active => active,
+        };
+        Some(channel.map(|channel| channel.state(earnings)))
+    }
+
+    /// Whether a channel that a prober has disclosed is still open. Such a channel is never idle.
+    pub fn is_open_probe(&self, id: ChannelId) -> bool {
+        self.table.get(&id).is_some_and(|channel| !channel.closed)
+    }
+
+    /// Before a block's transactions: takes back some idle channels, in time for them to expire.
+    pub fn recall(&mut self, claiming: Epoch, now: Epoch) {
+        self.idle.recall(&mut self.table, claiming, now);
+    }
+
+    /// After them: moves some idle channels out of the table.
+    pub fn sweep(&mut self, claiming: Epoch, now: Epoch) {
+        self.idle.sweep(&mut self.table, claiming, now);
     }
 
     /// Opens a channel whose id is not in use.
@@ -82,7 +125,7 @@ impl Channels {
             fresh: 0,
             relay: earnings.add_channel(terms.relay),
             expires: terms.expires.into(),
-            touched: 0,
+            touched: params.opening(terms.expires).0 as u16,
             closed: false,
             named: false,
         };
@@ -98,8 +141,10 @@ impl Channels {
         epoch: Epoch,
         receipt: &Receipt,
     ) -> Result<(), Refusal> {
-        let position = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
-        let &Channel { deposit, saved, closed, .. } = self.table.at(position);
+        let active = self.table.find(&receipt.channel);
+        let channel = active.map(|position| self.table.at(position));
+        let &Channel { deposit, saved, closed, .. } =
+            channel.or_else(|| self.get(&receipt.channel)).ok_or(Refusal::UnknownChannel)?;
         if receipt.total <= saved {
             return Ok(());
         } else if receipt.total > deposit {
@@ -107,6 +152,7 @@ impl Channels {
         } else if closed {
             return Err(Refusal::ClosedChannel);
         }
+        let position = active.or_else(|| self.wake(&receipt.channel)).expect("it was just seen");
         let channel = self.table.at_mut(position);
         let rise = receipt.total - saved;
         let fresh = u64::from(channel.fresh_in(epoch)).saturating_add(rise.0);
@@ -135,12 +181,12 @@ impl Channels {
         relay: RelayId,
         id: ChannelId,
     ) -> Option<Change> {
-        let position = self.table.find(&id)?;
-        let channel = self.table.at(position);
+        let channel = self.get(&id)?;
         if channel.closed || earnings.relay(channel.relay) != relay {
             return None;
         }
         let change = channel.change();
+        let position = self.wake(&id)?;
         self.escrow -= change.amount;
         self.mark_closed(params, epoch, position);
         Some(change)
@@ -158,7 +204,7 @@ impl Channels {
 
     /// Marks a channel as a probe's, and returns what epochs before this one have counted on it.
     pub fn disclose(&mut self, epoch: Epoch, id: ChannelId) -> ByteCount {
-        let Some(position) = self.table.find(&id) else { return ByteCount::ZERO };
+        let Some(position) = self.wake(&id) else { return ByteCount::ZERO };
         let channel = self.table.at_mut(position);
         channel.named = true;
         channel.saved - ByteCount(channel.fresh_in(epoch).into())
@@ -206,6 +252,20 @@ impl Channels {
     /// Builds the index.
     pub fn build_index(&self) {
         self.table.build_index();
+        self.idle.build_index();
+    }
+
+    fn get(&self, id: &ChannelId) -> Option<&Channel> {
+        self.table.get(id).or_else(|| self.idle.get(id).map(|(_, channel)| channel))
+    }
+
+    /// Where a channel is in the table, after it has been moved there if it was idle. The caller must then change it
+    /// so that it is idle no longer. Only changes wake a channel, or anyone could fill memory by reading.
+    fn wake(&mut self, id: &ChannelId) -> Option<Position> {
+        self.table.find(id).or_else(|| {
+            self.idle.wake(&mut self.table, id);
+            self.table.find(id)
+        })
     }
 
     fn mark_closed(&mut self, params: &Params, epoch: Epoch, position: Position) {
@@ -215,13 +275,30 @@ impl Channels {
 }
 
 impl Channel {
+    /// Whether it is open, is no probe's, and by `epoch` had not changed for so many epochs.
+    pub fn is_idle(&self, epoch: Epoch, epochs: u64) -> bool {
+        let age = (epoch.0 as u16).wrapping_sub(self.touched).cast_signed();
+        !self.closed && !self.named && u64::try_from(age).is_ok_and(|age| age >= epochs)
+    }
+
+    /// What of its deposit is still in escrow.
+    pub fn escrow(&self) -> Amount {
+        if self.closed { Amount::ZERO } else { self.deposit.saturating_sub(self.saved).price() }
+    }
+
+    fn state(&self, earnings: &Earnings) -> ChannelState {
+        let &Self { id, deposit, saved, relay, expires, closed, .. } = self;
+        let terms =
+            ChannelTerms { id, relay: earnings.relay(relay), deposit, expires: expires.into() };
+        ChannelState { terms, saved, closed }
+    }
+
     fn fresh_in(&self, epoch: Epoch) -> u32 {
         if self.touched == epoch.0 as u16 { self.fresh } else { 0 }
     }
 
     fn change(&self) -> Change {
-        let amount = if self.closed { Amount::ZERO } else { (self.deposit - self.saved).price() };
-        Change { channel: self.id, amount }
+        Change { channel: self.id, amount: self.escrow() }
     }
 }
 

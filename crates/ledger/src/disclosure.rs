@@ -138,10 +138,9 @@ impl BlockRun<'_> {
 
     /// Tells each relay of the channels that were disclosed before this epoch, and are still open.
     pub fn list_open_probe_channels(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
-        let State { probes, channels, earnings, .. } = self.state;
+        let State { probes, channels, .. } = self.state;
         let are_kept = parallel::map(&probes.open, |&OpenChannel { id, disclosed, .. }| {
-            disclosed == epoch
-                || channels.state(earnings, id).is_some_and(|channel| !channel.closed)
+            disclosed == epoch || channels.is_open_probe(id)
         });
         let mut are_kept = are_kept.into_iter();
         probes.open.retain(|_| are_kept.next() == Some(true));

@@ -24,6 +24,7 @@ impl Ledger {
     }
 
     /// Runs the next block of the log, given the answers to its [`Lookup::all`](crate::Lookup::all).
+    /// Those to its [`Self::idle_lookups`] must have been [provided](Self::provide).
     ///
     /// # Panics
     ///
@@ -34,10 +35,12 @@ impl Ledger {
         let last = state.checkpoint;
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
         let may_settle = block.drained && state.clock.closing(params).is_some();
+        let claiming = state.clock.claiming();
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
         state.notes.nullifiers.expire(params, now.generation());
         state.notes.nullifiers.set_results(results);
+        state.channels.recall(claiming, now.epoch);
 
         let mut run = BlockRun { params, now, state, events: Vec::new(), paid: Amount::ZERO };
         let mut outcomes = Vec::with_capacity(block.transactions.len());
@@ -58,6 +61,11 @@ impl Ledger {
 
         let BlockRun { state, events, .. } = run;
         state.notes.nullifiers.set_results(LookupResults::new());
+        state.channels.idle_mut().set_answers(Default::default());
+        // Payouts wait for the blocks of a grace, and for the one that ends it.
+        if claiming == now.epoch {
+            state.channels.sweep(claiming, now.epoch);
+        }
         assert_eq!(state.supply().total(), state.issued, "money is not conserved");
         let tree = Tree::new(&outcomes);
         let checkpoint = *state.checkpoint.insert(Checkpoint {

@@ -8,14 +8,15 @@ use std::io::Read;
 use tollgate_protocol::{Amount, Checkpoint, Digest, EpochSummary, Network, Payout, Version};
 
 use crate::accounts::Accounts;
-use crate::channels::Channels;
 use crate::clock::{Clock, OldClock};
+use crate::channels::{Channel, Channels};
 use crate::earnings::Earnings;
 use crate::ledger::State;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::stakes::Stakes;
+use crate::table::Table;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
 use crate::{BadSnapshot, Ledger, snapshot};
@@ -39,7 +40,8 @@ struct OldState {
     earnings: Earnings,
     accounts: Accounts,
     notes: Notes,
-    channels: Channels,
+    channels: Table<Channel>,
+    escrow: Amount,
 }
 
 impl From<OldState> for State {
@@ -60,7 +62,7 @@ impl From<OldState> for State {
             earnings: old.earnings,
             accounts: old.accounts,
             notes: old.notes,
-            channels: old.channels,
+            channels: Channels::all_active(old.channels, old.escrow),
             roots,
             ..Self::default()
         }

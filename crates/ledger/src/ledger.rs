@@ -65,6 +65,8 @@ pub struct RecordCounts {
     pub accounts: usize,
     /// Channels, open or lately closed.
     pub channels: usize,
+    /// Those of them that are idle, and so on disk or soon to be.
+    pub idle_channels: usize,
     /// Nullifiers of notes issued and of notes spent that are not flushed.
     pub nullifiers: usize,
 }
@@ -246,19 +248,14 @@ impl Ledger {
         self.state.accounts.has_executed(tx)
     }
 
-    /// A channel, unless it never existed or is forgotten.
+    /// A channel, unless it never existed, is forgotten, or is [on disk](Self::view).
     pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {
-        self.state.channel(id)
+        self.view(&Default::default()).channel(id)
     }
 
     /// Whether a prober was on the roster of an epoch whose probes can still be disclosed.
     pub fn may_disclose(&self, prober: ProberId, epoch: Epoch) -> bool {
         self.state.probes.had_part(prober, epoch)
-    }
-
-    /// Whether a channel is known, and no prober has disclosed it yet.
-    pub fn is_undisclosed(&self, id: ChannelId) -> bool {
-        self.channel(id).is_some() && !self.state.channels.is_disclosed(id)
     }
 
     /// The size in which the mint should sign this blinded note, if it has been paid for and its
@@ -287,12 +284,20 @@ impl Ledger {
         self.state.issued
     }
 
+    /// About how long a snapshot is. It is the same on every validator, whatever each has flushed.
+    pub fn snapshot_bytes(&self) -> u64 {
+        const RECORD_BYTES: u64 = 64;
+        let RecordCounts { accounts, channels, idle_channels, .. } = self.record_counts();
+        (accounts + channels - idle_channels) as u64 * RECORD_BYTES
+    }
+
     /// How many records it holds.
     pub fn record_counts(&self) -> RecordCounts {
         let State { accounts, channels, notes, .. } = &self.state;
         RecordCounts {
             accounts: accounts.len(),
             channels: channels.len(),
+            idle_channels: channels.idle().len(),
             nullifiers: notes.nullifiers.len(),
         }
     }

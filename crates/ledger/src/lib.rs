@@ -37,6 +37,7 @@ mod disclosure;
 mod earnings;
 mod execute;
 mod format1;
+mod idle;
 mod ledger;
 mod measurement;
 mod notes;
@@ -56,6 +57,7 @@ mod validators;
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
 pub use clock::Closing;
+pub use idle::{FlushedRun, IDLE_EPOCHS, IdleAnswers, IdleChannel, IdleLookups, LedgerView, Slot};
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
 pub use nullifiers::{

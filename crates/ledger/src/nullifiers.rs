@@ -54,13 +54,15 @@ pub struct Lookup {
 /// The answers to a block's [`Lookup`]s: the generations in which each nullifier was found to be made.
 pub type LookupResults = BTreeMap<Fingerprint, BTreeSet<Generation>>;
 
-/// Nullifiers that a snapshot has given up.
+/// Nullifiers that a snapshot has given up, and the idle channels that go to disk with them.
 #[derive(Debug)]
 pub struct FlushedNullifiers {
     /// It has none from before this epoch any more.
     pub before: Epoch,
     /// Those that were not flushed already, by the epoch in which they were made.
     pub nullifiers: BTreeMap<Epoch, Vec<Nullifier>>,
+    /// Every run that it no longer has in memory, oldest first.
+    pub runs: Vec<crate::FlushedRun>,
 }
 
 /// Gathers the answers to a block's lookups.
@@ -134,7 +136,7 @@ impl Nullifiers {
         let nullifiers =
             flushed.map(|(epoch, table)| (*epoch, table.iter().copied().collect())).collect();
         self.drop_before(before);
-        FlushedNullifiers { before, nullifiers }
+        FlushedNullifiers { before, nullifiers, runs: Vec::new() }
     }
 
     /// The same, for nullifiers that somebody has already.

@@ -47,10 +47,12 @@ impl Snapshot {
         self.0.upgrades.version()
     }
 
-    /// Gives up the nullifiers of past epochs. What is left is then the same on every validator, however
+    /// Gives up the nullifiers and idle channels of past epochs. What is left is then the same on every validator, however
     /// many of them its ledger had forgotten before.
     pub fn flush_nullifiers(&mut self) -> FlushedNullifiers {
-        self.0.notes.nullifiers.flush(self.0.clock.running().epoch)
+        let before = self.0.clock.running().epoch;
+        let runs = self.0.channels.idle_mut().flush(before);
+        FlushedNullifiers { runs, ..self.0.notes.nullifiers.flush(before) }
     }
 
     /// Writes it out, and returns its digest. Syncing is the caller's to do.

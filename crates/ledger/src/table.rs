@@ -50,11 +50,12 @@ impl From<Deadline> for Epoch {
 }
 
 /// Where a record is, until the next removal or move.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Position {
     /// The bucket that it is in.
     pub deadline: Deadline,
-    offset: u32,
+    /// How many records of that bucket come before it.
+    pub offset: u32,
 }
 
 /// Records by key and by deadline.
@@ -140,7 +141,17 @@ impl<R: Record> Table<R> {
         self.index();
     }
 
-    fn remove(&mut self, position: Position) -> R {
+    /// The next step of a walk through the buckets in order, and through each from its end. Removing the record at
+    /// each step misses no other, and `last` may be stale.
+    pub fn next_after(&self, last: Position) -> Option<Position> {
+        self.buckets.0.range(last.deadline..).find_map(|(&deadline, bucket)| {
+            let before = if deadline == last.deadline { last.offset } else { u32::MAX };
+            Some(Position { deadline, offset: before.checked_sub(1)?.min(bucket.last()) })
+        })
+    }
+
+    /// Takes out a record. The last of its bucket gets its position.
+    pub fn remove(&mut self, position: Position) -> R {
         let (buckets, index) = self.parts();
         let bucket = buckets.0.get_mut(&position.deadline).expect(STALE);
         let last = Position { offset: bucket.last(), ..position };

@@ -34,6 +34,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
 use crate::sync::epochs::{Archive, History};
+use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::sync::snapshots::Snapshots;
@@ -130,11 +131,18 @@ impl Validator {
         });
         let peers = Arc::new(Peers::new(context.clone()));
         let nullifiers = NullifierStore::start(context.clone(), peers.clone(), catalogue);
+        let idle = IdleStore::start(context.clone(), nullifiers.clone());
         let mempool =
             Mempool::start(context.clone(), peers.clone(), store.clone(), nullifiers.clone());
         let certifier = Certifier::new(context.clone());
-        let admission =
-            Admission::start(context.clone(), mempool.clone(), certifier.clone(), charges, workers);
+        let admission = Admission::start(
+            context.clone(),
+            mempool.clone(),
+            certifier.clone(),
+            idle.clone(),
+            charges,
+            workers,
+        );
         let archive = Archive::start(context.clone(), peers.clone(), history);
         let snapshots = Snapshots::start(
             context.clone(),
@@ -162,6 +170,7 @@ impl Validator {
             certifier,
             archive,
             nullifiers,
+            idle,
             snapshots,
         });
         validator.draws.set(draw, awaited);
@@ -176,6 +185,7 @@ impl Validator {
             certifier: validator.certifier.clone(),
             archive: validator.archive.clone(),
             nullifiers: validator.nullifiers.clone(),
+            idle: validator.idle.clone(),
             snapshots: validator.snapshots.clone(),
             draws: validator.draws.clone(),
             heads: validator.heads.clone(),

@@ -54,6 +54,7 @@ pub use head::hearing::Prior;
 pub use standing::Standing;
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
+pub use storage::idle::IdleArchive;
 pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
 pub use upgrade::{Past, Upgrade, UpgradeError};

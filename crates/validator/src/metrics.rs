@@ -41,6 +41,8 @@ metrics! {
     settled_epochs: Gauge = "How many epochs have settled",
     settling_block_microseconds: Gauge = "Executing the block that last settled one",
     channels: Gauge = "Channels in the ledger",
+    idle_channels: Gauge = "Those of them that are on disk, or soon to be",
+    idle_channel_bytes: Gauge = "The size of their files",
     accounts: Gauge = "Accounts in the ledger",
     nullifiers: Gauge = "Nullifiers of notes issued and spent that are in memory",
     flushed_nullifiers: Gauge = "Those that are on disk",
@@ -79,6 +81,7 @@ impl Metrics {
             self.settling_block_microseconds.set(took.as_micros() as i64);
         }
         self.channels.set(census.channels as i64);
+        self.idle_channels.set(census.idle_channels as i64);
         self.accounts.set(census.accounts as i64);
         self.nullifiers.set(census.nullifiers as i64);
         self.transactions.inc_by(transactions as u64);

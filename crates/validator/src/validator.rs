@@ -25,6 +25,7 @@ use crate::signing::mint::Mint;
 use crate::signing::validator_list::ListSigner;
 use crate::standing::Standing;
 use crate::sync::epochs::Archive;
+use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::sync::snapshots::Snapshots;
@@ -40,6 +41,7 @@ pub struct Validator {
     pub(crate) certifier: Arc<Certifier>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) nullifiers: Arc<NullifierStore>,
+    pub(crate) idle: Arc<IdleStore>,
     pub(crate) snapshots: Arc<Snapshots>,
     pub(crate) heads: Arc<Heads>,
     pub(crate) draws: Arc<Draws>,

@@ -116,3 +116,40 @@ fn a_channel_that_is_closed_at_the_end_of_its_window_can_be_looked_up_as_long_as
     world.skip(1);
     assert_eq!(world.ledger.channel(id), None);
 }
+
+#[test]
+fn an_idle_channel_is_read_from_disk_and_only_a_change_brings_it_back() {
+    let mut world = World::with(Params { channel_epochs: 40, ..params() });
+    let (key, terms @ ChannelTerms { id, deposit, expires, .. }) = world.open();
+    let (closed, _) = world.open();
+    for total in [65_536, 131_072] {
+        world.claim(&key, total).unwrap();
+        world.skip(2 * tollgate_ledger::IDLE_EPOCHS + 2);
+        assert!(world.is_on_disk(id));
+        let state = ChannelState { terms, saved: ByteCount(total), closed: false };
+        let read = world.submit(Transaction::query(Query::Channels(vec![id, user(9).id()])));
+        assert_eq!(read, TxResult::Channels(vec![Some(state), None]));
+        world.claim(&key, total).unwrap();
+        assert_eq!(world.claim(&key, deposit.0 + 1), Err(Refusal::OverDeposit { deposit }));
+        world.submit(world.claims(&relay(1), Vec::new(), &[id]));
+        assert!(world.is_on_disk(id));
+        let [flushing, whole] = world.snapshot_digests();
+        assert_eq!(flushing, whole);
+    }
+
+    // The record on disk must not come back when the one in memory is forgotten.
+    assert!(world.is_on_disk(closed.id()));
+    world.submit(world.claims(&relay(0), Vec::new(), &[closed.id()]));
+    let change = world.balance(&closed);
+    world.skip(params().closed_epochs + 2);
+    assert_eq!(world.claim(&closed, 1), Err(Refusal::UnknownChannel));
+
+    let last = expires.plus(params().claim_epochs - 1);
+    world.skip(last.0 - world.epoch().0);
+    assert_eq!(world.balance(&key), Amount::ZERO);
+    world.skip(1);
+    assert_eq!(world.balance(&key), deposit.price() - Amount(131_072));
+    assert!(change > Amount::ZERO && world.balance(&closed) <= change);
+    assert_eq!(world.ledger.supply().escrow, Amount::ZERO);
+    assert_eq!(world.ledger.channel_count(relay(0).id()), 0);
+}

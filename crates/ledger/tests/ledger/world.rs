@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_ledger::{Block, Event, Executed, Fingerprint, Ledger, Lookup, Settlement};
+use tollgate_ledger::{
+    Block, Event, Executed, Fingerprint, IdleChannel, Ledger, Lookup, Settlement, Slot,
+};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 
@@ -58,9 +60,10 @@ pub struct World {
     pub events: Vec<Event>,
     /// Runs every block too, once a test has set it, and must agree on each.
     pub twin: Option<Ledger>,
-    /// Runs every block with no nullifiers in memory but those of the present epoch, and must agree too.
+    /// Runs every block with no nullifiers or idle channels in memory but those of the present epoch, and must agree too.
     flusher: Ledger,
     flushed: BTreeMap<(Fingerprint, Generation), Denomination>,
+    idle: Vec<(Slot, IdleChannel)>,
     height: u64,
     keys_made: u32,
 }
@@ -79,6 +82,7 @@ impl World {
             ledger: Ledger::new(authority.network()),
             flusher: Ledger::new(authority.network()),
             flushed: BTreeMap::new(),
+            idle: Vec::new(),
             authority,
             time: Timestamp(1_000_000),
             settled: Vec::new(),
@@ -150,6 +154,8 @@ impl World {
             (fingerprint, newest.map(|(&(_, made), &size)| (made, size)))
         };
         let results = Lookup::all(params, epoch, block.transactions).into_iter().map(set_results);
+        let answers = self.flusher.idle_lookups(block.transactions).answer(self.idle.clone());
+        self.flusher.provide(answers);
         let checkpoint =
             self.flusher.execute_with(block, tollgate_ledger::gather_results(results)).checkpoint;
         if checkpoint.epoch != epoch {
@@ -162,9 +168,28 @@ impl World {
                         .map(|nullifier| ((nullifier.fingerprint, made), nullifier.denomination)),
                 );
             }
+            for run in &batch.runs {
+                let records = run.records().into_iter().flat_map(|(_, records)| records);
+                self.idle.extend((0..).map(|place| Slot { run: run.name, place }).zip(records));
+            }
             self.flusher.drop_nullifiers(batch.before);
+            self.flusher.drop_idle_channels(batch.before);
         }
         checkpoint
+    }
+
+    /// Whether a ledger that flushes has this channel on disk alone.
+    pub fn is_on_disk(&self, id: ChannelId) -> bool {
+        self.ledger.channel(id).is_some() && self.flusher.channel(id).is_none()
+    }
+
+    /// The digests of the snapshots of a ledger that flushes, and of one that never has.
+    pub fn snapshot_digests(&self) -> [Digest; 2] {
+        [&self.flusher, &self.ledger].map(|ledger| {
+            let mut snapshot = ledger.snapshot();
+            snapshot.flush_nullifiers();
+            snapshot.write(std::io::sink()).unwrap()
+        })
     }
 
     pub fn block(&mut self, transactions: Vec<Transaction>) -> Executed {

@@ -5,7 +5,7 @@
 //! missed an answer, or when probers' reports have saved all its receipts. So a sender may have one stale
 //! submission in the staked queue, which takes none of its quota, and for which no grace waits.
 
-use tollgate_ledger::Ledger;
+use tollgate_ledger::LedgerView;
 use tollgate_protocol::census::PLACES;
 use tollgate_protocol::{ChannelId, Claims, Receipt, RelayId, Reports, Role, Transaction};
 
@@ -16,7 +16,7 @@ use crate::admission::backlog::{Standing, Submission};
 /// A relay needs one receipt for each of its channels, and a prober's 900 reports of an epoch fit
 /// in one transaction. Each quota is twice that, since a submission can be made afresh before the
 /// last is answered. That also leaves room for replays of a prober's reports within their epoch.
-pub fn submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submission> {
+pub fn submission(ledger: LedgerView, transaction: &Transaction) -> Option<Submission> {
     let (sender, role, items, needed, is_new) = match transaction {
         Transaction::Claims(claims) => {
             let Claims { receipts, close } = claims.unverified();
@@ -49,7 +49,7 @@ pub fn submission(ledger: &Ledger, transaction: &Transaction) -> Option<Submissi
 
 /// Whether a relay's claims would raise any channel's total or close one, if they are genuine.
 pub fn are_new<'a>(
-    ledger: &Ledger,
+    ledger: LedgerView,
     relay: RelayId,
     receipts: impl IntoIterator<Item = &'a Receipt>,
     close: &[ChannelId],

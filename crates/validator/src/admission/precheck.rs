@@ -3,17 +3,17 @@
 //! The ledger here may be a block behind, so these are not certified, and a sender that disagrees
 //! asks another validator. Whatever might be a repeat is let through, to get its proof again.
 
-use tollgate_ledger::Ledger;
+use tollgate_ledger::LedgerView;
 use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction};
 
 /// Why a transaction from a sender with no stake in its role should stay out of the log.
-pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal> {
+pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Refusal> {
     match transaction {
         Transaction::Claims(claims) => {
             let claims = claims.unverified();
             let receipts = claims.receipts.iter().map(|receipt| receipt.channel);
             let mut channels = receipts.chain(claims.close.iter().copied());
-            let known = channels.any(|channel| ledger.channel(channel).is_some());
+            let known = channels.any(|channel| ledger.look_up(channel) != Some(None));
             if known { Ok(()) } else { Err(Refusal::UnknownChannel) }
         }
         Transaction::Reports(reports) => {

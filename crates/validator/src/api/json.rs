@@ -57,7 +57,7 @@ async fn epoch(api: State<ApiState>, Path(epoch): Path<Epoch>) -> Result<Json<Va
 }
 
 async fn channel(api: State<ApiState>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
-    let channel = api.validator.read_ledger(|ledger| ledger.channel(id)).await?;
+    let channel = api.validator.read_channel(id).await?;
     let channel = channel.ok_or(RpcError::NotFound)?;
     Ok(Json(json!({
         "relay": channel.terms.relay,

@@ -5,8 +5,8 @@
 //! cannot reach a quorum gives none. Nor does it show what witnesses have not cosigned.
 
 use tollgate_ledger::Ledger;
-use tollgate_protocol::Epoch;
 use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{ChannelId, ChannelState, Epoch};
 
 use crate::execution::executor::tip_of;
 use crate::standing::Service;
@@ -40,6 +40,34 @@ impl Validator {
         read: impl FnOnce(&Ledger) -> T,
     ) -> Result<T, RpcError> {
         self.freshen().await?;
+        self.read_cosigned(read).await
+    }
+
+    /// The same for a channel, which may be on disk.
+    pub(crate) async fn read_channel(
+        &self,
+        id: ChannelId,
+    ) -> Result<Option<ChannelState>, RpcError> {
+        self.freshen().await?;
+        let read = async {
+            // The channel may go to disk between the two reads.
+            loop {
+                let idle = self.idle.for_channel(id).await;
+                if let Some(known) =
+                    self.read_cosigned(|ledger| ledger.view(&idle).look_up(id)).await?
+                {
+                    return Ok(known);
+                }
+            }
+        };
+        self.context
+            .host
+            .within(2 * timers::FRESH_READ, read)
+            .await
+            .unwrap_or(Err(RpcError::CatchingUp))
+    }
+
+    async fn read_cosigned<T>(&self, read: impl FnOnce(&Ledger) -> T) -> Result<T, RpcError> {
         let ledger = self.context.ledger.read().await;
         let height = tip_of(&ledger).height;
         let value = read(&ledger);

@@ -45,7 +45,7 @@ impl Validator {
             Request::Sealed(sealed) => {
                 context.host.within(limit, Box::pin(self.open(sealed, from))).await
             }
-            request => context.host.within(limit, pin!(self.dispatch(request, from))).await,
+            _ => context.host.within(limit, pin!(self.dispatch(request, from))).await,
         };
         let reply = reply.unwrap_or(Err(RpcError::NotYet));
         context.metrics.answered(&reply);

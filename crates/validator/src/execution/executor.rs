@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_engine::{Block, EngineState, Log, Stop};
-use tollgate_ledger::{Event, Executed, Ledger, Lookup, LookupResults, Membership};
+use tollgate_ledger::{
+    Event, Executed, IdleAnswers, Ledger, LedgerView, Lookup, LookupResults, Membership,
+};
 use tollgate_protocol::{
     Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, ValidatorId, ValidatorList,
     Verified,
@@ -27,6 +29,7 @@ use crate::signing::checkpoints::Certifier;
 use crate::signing::mint::Mint;
 use crate::storage::snapshot::{Loaded, Manifest, Position};
 use crate::sync::epochs::Archive;
+use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::snapshots::{self, Snapshots};
 use crate::timers;
@@ -48,6 +51,7 @@ pub struct Executor {
     pub certifier: Arc<Certifier>,
     pub archive: Arc<Archive>,
     pub nullifiers: Arc<NullifierStore>,
+    pub idle: Arc<IdleStore>,
     pub snapshots: Arc<Snapshots>,
     pub draws: Arc<Draws>,
     pub heads: Arc<Heads>,
@@ -145,7 +149,8 @@ impl Cursor<'_> {
                 let block = self.log.next().await?;
                 let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
                 let batches = executor.mempool.gather(&block, &payload).await;
-                let lookup_results = look_up(executor, &batches).await;
+                let lookup_results =
+                    futures::join!(look_up(executor, &batches), executor.idle.for_block(&batches));
                 Ok((block, payload, batches, lookup_results))
             };
             tokio::select! {
@@ -193,7 +198,7 @@ impl Cursor<'_> {
         block: Block,
         payload: Payload,
         batches: Vec<Transactions>,
-        lookup_results: LookupResults,
+        (lookup_results, idle_channels): (LookupResults, IdleAnswers),
     ) {
         let Executor { context, mempool, admission, certifier, snapshots, .. } = self.executor;
         let before = context.tip();
@@ -205,11 +210,13 @@ impl Cursor<'_> {
         let arrivals = payload.batches.iter().map(|entry| mempool.arrived(entry.digest));
         // After a stall, the block that begins a grace may hold nearly all of its claims.
         let claimants = if ledger.in_grace() || block.time >= before.epoch_ends {
-            bonded_claimants(&ledger, batches.iter().zip(arrivals))
+            bonded_claimants(ledger.view(&idle_channels), batches.iter().zip(arrivals))
         } else {
             Vec::new()
         };
         let flushed = self.executor.nullifiers.flushed();
+        let indexed = self.executor.idle.flushed();
+        ledger.provide(idle_channels);
         if let Some(epoch) = before.closing() {
             let ended = Timestamp(before.epoch_ends.0 - context.network.params().epoch_ms);
             tracing::debug!(
@@ -234,6 +241,7 @@ impl Cursor<'_> {
                 apply(&mut ledger, &engine_state, &block, &payload, &transactions, lookup_results);
             charges.settle(network.params(), &ledger, &transactions, &executed);
             ledger.drop_nullifiers(flushed);
+            ledger.drop_idle_channels(indexed);
             (executed, ledger.downgrade(), payload)
         };
         let (executed, ledger, payload) = context.host.compute(execute).await;
@@ -256,7 +264,13 @@ impl Cursor<'_> {
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
 
         self.unsaved_bytes += payload.size() as u64;
-        if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
+        if snapshots::is_due(
+            context.network.params(),
+            &before,
+            &checkpoint,
+            self.unsaved_bytes,
+            &ledger,
+        ) {
             self.unsaved_bytes = 0;
             let engine_state = self.log.engine_state();
             let draw = self.executor.draws.current();
@@ -381,7 +395,7 @@ async fn look_up(executor: &Executor, batches: &[Transactions]) -> LookupResults
 /// Each bonded relay with new claims in these batches, and when that batch arrived. A lying validator
 /// could time replays so as to make any crowd that it liked.
 fn bonded_claimants<'a>(
-    ledger: &Ledger,
+    ledger: LedgerView,
     batches: impl Iterator<Item = (&'a Transactions, Duration)>,
 ) -> Vec<(RelayId, Duration)> {
     let mut claimants = Vec::new();

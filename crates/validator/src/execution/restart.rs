@@ -29,6 +29,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
 use crate::storage::epoch_files::EpochFiles;
+use crate::storage::idle::IdleFiles;
 use crate::storage::segment::Damaged;
 use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
@@ -221,6 +222,7 @@ pub(crate) fn export(
     carried.catalogue.repair(&**disk)?;
     let store = BatchStore::open(disk.clone());
     let params = network.params();
+    let mut idle = IdleFiles::default();
     while let Some(block) = log.peek() {
         ledger.version().check_known(Version::NEWEST)?;
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
@@ -238,6 +240,8 @@ pub(crate) fn export(
             answers.push((lookup.fingerprint, found));
         }
         let recalled = tollgate_ledger::gather_results(answers);
+        let lookups = ledger.idle_lookups(&transactions);
+        ledger.provide(idle.answer(&carried.catalogue, &**disk, &lookups)?);
         let executed = executor::apply(
             &mut ledger,
             log.engine_state(),

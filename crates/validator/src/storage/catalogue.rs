@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{FlushedNullifiers, Lookup};
+use tollgate_ledger::{FlushedNullifiers, FlushedRun, Lookup};
 use tollgate_protocol::{Denomination, Epoch, Generation, Params};
 
 use crate::storage::disk::Disk;
+use crate::storage::idle;
 use crate::storage::page::Counts;
 use crate::storage::segment::{Damaged, Segment, Source};
 use crate::wire::message::Span;
 
-/// The segments that hold every nullifier from before an epoch.
+/// The segments that hold every nullifier, and every run of idle channels, from before an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Catalogue {
     pub flushed: Epoch,
-    /// Oldest first. A span with no nullifiers has none.
+    /// The nullifiers' and then the runs', each oldest first. A span with no nullifiers has none.
     pub segments: Vec<Segment>,
 }
 
@@ -24,14 +25,32 @@ pub type Found = Option<(Generation, Denomination)>;
 
 impl Catalogue {
     pub fn nullifiers(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.counts.all).sum()
+        self.of_nullifiers().map(|segment| segment.counts.all).sum()
+    }
+
+    pub fn of_nullifiers(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.iter().filter(|segment| !segment.span.is_run())
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().filter(|segment| segment.span.is_run())
+    }
+
+    /// The segments of these runs, of which it writes those that it lacks. It blocks.
+    pub fn with_runs(&self, disk: &dyn Disk, runs: &[FlushedRun]) -> Vec<Segment> {
+        let segment = |run: &FlushedRun| {
+            let kept = self.runs().find(|kept| kept.span.start == run.name).copied();
+            kept.or_else(|| idle::write(disk, run))
+                .expect("a run is dropped only once it is listed")
+        };
+        runs.iter().map(segment).collect()
     }
 
     /// The segments in which a lookup's nullifier could be, newest first.
     pub fn candidates(&self, params: &Params, lookup: &Lookup) -> impl Iterator<Item = &Segment> {
         let is_in_range =
             |segment: &&Segment| lookup.made_in.contains(&segment.span.generation(params));
-        self.segments.iter().rev().filter(is_in_range)
+        self.of_nullifiers().rev().filter(is_in_range)
     }
 
     /// Answers a lookup from this disk alone. It blocks.
@@ -62,9 +81,10 @@ impl Catalogue {
     }
 
     /// Whether nearly every spend and withdrawal reads this segment. The older ones are read only for
-    /// wallets that were shut for over a generation, or are being restored.
+    /// wallets that were shut for over a generation, or are being restored. Every run must be read, for its index.
     pub fn is_hot(&self, params: &Params, segment: &Segment) -> bool {
-        segment.span.generation(params).is_live_in(params.generation(self.flushed))
+        segment.span.is_run()
+            || segment.span.generation(params).is_live_in(params.generation(self.flushed))
     }
 
     /// Writes the segments that a later catalogue has and this one has not.
@@ -74,14 +94,14 @@ impl Catalogue {
         disk: &dyn Disk,
         batch: FlushedNullifiers,
     ) -> Result<Self, Damaged> {
-        let FlushedNullifiers { before: flushed, mut nullifiers } = batch;
+        let FlushedNullifiers { before: flushed, mut nullifiers, runs } = batch;
         let mut spans = BTreeMap::<Span, (Counts, Vec<Source>)>::new();
         let mut add = |first: Epoch, more: Counts, source| {
             let (counts, sources) = spans.entry(Span::of(params, first, flushed)).or_default();
             *counts = counts.plus(more);
             sources.push(source);
         };
-        for segment in &self.segments {
+        for segment in self.of_nullifiers() {
             add(segment.span.start, segment.counts, segment.source(disk));
         }
         for (epoch, mut nullifiers) in nullifiers.split_off(&self.flushed) {
@@ -96,6 +116,7 @@ impl Catalogue {
                 None => Segment::write(disk, span, counts, sources)?,
             });
         }
+        segments.extend(self.with_runs(disk, &runs));
         Ok(Self { flushed, segments })
     }
 }
@@ -129,7 +150,11 @@ mod tests {
                 let nullifiers = epochs
                     .map(|epoch| (epoch, nullifiers(epoch.0)))
                     .filter(|pair| !pair.1.is_empty());
-                let batch = FlushedNullifiers { before, nullifiers: nullifiers.collect() };
+                let batch = FlushedNullifiers {
+                    before,
+                    nullifiers: nullifiers.collect(),
+                    runs: Vec::new(),
+                };
                 catalogue = catalogue.extend(&params, &disk, batch).unwrap();
             }
             (disk, catalogue)

@@ -15,6 +15,8 @@
 //! A wrong "not there" would let a note be spent twice, so whatever is missing or garbled is an error,
 //! never an answer. A page from this disk is checked by its checksum, which covers its position. One
 //! from a peer is checked against the digest, through that Merkle tree.
+//!
+//! [Idle channels](super::idle) are kept in the same kind of file, with another content in the pages.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -64,6 +66,15 @@ pub struct Search {
 }
 
 impl Span {
+    pub(crate) fn of_run(name: Epoch) -> Self {
+        Self { start: name, end: name }
+    }
+
+    /// Whether it names a run of idle channels.
+    pub(crate) fn is_run(self) -> bool {
+        self.start == self.end
+    }
+
     /// The span that holds an epoch once all before `flushed` are flushed.
     ///
     /// A generation that is over is one span, and the last is divided as the bits of its length are.
@@ -92,14 +103,20 @@ impl Span {
     }
 
     pub(crate) fn file(self) -> String {
+        if self.is_run() {
+            return format!("{NOTES_DIR}/channels-{}", self.start.0);
+        }
         format!("{NOTES_DIR}/{}-{}", self.start.0, self.end.0)
     }
 
     /// The span of a name on the directory.
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let (start, end) = name.split_once('-')?;
-        let start = Epoch(start.parse().ok()?);
         let end = Epoch(end.parse().ok()?);
+        if start == "channels" {
+            return Some(Self::of_run(end));
+        }
+        let start = Epoch(start.parse().ok()?);
         (start < end).then_some(Self { start, end })
     }
 }
@@ -112,26 +129,53 @@ impl Segment {
         counts: Counts,
         sources: Vec<Source>,
     ) -> Result<Self, Damaged> {
-        let mut writer = Writer {
-            disk,
-            segment: Self { span, counts, pages: 0, digest: Digest::ZERO },
-            page: PageWriter::new(counts),
-            unsynced: Vec::new(),
-            index: Vec::new(),
-        };
-        disk.remove(&span.file());
+        let mut writer = Writer::new(disk, span, counts);
+        let mut page = PageWriter::new(counts);
         let mut heads = Vec::new();
         for mut source in sources {
             heads.extend(source.next().transpose()?.map(|nullifier| (nullifier, source)));
         }
         while let Some(least) = (0..heads.len()).min_by_key(|&place| heads[place].0) {
-            writer.push(heads[least].0);
+            writer.push(&mut page, heads[least].0);
             match heads[least].1.next().transpose()? {
                 Some(next) => heads[least].0 = next,
                 None => drop(heads.swap_remove(least)),
             }
         }
+        writer.add_page(page.finish(false));
         Ok(writer.finish())
+    }
+
+    /// Writes a file with these contents in its pages. It blocks.
+    pub fn write_pages(
+        disk: &dyn Disk,
+        span: Span,
+        counts: Counts,
+        contents: impl Iterator<Item = Vec<u8>>,
+    ) -> Self {
+        let mut writer = Writer::new(disk, span, counts);
+        contents.for_each(|content| writer.add_page(content));
+        writer.finish()
+    }
+
+    /// One page's content, checked by its checksum. It blocks.
+    pub fn page(&self, disk: &dyn Disk, number: u64) -> Result<Vec<u8>, Damaged> {
+        Ok(self.read_bytes(disk, number..number + 1)?.split_off(OUT_LEN))
+    }
+
+    /// Every page's content, checked against the digest. They are read as they are asked for, which blocks.
+    pub fn certified_pages(
+        self,
+        disk: &dyn Disk,
+    ) -> impl Iterator<Item = Result<Vec<u8>, Damaged>> {
+        let index = self.read_index(disk);
+        (0..self.chunks()).flat_map(move |chunk| {
+            let Some(bytes) = index.as_ref().and_then(|index| index.read_chunk(disk, chunk)) else {
+                return vec![Err(Damaged(self))];
+            };
+            let pages = self.pages_of(chunk).zip(bytes.chunks(PAGE_BYTES));
+            pages.map(|(_, page)| Ok(page[OUT_LEN..].to_vec())).collect()
+        })
     }
 
     /// The nullifier with this fingerprint, if it has one. It blocks.
@@ -185,7 +229,7 @@ impl Segment {
         };
         unsynced.extend(index.bytes);
         disk.append(copy, &unsynced);
-        tracing::warn!(file = self.span.file(), "repaired a file of nullifiers from its parity");
+        tracing::warn!(file = self.span.file(), "repaired a file from its parity");
         true
     }
 
@@ -248,14 +292,19 @@ impl Segment {
 
     /// Pages of one chunk.
     fn read(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<PageReader>, Damaged> {
-        let length = (pages.end - pages.start) as usize * PAGE_BYTES;
-        let bytes = disk.read(&self.span.file(), offset(pages.start), length);
-        let bytes = bytes.filter(|bytes| self.are_sound(pages, bytes)).ok_or(Damaged(*self))?;
-        Ok(bytes.chunks(PAGE_BYTES).map(|page| self.reader(page)).collect())
+        let bytes = self.read_bytes(disk, pages)?;
+        Ok(bytes.chunks(PAGE_BYTES).map(|page| self.reader(&page[OUT_LEN..])).collect())
     }
 
-    fn reader(&self, page: &[u8]) -> PageReader {
-        PageReader::new(self.counts, &page[OUT_LEN..])
+    fn read_bytes(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<u8>, Damaged> {
+        let length = (pages.end - pages.start) as usize * PAGE_BYTES;
+        let bytes = disk.read(&self.span.file(), offset(pages.start), length);
+        bytes.filter(|bytes| self.are_sound(pages, bytes)).ok_or(Damaged(*self))
+    }
+
+    /// The nullifiers in a page's content.
+    pub fn reader(&self, content: &[u8]) -> PageReader {
+        PageReader::new(self.counts, content)
     }
 
     /// Whether these bytes are exactly these pages, by their checksums.
@@ -289,8 +338,8 @@ impl Index {
         is_right.then_some(bytes)
     }
 
-    /// The page in a peer's [`prove_page`], if it is the certified one.
-    pub fn check_page(&self, number: u64, proof: &[u8]) -> Option<PageReader> {
+    /// The content of the page in a peer's [`prove_page`], if it is the certified one.
+    pub fn check_page(&self, number: u64, proof: &[u8]) -> Option<Vec<u8>> {
         let chunk = number / PAGES_PER_CHUNK;
         let siblings = self.segment.pages_of(chunk);
         let (page, checksums) = proof.split_at_checked(PAGE_BYTES)?;
@@ -299,7 +348,7 @@ impl Index {
         let is_right = self.covers(chunk, checksums)
             && page[..OUT_LEN] == *listed
             && self.segment.are_sound(number..number + 1, page);
-        is_right.then(|| self.segment.reader(page))
+        is_right.then(|| page[OUT_LEN..].to_vec())
     }
 
     fn covers(&self, chunk: u64, checksums: &[u8]) -> bool {
@@ -374,32 +423,40 @@ struct Writer<'a> {
     disk: &'a dyn Disk,
     /// With the pages that are finished.
     segment: Segment,
-    page: PageWriter,
     /// It starts at a chunk's first page.
     unsynced: Vec<u8>,
     index: Vec<u8>,
 }
 
-impl Writer<'_> {
-    fn push(&mut self, nullifier: Nullifier) {
+impl<'a> Writer<'a> {
+    fn new(disk: &'a dyn Disk, span: Span, counts: Counts) -> Self {
+        disk.remove(&span.file());
+        let segment = Segment { span, counts, pages: 0, digest: Digest::ZERO };
+        Self { disk, segment, unsynced: Vec::new(), index: Vec::new() }
+    }
+
+    /// Adds a nullifier to `page`, which is the one that is being filled.
+    fn push(&mut self, page: &mut PageWriter, nullifier: Nullifier) {
+        let counts = self.segment.counts;
+        let turn =
+            |page: &mut _, spills| std::mem::replace(page, PageWriter::new(counts)).finish(spills);
         let home = self.segment.home(nullifier.fingerprint);
         while self.segment.pages < home {
-            self.turn_page(false);
+            self.add_page(turn(page, false));
         }
-        while !self.page.push(nullifier) {
-            self.turn_page(true);
+        while !page.push(nullifier) {
+            self.add_page(turn(page, true));
         }
     }
 
     fn finish(mut self) -> Segment {
-        self.turn_page(false);
         self.end_chunk();
         self.unsynced.extend(&self.index);
         self.disk.append(&self.segment.span.file(), &self.unsynced);
         Segment { digest: Digest(blake3::hash(&self.index).into()), ..self.segment }
     }
 
-    fn turn_page(&mut self, spills: bool) {
+    fn add_page(&mut self, content: Vec<u8>) {
         if self.unsynced.len() % CHUNK_BYTES == CHUNK_BYTES - PAGE_BYTES {
             self.end_chunk();
         }
@@ -407,8 +464,6 @@ impl Writer<'_> {
             self.disk.append(&self.segment.span.file(), &self.unsynced);
             self.unsynced.clear();
         }
-        let content =
-            std::mem::replace(&mut self.page, PageWriter::new(self.segment.counts)).finish(spills);
         self.unsynced.extend(self.segment.checksum(self.segment.pages, &content).as_bytes());
         self.unsynced.extend(content);
         self.segment.pages += 1;
@@ -612,7 +667,9 @@ mod tests {
 
         let holds_spent = |page| {
             let proof = prove_page(&honest, SPAN, page).unwrap();
-            index.check_page(page, &proof).unwrap().any(|nullifier| nullifier == spent)
+            segment
+                .reader(&index.check_page(page, &proof).unwrap())
+                .any(|nullifier| nullifier == spent)
         };
         let [page] = Vec::from_iter((0..segment.pages).filter(|page| holds_spent(*page)))[..]
         else {

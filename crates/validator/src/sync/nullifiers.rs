@@ -9,6 +9,8 @@
 //! them, each with a Merkle proof. So a wiped validator waits only for the [hot](Catalogue::is_hot)
 //! segments, however many years the network has run. If peers have merged a needed segment away, the
 //! executor is seen to be stuck, and goes on from their next snapshot.
+//!
+//! The files of [idle channels](super::idle) are segments too, and are kept in the same way.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -19,7 +21,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, Semaphore};
 use tollgate_engine::Watch;
-use tollgate_ledger::{Fingerprint, FlushedNullifiers, Lookup, Nullifier};
+use tollgate_ledger::{Fingerprint, FlushedNullifiers, IDLE_EPOCHS, Lookup, Nullifier};
 use tollgate_protocol::{Checked, Epoch, Verified};
 
 use crate::context::Context;
@@ -46,8 +48,10 @@ pub struct NullifierStore {
     current: Mutex<Current>,
     /// The current segments whose files are missing or damaged.
     missing: Watch<BTreeMap<Span, Arc<Missing>>>,
-    /// How far each snapshot that is kept had flushed, newest first.
-    kept: Mutex<Vec<Epoch>>,
+    /// How far the current catalogue has flushed.
+    flushed: Watch<Epoch>,
+    /// Those of the snapshots that are kept, newest first.
+    kept: Mutex<Vec<Arc<Catalogue>>>,
     /// Held by whoever changes a segment's file, until the last write is over even if it was cancelled.
     write_lock: Arc<AsyncMutex<()>>,
     for_snapshot: Download,
@@ -96,7 +100,8 @@ impl NullifierStore {
             peers,
             current: Mutex::default(),
             missing: Watch::default(),
-            kept: Mutex::new(vec![catalogue.flushed]),
+            flushed: Watch::default(),
+            kept: Mutex::new(vec![Arc::new(catalogue.clone())]),
             write_lock: Arc::default(),
             for_snapshot: Download::for_snapshot(),
             page_reads: Semaphore::new(CONCURRENT_PAGES),
@@ -110,6 +115,31 @@ impl NullifierStore {
     /// The nullifiers of all epochs before this are in the store.
     pub fn flushed(&self) -> Epoch {
         self.current().flushed
+    }
+
+    /// The catalogue, once it has flushed more than this.
+    pub async fn flushed_after(&self, epoch: Epoch) -> Arc<Catalogue> {
+        self.flushed.until(|flushed| *flushed > epoch).await;
+        self.current()
+    }
+
+    /// Has a damaged segment repaired or fetched, and waits until it is, or is no longer needed.
+    pub async fn mend(&self, segment: Segment) {
+        self.mark_missing(segment);
+        self.missing.until(|missing| !missing.contains_key(&segment.span)).await;
+    }
+
+    /// A page's content, from this disk or else a peer's.
+    pub async fn page(&self, segment: Segment, page: u64) -> Option<Vec<u8>> {
+        let _permit = self.page_reads.acquire().await;
+        if let Ok(content) = self.on_disk(move |disk| segment.page(disk, page)).await {
+            return Some(content);
+        }
+        let index = self.index(&*self.mark_missing(segment)?).await?;
+        let want = Fetch::NullifierPage { span: segment.span, page };
+        let content = self.peers.ask_any(want, |proof| index.check_page(page, &proof)).await?;
+        self.context.metrics.borrowed_pages.inc();
+        Some(content)
     }
 
     /// Whether every segment is on this disk, as far as is known.
@@ -191,17 +221,26 @@ impl NullifierStore {
 
     /// A snapshot that had flushed this far is finished. Deletes what none of the last `count` needs.
     pub async fn prune(&self, flushed: Epoch, count: usize) {
-        let older = {
+        let kept = {
             let mut kept = self.kept.lock();
-            kept.insert(0, flushed);
+            kept.insert(0, self.current());
             kept.truncate(count);
-            kept.iter().copied().fold(flushed, Epoch::min)
+            kept.clone()
         };
+        let older = kept.iter().map(|catalogue| catalogue.flushed).fold(flushed, Epoch::min);
         let context = self.context.clone();
         let delete = move || {
             let names = context.disk.list(NOTES_DIR);
             let spans = names.iter().filter_map(|name| Span::parse(name));
-            for span in spans.filter(|span| !span.is_wanted(context.network.params(), older)) {
+            let is_wanted = |span: &Span| match span.is_run() {
+                // A recent one may have come with a peer's snapshot that is still being fetched.
+                true => {
+                    span.start.plus(IDLE_EPOCHS) >= older
+                        || kept.iter().flat_map(|it| it.runs()).any(|run| run.span == *span)
+                }
+                false => span.is_wanted(context.network.params(), older),
+            };
+            for span in spans.filter(|span| !is_wanted(span)) {
                 context.disk.remove(&span.file());
             }
         };
@@ -227,7 +266,9 @@ impl NullifierStore {
         if catalogue.flushed < current.catalogue.flushed {
             return;
         }
-        let bytes: u64 = catalogue.segments.iter().map(|segment| segment.index_range().end).sum();
+        let size = |segment: &Segment| segment.index_range().end;
+        let bytes: u64 = catalogue.of_nullifiers().map(size).sum();
+        self.context.metrics.idle_channel_bytes.set(catalogue.runs().map(size).sum::<u64>() as i64);
         self.context.metrics.flushed_nullifiers.set(catalogue.nullifiers() as i64);
         self.context.metrics.nullifier_bytes.set(bytes as i64);
         self.update_missing(|missing| {
@@ -236,6 +277,7 @@ impl NullifierStore {
                 missing.entry(segment.span).or_insert_with(|| Missing::new(segment));
             }
         });
+        self.flushed.set(catalogue.flushed);
         *current = Current { catalogue: Arc::new(catalogue), ..Current::default() };
     }
 
@@ -246,7 +288,10 @@ impl NullifierStore {
             return None;
         }
         let damaged = || {
-            tracing::warn!(file = segment.span.file(), "a file of nullifiers is damaged");
+            tracing::warn!(
+                file = segment.span.file(),
+                "a file of nullifiers or idle channels is damaged"
+            );
             Missing::new(segment)
         };
         Some(
@@ -323,18 +368,10 @@ impl NullifierStore {
         segment: Segment,
         wanted: Fingerprint,
     ) -> Result<Option<Nullifier>, Damaged> {
-        let _permit = self.page_reads.acquire().await;
-        if let Ok(found) = self.on_disk(move |disk| segment.find(disk, wanted)).await {
-            return Ok(found);
-        }
-        let missing = self.mark_missing(segment).ok_or(Damaged(segment))?;
-        let index = self.index(&missing).await.ok_or(Damaged(segment))?;
         let mut search = segment.search(wanted);
         while let Some(page) = search.next_page() {
-            let want = Fetch::NullifierPage { span: segment.span, page };
-            let proved = self.peers.ask_any(want, |proof| index.check_page(page, &proof)).await;
-            search.advance(proved.ok_or(Damaged(segment))?);
-            self.context.metrics.borrowed_pages.inc();
+            search
+                .advance(segment.reader(&self.page(segment, page).await.ok_or(Damaged(segment))?));
         }
         Ok(search.found)
     }

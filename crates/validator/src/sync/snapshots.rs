@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_engine::Watch;
-use tollgate_ledger::Snapshot;
+use tollgate_ledger::{Ledger, Snapshot};
 use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
 
 use crate::context::Context;
@@ -36,6 +36,9 @@ const MAX_KEPT: usize = 8;
 const NEEDED_FOR: Duration = Duration::from_secs(10);
 /// Five million receipts, which eight cores replay in five seconds.
 const REPLAY_BYTES: u64 = 512 << 20;
+/// A large ledger waits for so many times its own size of log. Its active channels all change within an epoch, so
+/// the log is the only short way to say what has changed.
+const LOG_PER_SNAPSHOT: u64 = 4;
 /// However short the epochs, a snapshot must last long enough to be fetched.
 const LEAST_GAP_MS: u64 = 10_000;
 /// How long a finished state waits for the others' signatures once a newer one is due.
@@ -61,11 +64,18 @@ pub struct Snapshots {
 
 /// Whether a snapshot follows the block that led from `before` to `after`, with so many bytes of
 /// batches executed since the last.
-pub fn is_due(params: &Params, before: &Checkpoint, after: &Checkpoint, bytes: u64) -> bool {
+pub fn is_due(
+    params: &Params,
+    before: &Checkpoint,
+    after: &Checkpoint,
+    bytes: u64,
+    ledger: &Ledger,
+) -> bool {
+    let is_long = bytes >= REPLAY_BYTES && bytes >= LOG_PER_SNAPSHOT * ledger.snapshot_bytes();
     let is_late = |tip: &Checkpoint| tip.epoch_ends.ms_since(tip.time) <= params.epoch_ms / 2;
     let crossed = is_late(after) && !(is_late(before) && before.epoch == after.epoch);
     (crossed && after.epoch.0.is_multiple_of(LEAST_GAP_MS.div_ceil(params.epoch_ms)))
-        || (bytes >= REPLAY_BYTES && after.closing().is_none())
+        || (is_long && after.closing().is_none())
 }
 
 impl Snapshots {

@@ -67,7 +67,8 @@ pub enum Fetch {
     Deal(Question),
 }
 
-/// The epochs from `start` until just before `end`, all of one generation.
+/// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one generation.
+/// An empty span names the run of idle channels whose sweep began in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Span {
     /// The first.

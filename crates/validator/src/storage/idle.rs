@@ -1,0 +1,353 @@
+//! Idle channels on disk: each of the ledger's runs is one [segment](super::segment), of records of a fixed length.
+//!
+//! A run is in order of deadline, so the channels that fall due are read in sequence. To find one by its id, each
+//! run has a hash table in memory, of 4.5 bytes a record, which says what pages to look on. That is no state: it is
+//! built from the file, under a secret of this process, and building it checks the file against its digest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tollgate_ledger::{FlushedRun, IdleAnswers, IdleChannel, IdleLookups, Slot};
+use tollgate_protocol::{ChannelId, Epoch};
+
+use crate::storage::catalogue::Catalogue;
+use crate::storage::disk::Disk;
+use crate::storage::page::{CONTENT_BYTES, Counts};
+use crate::storage::segment::{Damaged, Segment};
+use crate::wire::message::Span;
+
+const RECORDS_PER_PAGE: usize = CONTENT_BYTES / IdleChannel::BYTES;
+/// Half a cache line of entries, or up to twice that.
+const ENTRIES_PER_BUCKET: u64 = 8;
+
+/// The indexes of some runs.
+#[derive(Clone)]
+pub struct IdleFiles {
+    /// For multiply-shift hashing (Dietzfelbinger et al., 1997), so that chosen ids cannot pile up.
+    secret: u64,
+    runs: BTreeMap<Epoch, Arc<RunIndex>>,
+}
+
+/// A page of a run.
+#[derive(Clone, Copy)]
+pub struct PageId {
+    pub segment: Segment,
+    pub number: u64,
+}
+
+/// An id's hash is `bucket, tag`, and an entry is `tag, page`. In a run of 5 million a tag has 15 bits, so 1 lookup in
+/// 3,000 reads a page for nothing.
+pub struct RunIndex {
+    segment: Segment,
+    bucket_bits: u32,
+    page_bits: u32,
+    /// Where each bucket's entries begin, and where the last one's end.
+    starts: Vec<u32>,
+    entries: Vec<u32>,
+}
+
+/// Writes a run's file, unless an earlier snapshot has its records. It blocks.
+pub fn write(disk: &dyn Disk, run: &FlushedRun) -> Option<Segment> {
+    let (count, mut records) = run.records()?;
+    let pages = (0..count.div_ceil(RECORDS_PER_PAGE)).map(|_| {
+        let mut content = Vec::with_capacity(CONTENT_BYTES);
+        records.by_ref().take(RECORDS_PER_PAGE).for_each(|it| content.extend(it.to_bytes()));
+        content.resize(CONTENT_BYTES, 0);
+        content
+    });
+    Some(Segment::write_pages(disk, Span::of_run(run.name), Counts { all: count as u64 }, pages))
+}
+
+impl Default for IdleFiles {
+    /// For a program that takes no requests, and so needs no secret.
+    fn default() -> Self {
+        Self::new(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+impl IdleFiles {
+    pub fn new(secret: u64) -> Self {
+        Self { secret: secret | 1, runs: BTreeMap::new() }
+    }
+
+    /// Forgets the runs that a catalogue no longer has, and returns those that are still to be indexed.
+    pub fn follow(&mut self, catalogue: &Catalogue) -> Vec<Segment> {
+        self.runs.retain(|_, index| catalogue.segments.contains(&index.segment));
+        catalogue.runs().filter(|run| !self.runs.contains_key(&run.span.start)).copied().collect()
+    }
+
+    /// Reads a whole run. It blocks.
+    pub fn index(&self, disk: &dyn Disk, segment: Segment) -> Result<RunIndex, Damaged> {
+        let mut hashes = Vec::with_capacity(segment.counts.all as usize);
+        for (number, content) in (0..).zip(segment.certified_pages(disk)) {
+            let records = PageId { segment, number }.records(&content?);
+            hashes.extend(records.iter().map(|(_, record)| self.hash(record.id())));
+        }
+        Ok(RunIndex::of(segment, &hashes))
+    }
+
+    pub fn insert(&mut self, index: RunIndex) {
+        self.runs.insert(index.segment.span.start, Arc::new(index));
+    }
+
+    /// The pages that have all that is looked up, unless a run is not indexed.
+    pub fn pages(&self, lookups: &IdleLookups) -> Option<Vec<PageId>> {
+        let hashes = Vec::from_iter(lookups.ids.iter().map(|&id| self.hash(id)));
+        let page = |place: u32| u64::from(place) / RECORDS_PER_PAGE as u64;
+        let mut pages = Vec::new();
+        for name in &lookups.runs {
+            let index = self.runs.get(name)?;
+            let mut numbers =
+                BTreeSet::from_iter(hashes.iter().flat_map(|&hash| index.pages(hash)));
+            for (_, places) in lookups.due.iter().filter(|(run, _)| run == name) {
+                numbers.extend(page(places.start)..=page(places.end - 1));
+            }
+            pages.extend(
+                numbers.into_iter().map(|number| PageId { segment: index.segment, number }),
+            );
+        }
+        Some(pages)
+    }
+
+    /// Answers a ledger whose runs are in this catalogue, from this disk alone. It blocks.
+    pub fn answer(
+        &mut self,
+        catalogue: &Catalogue,
+        disk: &dyn Disk,
+        lookups: &IdleLookups,
+    ) -> Result<IdleAnswers, Damaged> {
+        for segment in self.follow(catalogue) {
+            self.insert(self.index(disk, segment)?);
+        }
+        let pages = self.pages(lookups).expect("a ledger's runs are in its catalogue");
+        Ok(lookups.answer(read(disk, &pages, lookups)?))
+    }
+
+    fn hash(&self, id: ChannelId) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|place| id.0[place])).wrapping_mul(self.secret)
+    }
+}
+
+/// The records on these pages that are looked up. It blocks.
+pub fn read(
+    disk: &dyn Disk,
+    pages: &[PageId],
+    lookups: &IdleLookups,
+) -> Result<Vec<(Slot, IdleChannel)>, Damaged> {
+    let mut found = Vec::new();
+    for page in pages {
+        found.extend(page.wanted(&page.segment.page(disk, page.number)?, lookups));
+    }
+    Ok(found)
+}
+
+impl PageId {
+    /// The records in its content that are looked up.
+    pub fn wanted(self, content: &[u8], lookups: &IdleLookups) -> Vec<(Slot, IdleChannel)> {
+        let mut records = self.records(content);
+        records.retain(|(slot, record)| lookups.wants(*slot, record));
+        records
+    }
+
+    fn records(self, content: &[u8]) -> Vec<(Slot, IdleChannel)> {
+        let places = self.number * RECORDS_PER_PAGE as u64..self.segment.counts.all;
+        let record = |(place, bytes)| {
+            let slot = Slot { run: self.segment.span.start, place: place as u32 };
+            (slot, IdleChannel::from_bytes(bytes).expect("a page holds what was written"))
+        };
+        places.zip(content.chunks_exact(IdleChannel::BYTES)).map(record).collect()
+    }
+}
+
+impl RunIndex {
+    /// A counting sort, by bucket.
+    fn of(segment: Segment, hashes: &[u64]) -> Self {
+        let bucket_bits = (segment.counts.all / ENTRIES_PER_BUCKET).max(2).ilog2();
+        let mut index = Self {
+            segment,
+            bucket_bits,
+            page_bits: segment.pages.next_power_of_two().ilog2(),
+            starts: vec![0; (1 << bucket_bits) + 1],
+            entries: vec![0; hashes.len()],
+        };
+        for &hash in hashes {
+            let (bucket, _) = index.split(hash);
+            index.starts[bucket] += 1;
+        }
+        let mut end = 0;
+        for start in &mut index.starts {
+            end += *start;
+            *start = end;
+        }
+        for (place, &hash) in hashes.iter().enumerate() {
+            let (bucket, tag) = index.split(hash);
+            index.starts[bucket] -= 1;
+            index.entries[index.starts[bucket] as usize] = tag | (place / RECORDS_PER_PAGE) as u32;
+        }
+        index
+    }
+
+    /// The pages that an id with this hash may be on.
+    fn pages(&self, hash: u64) -> impl Iterator<Item = u64> {
+        let (bucket, tag) = self.split(hash);
+        let entries = &self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize];
+        let pages = entries.iter().map(move |entry| u64::from(entry ^ tag));
+        pages.filter(|page| page >> self.page_bits == 0)
+    }
+
+    fn split(&self, hash: u64) -> (usize, u32) {
+        let tag =
+            (hash << self.bucket_bits >> u32::BITS) as u32 >> self.page_bits << self.page_bits;
+        ((hash >> (u64::BITS - self.bucket_bits)) as usize, tag)
+    }
+}
+
+/// A validator's files of idle channels, with no validator around them, for measuring a ledger.
+#[derive(Clone, Default)]
+pub struct IdleArchive {
+    catalogue: Catalogue,
+    files: IdleFiles,
+}
+
+impl IdleArchive {
+    /// Writes and indexes the runs that a snapshot has given up, and deletes those that are over. It blocks.
+    pub fn flush(&self, disk: &dyn Disk, runs: &[FlushedRun]) -> Option<Self> {
+        let catalogue =
+            Catalogue { segments: self.catalogue.with_runs(disk, runs), ..self.catalogue };
+        for old in self.catalogue.runs().filter(|old| !catalogue.segments.contains(old)) {
+            disk.remove(&old.span.file());
+        }
+        let mut flushed = Self { catalogue, files: self.files.clone() };
+        flushed.answer(disk, &IdleLookups::default())?;
+        Some(flushed)
+    }
+
+    /// Answers a ledger's lookups, unless a file is damaged. It blocks.
+    pub fn answer(&mut self, disk: &dyn Disk, lookups: &IdleLookups) -> Option<IdleAnswers> {
+        self.files.answer(&self.catalogue, disk, lookups).ok()
+    }
+
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.catalogue.runs().map(|run| run.index_range().end).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Block, Ledger, Preload};
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{
+        ByteCount, ChannelTerms, Digest, Genesis, Network, Params, RelayId, Timestamp, ValidatorId,
+    };
+
+    use super::*;
+    use crate::storage::disk::MemoryDisk;
+
+    const CHANNELS: u32 = 40_000;
+
+    fn id(number: u32) -> ChannelId {
+        ChannelId(Digest::of("channel", &number).0)
+    }
+
+    /// A ledger whose channels are all on disk, and expire in epochs 30 to 32.
+    struct World {
+        ledger: Ledger,
+        disk: MemoryDisk,
+        archive: IdleArchive,
+        height: u64,
+    }
+
+    impl World {
+        fn new() -> Self {
+            let params =
+                Params { channel_epochs: 30, claim_epochs: 1, ..Params::for_epoch_ms(12_000) };
+            let draft = Authority::new(params, Vec::new()).network().clone();
+            let mut preload = Preload::new(&draft);
+            for number in 0..CHANNELS {
+                let deposit = ByteCount(u64::from(number + 1) << 16);
+                let expires = Epoch(30 + u64::from(number % 3));
+                preload.channel(ChannelTerms {
+                    id: id(number),
+                    relay: RelayId([1; 32]),
+                    deposit,
+                    expires,
+                });
+            }
+            let mut bytes = Vec::new();
+            let snapshot = preload.finish().write(&mut bytes).ok();
+            let network = Network::new(Genesis { snapshot, ..draft.genesis().clone() }).unwrap();
+            let ledger = Ledger::inherit(&network, &*bytes).unwrap();
+            let mut world = Self {
+                ledger,
+                disk: MemoryDisk::default(),
+                archive: IdleArchive::default(),
+                height: 0,
+            };
+            world.settle_through(15);
+            world
+        }
+
+        fn settle_through(&mut self, epoch: u64) {
+            while self.ledger.checkpoint().and_then(|tip| tip.settled) < Some(Epoch(epoch)) {
+                let answers = self.archive.answer(&self.disk, &self.ledger.idle_lookups([]));
+                self.ledger.provide(answers.unwrap());
+                self.height += 1;
+                self.ledger.execute(&Block {
+                    height: self.height,
+                    time: Timestamp(500 * self.height),
+                    proposer: ValidatorId([self.height as u8 % 4; 32]),
+                    committee: 4,
+                    backlog: false,
+                    transactions: &[],
+                });
+                let flushed = self.ledger.snapshot().flush_nullifiers();
+                self.archive = self.archive.flush(&self.disk, &flushed.runs).unwrap();
+                self.ledger.drop_idle_channels(flushed.before);
+            }
+        }
+
+        fn deposit(&mut self, number: u32) -> Option<Option<u64>> {
+            let answers =
+                self.archive.answer(&self.disk, &self.ledger.lookups_of([id(number)], 1))?;
+            Some(self.ledger.view(&answers).look_up(id(number))?.map(|it| it.terms.deposit.0 >> 16))
+        }
+    }
+
+    #[test]
+    fn every_idle_channel_is_found_in_about_one_read_and_refunded_in_its_last_epoch() {
+        let mut world = World::new();
+        assert!(world.ledger.snapshot_bytes() < 1_000 && world.ledger.channel(id(0)).is_none());
+        for number in (0..2 * CHANNELS).step_by(37) {
+            let expected = (number < CHANNELS).then_some(u64::from(number) + 1);
+            assert_eq!(world.deposit(number), Some(expected));
+        }
+        let strangers = world.ledger.lookups_of((CHANNELS..2 * CHANNELS).map(id), usize::MAX);
+        assert!(world.archive.files.pages(&strangers).unwrap().len() < 10);
+
+        let escrow = world.ledger.supply().escrow;
+        world.settle_through(29);
+        assert_eq!(world.ledger.supply().escrow, escrow);
+        world.settle_through(31);
+        assert_eq!([0, 2].map(|number| world.deposit(number)), [Some(None), Some(Some(3))]);
+        world.settle_through(34);
+        let supply = world.ledger.supply();
+        assert_eq!((supply.escrow.0, supply.total()), (0, world.ledger.issued()));
+        assert_eq!(world.ledger.account(id(6).account()).balance.0, 7 << 16);
+        assert_eq!((world.ledger.record_counts().channels, world.disk.list("notes").len()), (0, 0));
+    }
+
+    #[test]
+    fn a_damaged_page_is_never_taken_to_say_that_there_is_no_such_channel() {
+        let mut world = World::new();
+        let segment = *world.archive.catalogue.runs().next().unwrap();
+        let mut file = world.disk.read(&segment.span.file(), 0, usize::MAX).unwrap();
+        file[100] ^= 1;
+        world.disk.write(&segment.span.file(), &file);
+        let found = Vec::from_iter((0..CHANNELS).step_by(3).map(|number| world.deposit(number)));
+        assert!(found.contains(&None) && !found.contains(&Some(None)));
+        assert!(world.archive.files.index(&world.disk, segment).is_err());
+        assert_eq!(world.archive.catalogue.repair(&world.disk), Ok(()));
+        assert!(world.archive.files.index(&world.disk, segment).is_ok());
+    }
+}
