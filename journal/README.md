@@ -38,6 +38,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
 | [homes](homes.md) | How do 200,000 relays stay listed, and a pass get an honest deal, without calling every validator? |
+| [tables-in-pieces](tables-in-pieces.md) | How are an epoch's tables and its draw stored and sent when they outgrow a message? |
+| [idle-channels](idle-channels.md) | How do 265 million channels fit in 8 GiB, with snapshots that do not rewrite them? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |

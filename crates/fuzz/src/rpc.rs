@@ -29,7 +29,7 @@ pub fn request(bytes: &[u8]) {
         }
         Request::Mint(notes) => notes.iter().for_each(|(_, note)| _ = note.point()),
         Request::Announce(it) | Request::Heartbeat(it) => {
-            drop(directory().announce(it, |_| true, Timestamp(0)))
+            drop(directory().announce(*it, |_| true, Timestamp(0)))
         }
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
         Request::Locate(it) => drop(directory().locate(&it, |_, _, _| true)),
@@ -81,12 +81,11 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Sighting(relay),
         Request::Inquire(Box::new(Inquiry { nonce: 1, pass: None })),
         Request::ShowValidators(AUTHORITY.certify(Default::default())),
-        Request::Announce(descriptor()),
-        Request::Heartbeat(descriptor()),
-        Request::Announce(signed(
-            0,
-            Descriptor { prefix: None, ..descriptor().unverified().clone() },
-        )),
+        Request::Announce(descriptor().into()),
+        Request::Heartbeat(descriptor().into()),
+        Request::Announce(
+            signed(0, Descriptor { prefix: None, ..descriptor().unverified().clone() }).into(),
+        ),
         Request::Discover(signed(1, Discover { pass: proof(TxResult::Pass(key(1).public())) })),
         Request::Locate(signed(1, Locate { epoch, relays: vec![relay] })),
     ];

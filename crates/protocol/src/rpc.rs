@@ -58,7 +58,7 @@ message! {
         /// The IP prefix that this request comes from, and the certificate for its routed prefix.
         IpPrefix,
         /// Gives this validator a relay's address. A relay tells every validator whenever that changes.
-        Announce(Signed<Descriptor>),
+        Announce(Box<Signed<Descriptor>>),
         /// The relays that a pass reveals.
         Discover(Signed<Discover>),
         /// The relays that a prober is drawn for.
@@ -90,7 +90,7 @@ message! {
         /// The validator's clock. It answers at once, and only if it would take claims.
         Clock,
         /// Like `Announce`, but the validator passes it on to the others. It is answered like `Sighting`.
-        Heartbeat(Signed<Descriptor>),
+        Heartbeat(Box<Signed<Descriptor>>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].

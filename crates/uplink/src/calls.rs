@@ -301,7 +301,7 @@ impl Uplink {
         let on_error = |error: &CallError| {
             is_outranked.fetch_or(*error == RpcError::Outranked.into(), Relaxed);
         };
-        let responses = self.ask_all_for(1, &Request::Announce(descriptor), on_error).await;
+        let responses = self.ask_all_for(1, &Request::Announce(descriptor.into()), on_error).await;
         if is_outranked.load(Relaxed) {
             return Ok(Announced::Outranked);
         }

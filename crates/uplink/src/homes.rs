@@ -61,7 +61,7 @@ impl Homes {
         self.turn += 1;
         let routes = uplink.home_routes(descriptor.signer(), self.turn);
         let wanted = HOMES.min(routes.len());
-        let request = bytes::Bytes::from(rpc::encode(&Request::Heartbeat(descriptor)));
+        let request = bytes::Bytes::from(rpc::encode(&Request::Heartbeat(descriptor.into())));
         let request = &request;
         let ask = |route: Arc<dyn Route>| async move {
             (route.validator(), exchange(&*route, request.clone()).await)

@@ -113,7 +113,7 @@ impl Route for Remembering {
             Request::Announce(new)
                 if !self.lies && new.unverified().serial > last.unverified().serial =>
             {
-                *self.last.lock() = new;
+                *self.last.lock() = *new;
                 Ok(Response::Announced)
             }
             Request::Heartbeat(new)

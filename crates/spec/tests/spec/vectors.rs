@@ -242,7 +242,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Measurements(EPOCH, 0),
         Request::Draw(EPOCH, None),
         Request::IpPrefix,
-        Request::Announce(examples.descriptor()),
+        Request::Announce(examples.descriptor().into()),
         Request::Discover(examples.discover()),
         Request::Locate(
             examples.sign(&examples.prober, Locate { epoch: EPOCH, relays: vec![relay] }),
@@ -260,7 +260,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Eras(EraNumber(18)),
         Request::ShowEras(vec![restart(examples)]),
         Request::Clock,
-        Request::Heartbeat(examples.descriptor()),
+        Request::Heartbeat(examples.descriptor().into()),
     ]
 }
 

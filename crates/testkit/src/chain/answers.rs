@@ -97,12 +97,12 @@ impl Chain {
             }
             Request::Sighting(relay) => self.sight(relay, from),
             Request::Announce(descriptor) => {
-                self.announce(descriptor)?;
+                self.announce(*descriptor)?;
                 Response::Announced
             }
             Request::Heartbeat(descriptor) => {
                 let relay = descriptor.signer();
-                self.announce(descriptor)?;
+                self.announce(*descriptor)?;
                 self.sight(relay, from)
             }
             Request::Discover(pass) => {

@@ -151,10 +151,10 @@ impl Validator {
                 if !self.check_bond(descriptor.signer()).await? {
                     self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
                 }
-                Box::pin(self.directory.announce(descriptor, from)).await?;
+                Box::pin(self.directory.announce(*descriptor, from)).await?;
                 Response::Announced
             }
-            Request::Heartbeat(descriptor) => Box::pin(self.heartbeat(descriptor, from)).await?,
+            Request::Heartbeat(descriptor) => Box::pin(self.heartbeat(*descriptor, from)).await?,
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.directory.discover(request)).await?)

@@ -9,7 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Epoch, IpPrefix, PIECE_ROWS, RowAnswer};
 
@@ -77,20 +77,21 @@ async fn part<R: Listed>(
     number: usize,
 ) -> Result<Vec<u8>, RpcError> {
     let (_, piece) = validator.archive.piece::<R>(epoch, number as u32).await?;
-    let encode = move || {
-        let first = number * PIECE_ROWS;
-        let end = piece.rows.len().min(places.end - first);
-        let rows = &piece.rows[places.start.saturating_sub(first)..end];
-        let mut json = serde_json::to_vec(rows).expect("rows have only plain fields");
-        if first > places.start {
-            json[0] = b',';
-        }
-        if first + end < places.end {
-            json.pop();
-        }
-        json
-    };
-    Ok(validator.context.host.compute(encode).await)
+    Ok(validator.context.host.compute(move || encode(&piece.rows, places, number)).await)
+}
+
+fn encode(piece: &[impl Serialize], places: Range<usize>, number: usize) -> Vec<u8> {
+    let first = number * PIECE_ROWS;
+    let end = piece.len().min(places.end - first);
+    let rows = &piece[places.start.saturating_sub(first)..end];
+    let mut json = serde_json::to_vec(rows).expect("rows have only plain fields");
+    if first > places.start {
+        json[0] = b',';
+    }
+    if first + end < places.end {
+        json.pop();
+    }
+    json
 }
 
 impl Selection {
@@ -107,5 +108,25 @@ impl Selection {
         let end = last.place() + usize::from(matches!(last, RowAnswer::Row(_)));
         let start = first.saturating_add(self.offset).min(end);
         Ok(start..self.limit.map_or(end, |limit| start.saturating_add(limit).min(end)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_are_the_json_of_exactly_the_selected_rows() {
+        let rows = Vec::from_iter(0..3 * PIECE_ROWS + 5);
+        let edges =
+            [0, 1, PIECE_ROWS - 1, PIECE_ROWS, 2 * PIECE_ROWS + 1, 3 * PIECE_ROWS, rows.len()];
+        for (place, &start) in edges.iter().enumerate() {
+            for &end in &edges[place + 1..] {
+                let pieces = rows.chunks(PIECE_ROWS).enumerate();
+                let wanted = pieces.take(end.div_ceil(PIECE_ROWS)).skip(start / PIECE_ROWS);
+                let json = wanted.flat_map(|(number, piece)| encode(piece, start..end, number));
+                assert_eq!(Vec::from_iter(json), serde_json::to_vec(&rows[start..end]).unwrap());
+            }
+        }
     }
 }

@@ -252,26 +252,23 @@ pub struct EpochFile<'a> {
 }
 
 impl<'a> EpochFile<'a> {
-    /// Reads the head and the contents of a file with this root. One of format 1 has no contents.
+    /// Reads the head and the contents of a file with this root. One of format 1 has no contents, and gives `Some(None)`.
     pub fn open(
         network: &'a Network,
         epoch: Epoch,
         root: Digest,
         read: impl Fn(u64, usize) -> Option<Vec<u8>> + 'a,
-    ) -> Option<Self> {
+    ) -> Option<Option<Self>> {
         let first = read(0, HEAD_BYTES)?;
         let mut rest = &first[..];
-        let (_, VERSION, summary) = read_head(network, epoch, &mut rest)? else { return None };
+        let (_, VERSION, summary) = read_head(network, epoch, &mut rest)? else {
+            return Some(None);
+        };
         let offset = (first.len() - rest.len()) as u64;
         let length = frame_bytes(rest).filter(|_| summary.unverified().root() == root)?;
         let contents = read_frame(&read(offset, length.min(MAX_FRAME_BYTES))?)?;
-        Some(Self {
-            network,
-            read: Box::new(read),
-            summary,
-            contents,
-            start: offset + length as u64,
-        })
+        let start = offset + length as u64;
+        Some(Some(Self { network, read: Box::new(read), summary, contents, start }))
     }
 
     /// How many pieces a table has.
@@ -345,7 +342,7 @@ mod tests {
         let read = |offset: u64, limit: usize| {
             Some(file.get(offset as usize..)?.iter().take(limit).copied().collect())
         };
-        EpochFile::open(network, EPOCH, root_of(file)?, read)
+        EpochFile::open(network, EPOCH, root_of(file)?, read)?
     }
 
     #[test]
@@ -387,7 +384,11 @@ mod tests {
             }
             let start = open(network, &file).unwrap().start as usize;
             file[start + 30] ^= 1;
-            assert_eq!(open(network, &file).unwrap().row::<Payout>(asked[0]), None);
+            // That a table is empty follows from its root.
+            assert_eq!(
+                open(network, &file).unwrap().row::<Payout>(asked[0]).is_some(),
+                relays == 0
+            );
         }
     }
 

@@ -79,8 +79,8 @@ impl<'a> EpochFiles<'a> {
         parts.try_fold(unpacker, |unpacker, part| unpacker.push(&part))?.finish(self.network)
     }
 
-    /// An epoch's file, to read single pieces from, if it has this root.
-    pub fn open(self, epoch: Epoch, root: Digest) -> Option<EpochFile<'a>> {
+    /// An epoch's file, to read single pieces from, if it has this root. One of format 1 gives `Some(None)`.
+    pub fn open(self, epoch: Epoch, root: Digest) -> Option<Option<EpochFile<'a>>> {
         let read = move |offset, limit| self.disk.read(&Self::name(epoch), offset, limit);
         EpochFile::open(self.network, epoch, root, read)
     }

@@ -39,7 +39,7 @@ async fn a_heartbeat_to_one_home_reaches_every_validator_and_cannot_be_repeated_
     let rig = Rig::started(600_000).await;
     let (descriptor, pass) = relay_and_pass(&rig).await;
     let descriptor = descriptor(443);
-    let heartbeat = Request::Heartbeat(descriptor.clone());
+    let heartbeat = Request::Heartbeat(descriptor.clone().into());
     let answer = eventually("a home", async || rig.through(0).ask_all(&heartbeat).await.ok()).await;
     assert!(matches!(answer[..], [Response::Sighting(..)]));
     // One of the two repeats may begin a new period.

@@ -61,7 +61,7 @@ impl Archive {
         cached.clone()
     }
 
-    /// A file that is of format 1, or seems damaged, is read whole. That also has it repaired.
+    /// A file of format 1 is read whole.
     async fn read<T: Send + 'static>(
         &self,
         epoch: Epoch,
@@ -77,9 +77,9 @@ impl Archive {
             let guard = self.older.clone().lock_owned().await;
             let read = move |files: EpochFiles| {
                 let _guard = guard;
-                files.open(epoch, root).and_then(in_file)
+                files.open(epoch, root)?.map_or(Some(None), |file| in_file(file).map(Some))
             };
-            match self.on_disk(read).await {
+            match self.on_disk(read).await.ok_or_else(|| self.damaged(epoch))? {
                 Some(part) => Ok(part),
                 None => Ok(in_memory(&*self.get(epoch).await?)),
             }
