@@ -8,8 +8,8 @@ use std::io::Read;
 use tollgate_protocol::{Amount, Checkpoint, Digest, EpochSummary, Network, Payout, Version};
 
 use crate::accounts::Accounts;
-use crate::clock::{Clock, OldClock};
 use crate::channels::{Channel, Channels};
+use crate::clock::{Clock, OldClock};
 use crate::earnings::Earnings;
 use crate::ledger::State;
 use crate::measurement::Scorer;

@@ -217,7 +217,7 @@ impl Uplink {
         epoch: Epoch,
         root: Option<Digest>,
         request: fn(Epoch, u32) -> Request,
-        read: fn(Response) -> Option<(Certified<EpochSummary>, Piece<R>)>,
+        read: impl Fn(Response) -> Option<(Certified<EpochSummary>, Piece<R>)> + Copy,
     ) -> Result<(Vec<R>, EpochSummary), CallError> {
         const PIECES_AT_ONCE: usize = 4;
         /// A validator's limit on rows is reached in the middle of a large table.

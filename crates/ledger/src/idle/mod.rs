@@ -170,8 +170,8 @@ impl Idle {
             };
             swept = position;
             let channel = active.at(position);
-            // One that was woken since this sweep took it has changed too lately to be taken again.
-            if channel.is_idle(run.name, IDLE_EPOCHS) {
+            // A run takes no channel twice: one that it gave back has changed since, or is due.
+            if position.deadline > claiming.into() && channel.is_idle(run.name, IDLE_EPOCHS) {
                 self.count += 1;
                 self.escrow += channel.escrow();
                 run.push(position.deadline, active.remove(position));

@@ -238,7 +238,7 @@ mod tests {
     use tollgate_ledger::{Block, Ledger, Preload};
     use tollgate_protocol::testing::Authority;
     use tollgate_protocol::{
-        ByteCount, ChannelTerms, Digest, Genesis, Network, Params, RelayId, Timestamp, ValidatorId,
+        ByteCount, ChannelTerms, Digest, Genesis, Network, Params, RelayId, Timestamp,
     };
 
     use super::*;
@@ -296,9 +296,7 @@ mod tests {
                 self.ledger.execute(&Block {
                     height: self.height,
                     time: Timestamp(500 * self.height),
-                    proposer: ValidatorId([self.height as u8 % 4; 32]),
-                    committee: 4,
-                    backlog: false,
+                    drained: true,
                     transactions: &[],
                 });
                 let flushed = self.ledger.snapshot().flush_nullifiers();
