@@ -1,4 +1,6 @@
-//! Times the block that settles an epoch at Driftway's size. Every relay's payout waits for it.
+//! Times the blocks that settle an epoch and draw the next. Every relay's payout waits for the first.
+//!
+//! It takes the number of relays, which is Driftway's by default. After that, `unaided` leaves all the work to the blocks.
 //!
 //! Each relay is probed by its whole committee and saves one receipt. The root that is printed
 //! depends on every row, so it shows whether a change to the ledger has changed any.
@@ -6,13 +8,13 @@
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{Block, Event, Executed, Ledger, Preload};
+use tollgate_ledger::{Block, Chore, Event, Executed, Ledger, Preload};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 
 const RELAYS: u64 = 40_000;
-const PROBERS: u64 = 400;
-const EPOCHS: u64 = 4;
+const RELAYS_PER_PROBER: u64 = 100;
+const EPOCHS: u64 = 3;
 const EPOCH_S: u64 = 600;
 const SPEED: Rate = Rate::mbps(70);
 const PROBE_BYTES: ByteCount = ByteCount(4 << 20);
@@ -20,25 +22,46 @@ const PROBE_BYTES: ByteCount = ByteCount(4 << 20);
 fn main() {
     let authority = Authority::new(Params::for_epoch_ms(EPOCH_S * 1000), Vec::new());
     let network = authority.network();
-    let mut ledger = found(network);
+    let relays =
+        std::env::args().nth(1).map_or(RELAYS, |it| it.parse().expect("a number of relays"));
+    let is_aided = std::env::args().nth(2).is_none();
+    let mut ledger = found(network, relays);
     let mut transactions = Vec::new();
     for second in 0.. {
         let block = Block {
             height: second + 1,
             time: Timestamp(second * 1000),
             drained: true,
-            transactions: &Transaction::check_prevalidated(network, transactions),
+            transactions: &Transaction::check_prevalidated(
+                network,
+                std::mem::take(&mut transactions),
+            ),
         };
         let began = Instant::now();
         let Executed { events, .. } = ledger.execute(&block);
         let took = began.elapsed();
-        transactions = Vec::new();
+        let beside = |name, chore: Option<Chore>| {
+            let began = Instant::now();
+            if let Some(chore) = chore.filter(|_| is_aided) {
+                chore.run();
+                println!("  {name} beside the log: {:.0?}", began.elapsed());
+            }
+        };
+        beside("a chore", is_aided.then(|| ledger.next_chore()).flatten());
+        if took.as_millis() > 10 && events.is_empty() && block.transactions.is_empty() {
+            println!("  an empty block: {took:.0?}");
+        }
         for event in events {
             match event {
                 Event::Frozen(roster) => {
-                    transactions.push(Transaction::Beacon(authority.certify(roster.beacon())));
+                    let beacon = authority.certify(roster.beacon());
+                    beside("the draw", ledger.draw_ahead(&beacon));
+                    transactions.push(Transaction::Beacon(beacon));
                 }
-                Event::Drawn(_) => transactions = traffic(network, &ledger),
+                Event::Drawn(_) => {
+                    println!("  the draw's block: {took:.0?}");
+                    transactions = traffic(network, &ledger);
+                }
                 Event::Settled(settlement) => {
                     let EpochSummary { epoch, .. } = settlement.summary;
                     println!("epoch {epoch}: {took:.0?}, root {:.12}", settlement.summary.root());
@@ -51,13 +74,13 @@ fn main() {
     }
 }
 
-fn found(network: &Network) -> Ledger {
+fn found(network: &Network, relays: u64) -> Ledger {
     let params = network.params();
     let mut preload = Preload::new(network);
-    for prober in 0..PROBERS {
+    for prober in 0..relays / RELAYS_PER_PROBER {
         preload.prober(key("prober", prober).into(), params.prober_stake, Rate::mbps(1000));
     }
-    for number in 0..RELAYS {
+    for number in 0..relays {
         let relay = key("relay", number).into();
         preload.relay(relay, SPEED, AddressTag(u128::from(number).to_be_bytes()));
         preload.score(relay, SPEED);

@@ -94,6 +94,20 @@ impl Accounts {
         self.add(now, id, amount, true);
     }
 
+    /// The same for many accounts, whose cache misses it overlaps.
+    pub fn credit_all<T>(
+        &mut self,
+        now: Now,
+        items: &[T],
+        due: impl Fn(&T) -> (AccountId, Amount),
+    ) {
+        for items in items.chunks(256) {
+            let dues = Vec::from_iter(items.iter().map(&due));
+            self.accounts.prefetch(dues.iter().map(|(id, _)| id));
+            dues.into_iter().for_each(|(id, amount)| self.credit(now, id, amount));
+        }
+    }
+
     /// Adds the worth of notes to a balance.
     pub fn deposit(&mut self, now: Now, id: AccountId, amount: Amount) {
         self.add(now, id, amount, false);

@@ -1,12 +1,12 @@
 //! What goes into the ledger, and what comes out.
 
-use std::sync::Arc;
-
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, Roster,
     Timestamp, Verified,
 };
+
+use crate::Lazy;
 
 /// One finalized block of the log.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +40,7 @@ pub struct Executed {
 #[derive(Clone, Debug)]
 pub enum Event {
     /// An epoch's roster is final. Sign its beacon, and put that in the log.
-    Frozen(Arc<Roster>),
+    Frozen(Lazy<Roster>),
     /// An epoch's committees are drawn.
     Drawn(DrawProof),
     /// An epoch is final. Keep it for good, and certify its summary.

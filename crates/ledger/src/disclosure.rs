@@ -67,6 +67,16 @@ impl BlockRun<'_> {
         }
     }
 
+    /// Stops following the disclosed channels that are closed, and have nothing left to take back.
+    pub fn drop_closed_probe_channels(&mut self) {
+        let State { probes, channels, clock, .. } = self.state;
+        let are_kept = parallel::map(&probes.open, |&OpenChannel { id, .. }| {
+            channels.has_risen(clock.claiming(), id) || channels.is_open_probe(id)
+        });
+        let mut are_kept = are_kept.into_iter();
+        probes.open.retain(|_| are_kept.next() == Some(true));
+    }
+
     fn refund_fee(&mut self, prober: ProberId, channel: &ChannelState) {
         // Change under the smallest note has gone to the fees too, if the channel is closed.
         // Until then the prober could still sign it away, and have it back twice.
@@ -136,21 +146,29 @@ impl BlockRun<'_> {
         });
     }
 
-    /// Tells each relay of the channels that were disclosed before this epoch, and are still open.
-    pub fn list_open_probe_channels(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
+    /// Tells each relay of the channels that were disclosed before this epoch, and are still open. Returns the
+    /// places of the rows that it has changed.
+    pub fn list_open_probe_channels(
+        &mut self,
+        epoch: Epoch,
+        rows: &mut [Measurement],
+    ) -> Vec<usize> {
         let State { probes, channels, .. } = self.state;
         let are_kept = parallel::map(&probes.open, |&OpenChannel { id, disclosed, .. }| {
             disclosed == epoch || channels.is_open_probe(id)
         });
         let mut are_kept = are_kept.into_iter();
         probes.open.retain(|_| are_kept.next() == Some(true));
+        let mut changed = Vec::new();
         for &OpenChannel { id, disclosed, allowance } in &probes.open {
             if disclosed != epoch
                 && let Ok(place) = rows.binary_search_by_key(&allowance.relay, |row| row.relay)
                 && rows[place].open_probe_channels.len() < Probes::MAX_LISTED
             {
+                changed.extend(rows[place].open_probe_channels.is_empty().then_some(place));
                 rows[place].open_probe_channels.push(id);
             }
         }
+        changed
     }
 }

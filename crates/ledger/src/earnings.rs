@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId};
+use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId, parallel};
 
 state! {
     /// An entry for each relay that has stake, a channel, or pay waiting.
@@ -43,6 +43,16 @@ state! {
     /// A FIFO of buckets of bytes, each with the last [age](RelayEarnings::age) at which it can be used.
     #[derive(Default)]
     struct Buckets(VecDeque<(u64, ByteCount)>);
+}
+
+/// A score that stands.
+#[derive(Clone, Copy, Debug)]
+pub struct Score {
+    pub relay: RelayId,
+    pub bps: Rate,
+    /// The epoch that measured it.
+    pub measured: Epoch,
+    pub dealt_bps: Option<Rate>,
 }
 
 impl Earnings {
@@ -111,39 +121,51 @@ impl Earnings {
         self.owed -= bytes.price();
     }
 
-    /// Closes an epoch of `length_ms` for every relay, and returns its rows in order of relay.
+    /// Closes an epoch of `length_ms` for every relay. Returns its rows, and the relays that it has let go of.
+    /// Those and the `scores` are in order of relay.
     pub fn settle(
         &mut self,
         params: &Params,
         length_ms: u64,
-        scores: &BTreeMap<RelayId, (Rate, Epoch)>,
+        scores: &[Score],
         debtors: &BTreeSet<RelayId>,
         has_stake: impl Fn(RelayId) -> bool,
-    ) -> Vec<Payout> {
-        for &relay in scores.keys().chain(debtors) {
+    ) -> (Vec<Payout>, Vec<RelayId>) {
+        // Every payout waits for this. So the sorted lists are merged, and the entries settled on several threads.
+        let mut known = self.indexes.keys().peekable();
+        let is_new = |relay: &RelayId| {
+            while known.next_if(|known| *known < relay).is_some() {}
+            known.peek() != Some(&relay)
+        };
+        let newcomers = Vec::from_iter(scores.iter().map(|score| score.relay).filter(is_new));
+        for &relay in newcomers.iter().chain(debtors) {
             self.index_of(relay);
         }
-        let mut rows = Vec::with_capacity(scores.len());
-        self.indexes.retain(|relay, index| {
-            let entry = &mut self.relays[index.0 as usize];
-            let score = scores.get(relay).copied();
-            let staked = has_stake(*relay);
-            let idle =
-                score.is_none() && entry.signed == ByteCount::ZERO && entry.held.0.is_empty();
+        let mut scores = scores.iter().peekable();
+        let mut entries = Vec::from_iter(self.relays.iter_mut().map(Some));
+        let mut due = Vec::with_capacity(self.indexes.len());
+        let mut finished = Vec::new();
+        for (&relay, index) in &self.indexes {
+            let entry = entries[index.0 as usize].take().expect("no two relays share an index");
+            let score = scores.next_if(|score| score.relay == relay);
             // What is taken from a debtor's account must show in a row.
-            let idle = idle && !debtors.contains(relay);
-            if !idle {
-                let row = entry.settle(params, length_ms, score, staked);
-                self.owed -= (row.paid_bytes + row.burned_bytes).price();
-                rows.push(row);
+            let is_idle = score.is_none()
+                && entry.signed == ByteCount::ZERO
+                && entry.held.0.is_empty()
+                && !debtors.contains(&relay);
+            if !is_idle {
+                // One that has left will never be scored again, so its clock must run without.
+                due.push((entry, score, score.is_some() || !has_stake(relay)));
+            } else if entry.channels == 0 && !has_stake(relay) {
+                finished.push(relay);
             }
-            let finished = idle && !staked && entry.channels == 0;
-            if finished {
-                self.vacant.insert(*index);
-            }
-            !finished
+        }
+        let rows = parallel::map_mut(&mut due, |(entry, score, ages)| {
+            entry.settle(params, length_ms, *score, *ages)
         });
-        rows
+        self.owed -= rows.iter().map(|row| (row.paid_bytes + row.burned_bytes).price()).sum();
+        self.vacant.extend(finished.iter().filter_map(|relay| self.indexes.remove(relay)));
+        (rows, finished)
     }
 
     fn index_of(&mut self, relay: RelayId) -> RelayIndex {
@@ -177,14 +199,13 @@ impl RelayEarnings {
         &mut self,
         params: &Params,
         length_ms: u64,
-        score: Option<(Rate, Epoch)>,
-        staked: bool,
+        score: Option<&Score>,
+        ages: bool,
     ) -> Payout {
-        // One that has left will never be scored again, so its clock must run without.
-        self.age += u64::from(score.is_some() || !staked);
-        if let Some((capacity, _)) = score {
+        self.age += u64::from(ages);
+        if let Some(score) = score {
             let lasts = self.age.saturating_add(params.cap_epochs);
-            self.spare_cap.add(lasts, capacity.over_ms(length_ms));
+            self.spare_cap.add(lasts, score.bps.over_ms(length_ms));
         }
         let signed_bytes = std::mem::take(&mut self.signed);
         let probe_bytes = std::mem::take(&mut self.probe);
@@ -209,9 +230,9 @@ impl RelayEarnings {
             spare_cap_bytes: self.spare_cap.total(),
             amount: paid_bytes.price() - fee,
             fee,
-            capacity_bps: score.map(|(capacity, _)| capacity),
-            measured_epoch: score.map(|(_, epoch)| epoch),
-            dealt_bps: score.map(|(capacity, _)| capacity),
+            capacity_bps: score.map(|score| score.bps),
+            measured_epoch: score.map(|score| score.measured),
+            dealt_bps: score.and_then(|score| score.dealt_bps),
         }
     }
 }
@@ -243,6 +264,6 @@ impl Buckets {
     /// Drops and returns what cannot be used after this age.
     fn expire(&mut self, age: u64) -> ByteCount {
         let due = self.0.partition_point(|&(lasts, _)| lasts <= age);
-        Self(self.0.drain(..due).collect()).total()
+        self.0.drain(..due).fold(ByteCount::ZERO, |sum, (_, bytes)| sum.saturating_add(bytes))
     }
 }

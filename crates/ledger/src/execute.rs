@@ -9,13 +9,17 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Beacon, Body, ByteCount, Certified, ChannelId, ChannelTerms, Checked, Checkpoint,
     Denomination, Note, Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal,
-    RelayId, Reports, Role, Transaction, TxResult, Verified,
+    RelayId, Reports, Role, Timestamp, Transaction, TxResult, Verified,
 };
 
 use crate::accounts::Now;
+use crate::ahead::Ahead;
 use crate::channels::Change;
 use crate::ledger::State;
 use crate::{Block, Event, Executed, Ledger, LookupResults};
+
+/// Most probes' channels are closed by then, and the settling block is spared looking them up.
+const TIDY_BEFORE_END_MS: u64 = 2_000;
 
 impl Ledger {
     /// Runs the next block of the log, for a ledger that has flushed no nullifiers.
@@ -42,11 +46,23 @@ impl Ledger {
         state.notes.nullifiers.set_results(results);
         state.channels.recall(claiming, now.epoch);
 
-        let mut run = BlockRun { params, now, state, events: Vec::new(), paid: Amount::ZERO };
+        let mut run = BlockRun {
+            params,
+            now,
+            state,
+            ahead: &mut self.ahead,
+            events: Vec::new(),
+            paid: Amount::ZERO,
+        };
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {
             outcomes.push(run.transaction(transaction));
+            if let Ok(Body::Reports { .. } | Body::Census { .. } | Body::Beacon(_)) =
+                transaction.body
+            {
+                run.ahead.discard(time);
+            }
             paid.push(std::mem::take(&mut run.paid));
         }
         if may_settle && let Some(span) = run.state.clock.conclude(params) {
@@ -57,6 +73,10 @@ impl Ledger {
             run.freeze();
         } else if let Some(settled) = run.state.clock.claiming().previous() {
             run.forget(settled);
+        }
+        let tidied = Timestamp(run.state.clock.running().end.0.saturating_sub(TIDY_BEFORE_END_MS));
+        if last.is_some_and(|last| last.time < tidied) && tidied <= time {
+            run.drop_closed_probe_channels();
         }
 
         let BlockRun { state, events, .. } = run;
@@ -87,6 +107,7 @@ pub(crate) struct BlockRun<'a> {
     pub params: &'a Params,
     pub now: Now<'a>,
     pub state: &'a mut State,
+    pub ahead: &'a mut Ahead,
     pub events: Vec<Event>,
     /// What the running transaction has [paid](Executed::paid).
     pub paid: Amount,

@@ -103,6 +103,7 @@ impl Ledger {
     /// Adds an epoch from format 1 to the relays' totals. Call it oldest first, through the last settled epoch.
     pub fn recall_rows(&mut self, summary: &EpochSummary, rows: &[Payout]) {
         let State { totals, earnings, .. } = &mut self.state;
-        totals.add(self.network.params(), summary, rows, |relay| earnings.has(relay));
+        let gone = totals.relays().filter(|&relay| !earnings.has(relay)).collect();
+        totals.add(self.network.params(), summary, rows.into(), gone).run();
     }
 }

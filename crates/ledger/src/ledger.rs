@@ -9,6 +9,7 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::{Accounts, Now};
+use crate::ahead::Ahead;
 use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
 use crate::clock::{Clock, Closing};
@@ -21,7 +22,7 @@ use crate::stakes::{Entry, Stakes};
 use crate::totals::Totals;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
-use crate::{Candidate, Lookup};
+use crate::{Candidate, Lazy, Lookup};
 
 /// A network's state after some block. Every read here takes about one cache miss.
 ///
@@ -56,6 +57,7 @@ use crate::{Candidate, Lookup};
 pub struct Ledger {
     pub(crate) network: Network,
     pub(crate) state: State,
+    pub(crate) ahead: Ahead,
 }
 
 /// How much a ledger holds, which is what its memory grows with.
@@ -113,7 +115,7 @@ impl Ledger {
         }
         state.validators = Validators::founded(&genesis.validators);
         state.issued = state.supply().total();
-        Self { network: network.clone(), state }
+        Self { network: network.clone(), state, ahead: Ahead::default() }
     }
 
     /// The checkpoint of the last block executed.
@@ -146,8 +148,13 @@ impl Ledger {
         self.state.earnings.channel_count(relay)
     }
 
-    /// The beacon that may be signed and is not in the log yet.
+    /// The beacon that may be signed and is not in the log yet. This works out the roster, if no thread has.
     pub fn awaited_beacon(&self) -> Option<Beacon> {
+        self.coming_beacon().as_deref().copied()
+    }
+
+    /// The same, for another thread to work out.
+    pub fn coming_beacon(&self) -> Option<Lazy<Beacon>> {
         self.state.scorer.awaited()
     }
 

@@ -29,6 +29,7 @@ macro_rules! state {
 
 mod account_txs;
 mod accounts;
+mod ahead;
 mod block;
 mod census;
 mod channels;
@@ -38,6 +39,7 @@ mod earnings;
 mod execute;
 mod format1;
 mod idle;
+mod lazy;
 mod ledger;
 mod measurement;
 mod notes;
@@ -54,10 +56,12 @@ mod totals;
 mod upgrades;
 mod validators;
 
+pub use ahead::Chore;
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
 pub use clock::Closing;
 pub use idle::{FlushedRun, IDLE_EPOCHS, IdleAnswers, IdleChannel, IdleLookups, LedgerView, Slot};
+pub use lazy::Lazy;
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
 pub use nullifiers::{

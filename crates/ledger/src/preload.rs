@@ -43,7 +43,7 @@ impl Preload {
 
     /// Adds an open channel, unless there is one of that id.
     pub fn channel(&mut self, terms: ChannelTerms) {
-        let Ledger { network, state } = &mut self.0;
+        let Ledger { network, state, .. } = &mut self.0;
         if state.channel(terms.id).is_none() {
             state.channels.open(network.params(), &mut state.earnings, terms);
         }

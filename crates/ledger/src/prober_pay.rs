@@ -19,11 +19,11 @@ use std::collections::BTreeMap;
 use tollgate_protocol::{Amount, ProberId, Rate};
 
 /// One epoch's assignments and proved probes, for each prober.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Shares(pub BTreeMap<ProberId, Work>);
 
 /// The scores of the relays that one prober was assigned, and of those whose probes it proved.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Work {
     assigned: u128,
     proved: u128,

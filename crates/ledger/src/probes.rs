@@ -41,7 +41,7 @@ state! {
     }
 
     /// One epoch's allowances.
-    struct Round {
+    pub struct Round {
         draw: Arc<Draw>,
         /// Of the probers that have shown their tickets.
         lotteries: Arc<BTreeMap<ProberId, Lottery>>,
@@ -183,23 +183,17 @@ impl Probes {
         }
     }
 
-    /// Counts the probes that were proved, and forgets the allowances that have run out. `rows` are in
-    /// the order of the draw's roster.
-    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch, rows: &[Measurement]) -> Shares {
+    /// A copy of an epoch's allowances, which shares their tables.
+    pub fn round(&self, epoch: Epoch) -> Option<Round> {
+        self.rounds.get(&epoch).cloned()
+    }
+
+    /// Takes out the allowances that have run out.
+    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch) -> Vec<Round> {
         let is_over = |of: Epoch| of.plus(Reports::LATE_EPOCHS) <= epoch;
         let overdue = self.open.iter().map(|open| open.allowance).filter(|id| is_over(id.epoch));
         self.overdue = overdue.map(|id| (id, self.left(params, id))).collect();
-        self.rounds.retain(|&of, _| !is_over(of));
-
-        let Some(round) = self.rounds.get(&epoch) else { return Shares::default() };
-        let probers = &round.draw.roster().probers;
-        let mut work = vec![Work::default(); probers.len()];
-        let reviewed =
-            parallel::map(round.draw.groups(), |group| round.review(params, group, rows));
-        for (prober, score, is_proved) in reviewed.into_iter().flatten() {
-            work[prober as usize].count(score, is_proved);
-        }
-        Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
+        self.rounds.extract_if(.., |&of, _| is_over(of)).map(|(_, round)| round).collect()
     }
 
     /// The opening fees that probers may still ask back, and the fees on what relays owe them.
@@ -228,6 +222,17 @@ impl Probes {
 }
 
 impl Round {
+    /// Counts the probes that were proved. `rows` are in the order of the draw's roster.
+    pub fn shares(&self, params: &Params, rows: &[Measurement]) -> Shares {
+        let probers = &self.draw.roster().probers;
+        let mut work = vec![Work::default(); probers.len()];
+        let reviewed = parallel::map(self.draw.groups(), |group| self.review(params, group, rows));
+        for (prober, score, is_proved) in reviewed.into_iter().flatten() {
+            work[prober as usize].count(score, is_proved);
+        }
+        Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
+    }
+
     /// Where an allowance is in `used`, if its prober was drawn for its relay.
     fn index(&self, params: &Params, id: AllowanceId) -> Option<usize> {
         let relay = self.draw.roster().relay_place(id.relay)?;

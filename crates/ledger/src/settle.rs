@@ -1,29 +1,37 @@
 //! The end of an epoch's grace: scores, pay, everything that falls due, and the next roster.
 //!
+//! Every payout waits for this block. So what needs no claims is [done ahead](crate::ahead), and what no payout
+//! needs is [put off](crate::lazy).
+//!
 //! The next roster is frozen only now, and no prober can probe before its draw. So no byte of a probe
 //! can be saved in an earlier epoch than its report, unless the report is late.
 //!
 //! Only a score turns hours into cap. So if an outage has made an epoch long, and its committees have
 //! failed, the extra hours go to the next. Nobody who has joined since is on that one's roster.
 
+use std::mem::replace;
+use std::sync::Arc;
+
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
 
+use crate::ahead::Findings;
 use crate::clock::Span;
 use crate::execute::BlockRun;
 use crate::ledger::State;
-use crate::{Event, Settlement};
+use crate::{Chore, Event, Settlement};
 
 impl BlockRun<'_> {
     pub fn settle(&mut self, mut span: Span) {
         self.take_back_the_rest(span.epoch);
-        let State {
-            clock, scorer, earnings, probes, stakes, accounts, fees, burned, refunds, ..
-        } = self.state;
-        let draw = scorer.committees().cloned();
-        let scored = scorer.settle(self.params);
-        let shares = probes.end_epoch(self.params, span.epoch, &scored.measurements);
-        if scored.is_patchy() {
+        let Findings { scorer, census, mut measurements, is_patchy, scores, mut tree, shares } =
+            self.ahead.take(self.params, self.state);
+        let replaced =
+            (replace(&mut self.state.scorer, scorer), replace(&mut self.state.census, census));
+        let State { clock, earnings, probes, stakes, accounts, fees, burned, refunds, .. } =
+            self.state;
+        let ended = probes.end_epoch(self.params, span.epoch);
+        if is_patchy {
             clock.carry_over(self.params, &mut span);
         }
         for (prober, refund) in refunds.repay(*fees) {
@@ -37,17 +45,14 @@ impl BlockRun<'_> {
             }
         }
         let length_ms = span.length_ms();
-        let mut payouts =
-            earnings.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
+        let (mut payouts, gone) =
+            earnings.settle(self.params, length_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
+        accounts.credit_all(self.now, &payouts, |row| (row.relay.account(), row.amount));
         for row in &payouts {
-            let &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } = row;
-            let carried = row.signed_bytes.saturating_sub(row.probe_bytes);
-            scorer.earned(relay, paid_bytes, carried, length_ms);
-            accounts.credit(self.now, relay.account(), amount);
-            *fees += fee;
-            *burned += burned_bytes.price();
+            *fees += row.fee;
+            *burned += row.burned_bytes.price();
         }
         // A validator's unbonding delay starts only when its vote is no longer needed.
         let returns = self.unbonding_ends();
@@ -60,13 +65,10 @@ impl BlockRun<'_> {
         self.forget(span.epoch);
         self.collect_debts(&mut payouts);
 
-        let mut measurements = scored.measurements;
-        self.list_open_probe_channels(span.epoch, &mut measurements);
-        let roster = draw.as_ref().map(|draw| draw.roster());
-        self.state.census.end_epoch(self.params, roster, &mut measurements);
-        crate::census::deal(&measurements, &mut payouts);
+        let listed = self.list_open_probe_channels(span.epoch, &mut measurements);
+        tree.replace(&measurements, listed);
+        let measurement_tree = tree;
         let payout_tree = Tree::new_parallel(&payouts);
-        let measurement_tree = Tree::new_parallel(&measurements);
         let summary = EpochSummary {
             epoch: span.epoch,
             start_ms: span.start,
@@ -77,9 +79,17 @@ impl BlockRun<'_> {
             supply: self.state.supply(),
             version: self.state.upgrades.version(),
         };
-        let State { roots, totals, earnings, .. } = self.state;
+        let State { roots, totals, scorer, .. } = self.state;
         roots.push(summary.root());
-        totals.add(self.params, &summary, &payouts, |relay| earnings.has(relay));
+        let rows = Arc::<[Payout]>::from(&*payouts);
+        let add_totals = totals.add(self.params, &summary, rows.clone(), gone);
+        let earned = (0..rows.len()).map(move |place| {
+            let Payout { relay, paid_bytes, signed_bytes, probe_bytes, .. } = rows[place];
+            (relay, paid_bytes, signed_bytes.saturating_sub(probe_bytes))
+        });
+        scorer.earned(earned, length_ms);
+        // Even freeing the last epoch's tables takes longer than paying.
+        self.ahead.chores = vec![add_totals, Chore::new(|| drop((replaced, ended)))];
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
         self.events.push(Event::Settled(Box::new(settled)));
         self.freeze();

@@ -83,7 +83,7 @@ impl Ledger {
         state.accounts.build_index();
         state.notes.nullifiers.build_index();
         state.channels.build_index();
-        Ok(Self { network: network.clone(), state })
+        Ok(Self { network: network.clone(), state, ahead: Default::default() })
     }
 
     /// The ledger before the first block, for a network whose genesis names a snapshot.

@@ -11,6 +11,8 @@ use tollgate_protocol::{
     ByteCount, EpochSummary, MonthTotal, Params, Payout, RelayId, RelayTotals, Timestamp,
 };
 
+use crate::{Chore, Lazy};
+
 /// UTC-12 to UTC+14.
 const ZONES: usize = 27;
 const WESTERNMOST_HOURS: i8 = -12;
@@ -20,8 +22,7 @@ state! {
     pub struct Totals {
         /// When the month of the last settled epoch began, in each zone.
         month_starts: [Timestamp; ZONES],
-        /// Only a settlement changes it, so snapshots share it.
-        relays: Arc<BTreeMap<RelayId, Sums>>,
+        relays: Lazy<BTreeMap<RelayId, Sums>>,
     }
 
     struct Sums {
@@ -41,37 +42,50 @@ impl Totals {
         Some((sums.all, months))
     }
 
-    /// Adds the next epoch's rows, and forgets every relay without one unless it `is_kept`.
+    /// The relays that have totals.
+    pub fn relays(&self) -> impl Iterator<Item = RelayId> {
+        self.relays.keys().copied()
+    }
+
+    /// Adds the next epoch's rows, and forgets the relays that are `gone` and have none. The work is put off.
     pub fn add(
         &mut self,
         params: &Params,
         summary: &EpochSummary,
-        rows: &[Payout],
-        is_kept: impl Fn(RelayId) -> bool,
-    ) {
+        rows: Arc<[Payout]>,
+        gone: Vec<RelayId>,
+    ) -> Chore {
         // An outage stretches an epoch, and most of its bytes may then be of the later month.
         let time = Timestamp(summary.end_ms.0.saturating_sub(params.epoch_ms));
-        let relays = Arc::make_mut(&mut self.relays);
+        let mut turned = Vec::new();
         for (zone, start) in self.month_starts.iter_mut().enumerate() {
             if let Some(later) = month_start(time, zone).filter(|later| later > start) {
                 *start = later;
-                relays.values_mut().for_each(|sums| sums.months[zone] = ByteCount::ZERO);
+                turned.push(zone);
             }
         }
-        // Every payout waits for this, so it is one merge of two sorted lists.
-        let mut rows = rows.iter().peekable();
-        let mut firsts = Vec::new();
-        relays.retain(|&relay, sums| {
-            firsts.extend(std::iter::from_fn(|| rows.next_if(|row| row.relay < relay)));
-            let Some(row) = rows.next_if(|row| row.relay == relay) else { return is_kept(relay) };
-            sums.all = sums.all.followed_by(RelayTotals::of(summary.epoch, row));
-            sums.months = sums.months.map(|bytes| bytes.saturating_add(row.signed_bytes));
-            true
+        let epoch = summary.epoch;
+        self.relays.change(move |relays| {
+            for zone in turned {
+                relays.values_mut().for_each(|sums| sums.months[zone] = ByteCount::ZERO);
+            }
+            for relay in gone {
+                if rows.binary_search_by_key(&relay, |row| row.relay).is_err() {
+                    relays.remove(&relay);
+                }
+            }
+            for row in rows.iter() {
+                let all = RelayTotals::of(epoch, row);
+                let add = |sums: &mut Sums| {
+                    sums.all = sums.all.followed_by(all);
+                    sums.months = sums.months.map(|bytes| bytes.saturating_add(row.signed_bytes));
+                };
+                let first = Sums { all, months: [row.signed_bytes; ZONES] };
+                relays.entry(row.relay).and_modify(add).or_insert(first);
+            }
         });
-        for row in firsts.into_iter().chain(rows) {
-            let all = RelayTotals::of(summary.epoch, row);
-            relays.insert(row.relay, Sums { all, months: [row.signed_bytes; ZONES] });
-        }
+        let relays = self.relays.clone();
+        Chore::new(move || relays.force())
     }
 }
 
@@ -114,7 +128,12 @@ mod tests {
                 supply: Supply::default(),
                 version: Version::FIRST,
             };
-            totals.add(&params, &summary, &[testing::payout(RELAY, None, ByteCount(1))], |_| true);
+            totals.add(
+                &params,
+                &summary,
+                [testing::payout(RELAY, None, ByteCount(1))].into(),
+                Vec::new(),
+            );
         }
         let (all, months) = totals.of(RELAY).unwrap();
         assert_eq!(all.signed_bytes.0, (12 + 29) * 24 + 2);

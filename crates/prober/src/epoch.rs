@@ -102,6 +102,7 @@ async fn pass(
     drop(deliver);
 
     sleep_until(ends - epoch / 5).await;
+    let last_reports = start + Duration::from_millis(Plan::last_reports_ms(network.params()));
     let mut probes = Vec::new();
     while delivered.recv_many(&mut probes, usize::MAX).await > 0 {
         let trusted = counts.lock().is_believable();
@@ -111,7 +112,8 @@ async fn pass(
             reports.filter_map(|report| round.prober.conduct.report(tip.epoch, report)).collect();
         done.extend(reports.iter().map(|report| report.relay));
         send(&round, &reports);
-        sleep_until((Instant::now() + epoch / 40).min(ends)).await;
+        let latest = if Instant::now() < last_reports { last_reports } else { ends };
+        sleep_until((Instant::now() + epoch / 40).min(latest)).await;
     }
     // An allowance covers one probe, even if an outage has cut it short.
     done.append(&mut round.fetched_from.lock());

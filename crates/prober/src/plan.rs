@@ -67,6 +67,12 @@ pub enum PullKind {
 }
 
 impl Plan {
+    /// When the last reports of a timely plan are sent: 8 s before the end of 10 minutes. Validators then have the
+    /// scores ready when the grace ends. A later report still counts, but everyone's pay waits for it to be scored.
+    pub fn last_reports_ms(params: &Params) -> u64 {
+        params.epoch_ms - params.epoch_ms / 75
+    }
+
     /// Plans a prober's probes from `now_ms` on, to those of its relays that are `wanted`.
     pub fn new(
         params: &Params,
@@ -216,7 +222,11 @@ impl Times {
         let latency_ms = (params.epoch_ms / 40).min(1_300);
         // Connecting, opening a stream to the origin, and pausing.
         let lead_ms = 2 * latency_ms + pause_ms(params);
-        let end_ms = params.epoch_ms - (params.epoch_ms / 20).min(1_000);
+        let mut end_ms = params.epoch_ms - (params.epoch_ms / 20).min(1_000);
+        // After an outage there may be no time to spare.
+        if now_ms < params.epoch_ms / 2 {
+            end_ms = end_ms.min(Plan::last_reports_ms(params) - params.epoch_ms / 200);
+        }
         let probe_ms = params.probe_ms + latency_ms;
         Self {
             whole: params.grace_ms + lead_ms..end_ms,

@@ -16,12 +16,30 @@ pub struct Tree {
 impl Tree {
     /// The tree over these items, in order.
     pub fn new<T: BorshSerialize>(items: &[T]) -> Self {
-        Self::over(items.iter().map(leaf).collect())
+        Self::over(items.iter().map(leaf).collect(), |pairs| pairs.iter().map(join).collect())
     }
 
     /// The same tree, hashed on several threads if it is large. For when everyone waits for it.
     pub fn new_parallel<T: BorshSerialize + Sync>(items: &[T]) -> Self {
-        Self::over(parallel::map(items, leaf))
+        Self::over(parallel::map(items, leaf), |pairs| parallel::map(pairs, join))
+    }
+
+    /// Makes it the tree over `items`, which differ from those that it was over only at these places.
+    pub fn replace<T: BorshSerialize + Sync>(&mut self, items: &[T], mut places: Vec<usize>) {
+        places.sort_unstable();
+        let mut hashes = parallel::map(&places, |&place| leaf(&items[place]));
+        for level in &mut self.levels {
+            for (place, hash) in places.iter_mut().zip(hashes) {
+                level[*place] = hash;
+                *place /= 2;
+            }
+            places.dedup();
+            hashes = parallel::map(&places, |&place| {
+                level
+                    .get(2 * place + 1)
+                    .map_or(level[2 * place], |right| node(&level[2 * place], right))
+            });
+        }
     }
 
     /// What a certificate signs.
@@ -49,18 +67,21 @@ impl Tree {
 
     /// The tree over all the items of these trees.
     pub fn joining(trees: Vec<Self>) -> Self {
-        Self::over(trees.into_iter().flat_map(|mut tree| tree.levels.swap_remove(0)).collect())
+        let leaves = trees.into_iter().flat_map(|mut tree| tree.levels.swap_remove(0));
+        Self::over(leaves.collect(), |pairs| pairs.iter().map(join).collect())
     }
 
     fn top(&self) -> Digest {
         self.levels.last().and_then(|level| level.first()).copied().unwrap_or(Digest::ZERO)
     }
 
-    fn over(leaves: Vec<Digest>) -> Self {
+    fn over(leaves: Vec<Digest>, join_all: impl Fn(&[[Digest; 2]]) -> Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {
-            let join = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-            levels.push(level.chunks(2).map(join).collect());
+            let (pairs, odd) = level.as_chunks();
+            let mut above = join_all(pairs);
+            above.extend(odd);
+            levels.push(above);
         }
         Self { levels }
     }
@@ -137,6 +158,10 @@ fn node(left: &Digest, right: &Digest) -> Digest {
     Digest::of("node", &(left, right))
 }
 
+fn join([left, right]: &[Digest; 2]) -> Digest {
+    node(left, right)
+}
+
 fn root(leaves: u64, top: Digest) -> Digest {
     Digest::of("root", &(leaves, top))
 }
@@ -149,6 +174,18 @@ mod tests {
     fn a_hurried_tree_is_the_same_tree() {
         let items: Vec<_> = (0..20_001u32).collect();
         assert_eq!(Tree::new_parallel(&items).levels, Tree::new(&items).levels);
+    }
+
+    #[test]
+    fn a_tree_with_some_items_replaced_is_the_tree_over_the_new_ones() {
+        for size in 0..20 {
+            let mut items = Vec::from_iter(0..size as u32);
+            let mut tree = Tree::new(&items);
+            let places = Vec::from_iter((0..size).rev().step_by(3));
+            places.iter().for_each(|&place| items[place] += 100);
+            tree.replace(&items, places);
+            assert_eq!(tree.levels, Tree::new(&items).levels);
+        }
     }
 
     #[test]

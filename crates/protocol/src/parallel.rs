@@ -6,17 +6,35 @@ const LEAST_EACH: usize = 2048;
 
 /// What `items.iter().map(each).collect()` gives, in the same order whatever the threads do.
 pub fn map<T: Sync, U: Send>(items: &[T], each: impl Fn(&T) -> U + Sync) -> Vec<U> {
-    let map_part = |part: &[T]| part.iter().map(&each).collect::<Vec<_>>();
-    if items.len() <= LEAST_EACH {
-        return map_part(items);
+    let parts = items.chunks(part_length(items.len()));
+    in_parts(parts, |part| part.iter().map(&each).collect())
+}
+
+/// The same for items that change.
+pub fn map_mut<T: Send, U: Send>(items: &mut [T], each: impl Fn(&mut T) -> U + Sync) -> Vec<U> {
+    let parts = items.chunks_mut(part_length(items.len()));
+    in_parts(parts, |part| part.iter_mut().map(&each).collect())
+}
+
+fn part_length(items: usize) -> usize {
+    items.div_ceil(THREADS).max(LEAST_EACH)
+}
+
+fn in_parts<P: Send, U: Send>(
+    parts: impl ExactSizeIterator<Item = P>,
+    map_part: impl Fn(P) -> Vec<U> + Sync,
+) -> Vec<U> {
+    if parts.len() <= 1 {
+        return parts.map(map_part).next().unwrap_or_default();
     }
     std::thread::scope(|scope| {
-        let parts = items.chunks(items.len().div_ceil(THREADS).max(LEAST_EACH));
         let threads: Vec<_> = parts.map(|part| scope.spawn(|| map_part(part))).collect();
-        let mut results = Vec::with_capacity(items.len());
-        for thread in threads {
-            results.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-        }
+        let join = |thread: std::thread::ScopedJoinHandle<Vec<U>>| {
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        };
+        let parts = Vec::from_iter(threads.into_iter().map(join));
+        let mut results = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+        parts.into_iter().for_each(|part| results.extend(part));
         results
     })
 }
@@ -28,8 +46,9 @@ mod tests {
     #[test]
     fn results_keep_their_order_on_any_number_of_threads() {
         for count in [0, LEAST_EACH, LEAST_EACH + 1, THREADS * LEAST_EACH + 5] {
-            let items = Vec::from_iter(0..count);
+            let mut items = Vec::from_iter(0..count);
             assert!(map(&items, |item| item + 1).into_iter().eq(1..=count));
+            assert!(map_mut(&mut items, std::mem::take).into_iter().eq(0..count));
         }
     }
 }

@@ -102,7 +102,7 @@ impl Validator {
 
         let tip = executor::tip_of(&ledger);
         engine.see_time(tip.time);
-        let awaited = ledger.awaited_beacon();
+        let awaited = ledger.coming_beacon();
         let committee = log.engine_state().committee().clone();
         let admitted = committee.members().into();
         let list = Arc::new(executor::list_of(&ledger, &log.engine_state()));

@@ -140,6 +140,7 @@ impl ModelProber {
             });
         }
         let ends = round.at(params.epoch_ms);
+        let last_reports = round.at(Plan::last_reports_ms(params));
         let mut next = ends - world.epochs(0.2) + world.epochs(rand::random_range(0.0..0.025));
         loop {
             world.sleep_until(next.min(ends)).await;
@@ -149,7 +150,8 @@ impl ModelProber {
             if next >= ends {
                 return;
             }
-            next += world.epochs(0.025);
+            let latest = if next < last_reports { last_reports } else { ends };
+            next = (next + world.epochs(0.025)).min(latest);
         }
     }
 

@@ -9,7 +9,7 @@ mod standings;
 use std::sync::Arc;
 
 use tollgate_protocol::census::{Timing, VoidCause};
-use tollgate_protocol::{Draw, Epoch, Measurement, Params, Payout, Roster, Timestamp};
+use tollgate_protocol::{Draw, Epoch, Measurement, Params, Roster, Timestamp};
 
 pub use self::count::CensusCount;
 pub use self::standings::CensusStandings;
@@ -82,15 +82,6 @@ impl Census {
         // These have joined, moved or become faster since.
         let waiting = cut.saturating_sub(self.cut);
         self.is_extra_wanted = is_worth_repeating || 4 * waiting > scored().count() as u64;
-    }
-}
-
-/// Gives each payout row the figure by which its relay is dealt. Both lists are in order of relay.
-pub fn deal(rows: &[Measurement], payouts: &mut [Payout]) {
-    let mut rows = rows.iter();
-    for payout in payouts.iter_mut().filter(|payout| payout.capacity_bps.is_some()) {
-        let row = rows.find(|row| row.relay == payout.relay);
-        payout.dealt_bps = row.and_then(Measurement::dealt_bps);
     }
 }
 

@@ -10,7 +10,7 @@ mod score;
 mod scrutiny;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
@@ -24,13 +24,14 @@ use self::roster::RelayRecord;
 use self::score::Evidence;
 pub use self::score::{Discrepancy, replay_scores};
 use self::scrutiny::Scrutiny;
+use crate::{Chore, Lazy};
 
 /// All that the ledger keeps for measurement.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scorer {
     phase: Phase,
     /// Of the relays on the last settled roster.
-    records: Arc<BTreeMap<RelayId, RelayRecord>>,
+    records: Lazy<BTreeMap<RelayId, RelayRecord>>,
     budgets: Arc<Budgets>,
     scrutiny: Arc<Scrutiny>,
     /// Of the probers that have shown their tickets in this round.
@@ -50,9 +51,10 @@ pub struct Scored {
 enum Phase {
     #[default]
     Settled,
-    Frozen(Arc<Roster>, Beacon),
+    /// With the draw, if it has been made ahead.
+    Frozen(Lazy<Roster>, Lazy<Beacon>, #[borsh(skip)] Arc<OnceLock<Arc<Draw>>>),
     /// The reports are a committee's worth for each relay on the roster, end to end.
-    Drawn(Arc<Draw>, Vec<Option<StoredReport>>),
+    Drawn(Arc<Draw>, Arc<Vec<Option<StoredReport>>>),
 }
 
 /// A [`ProberReport`] whose prober is known from where it is kept.
@@ -74,20 +76,38 @@ impl Scored {
 
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
-    pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
-        roster.relays = roster::fill_in(params, &roster.relays, &self.records, &self.budgets);
-        for relay in &mut roster.relays {
-            relay.scrutiny = self.scrutiny.level(relay.tag);
-        }
-        let roster = Arc::new(roster);
-        self.phase = Phase::Frozen(roster.clone(), roster.beacon());
+    pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Lazy<Roster> {
+        let Self { records, budgets, scrutiny, .. } = self.clone();
+        let params = params.clone();
+        let roster = Lazy::new(move || {
+            roster.relays = roster::fill_in(&params, &roster.relays, &records, &budgets);
+            for relay in &mut roster.relays {
+                relay.scrutiny = scrutiny.level(relay.tag);
+            }
+            roster
+        });
+        let frozen = roster.clone();
+        self.phase =
+            Phase::Frozen(roster.clone(), Lazy::new(move || frozen.beacon()), Arc::default());
         roster
     }
 
     /// What the validators have to sign before anyone can be measured.
-    pub fn awaited(&self) -> Option<Beacon> {
-        let Phase::Frozen(_, beacon) = self.phase else { return None };
-        Some(beacon)
+    pub fn awaited(&self) -> Option<Lazy<Beacon>> {
+        let Phase::Frozen(_, beacon, _) = &self.phase else { return None };
+        Some(beacon.clone())
+    }
+
+    /// The work of [`Self::draw`], for a beacon that is about to come.
+    pub(crate) fn draw_ahead(&self, params: &Params, beacon: &Certified<Beacon>) -> Option<Chore> {
+        let Phase::Frozen(roster, awaited, ahead) = self.phase.clone() else { return None };
+        let params = params.clone();
+        let beacon = beacon.clone();
+        Some(Chore::new(move || {
+            if *awaited == *beacon.unverified() {
+                ahead.get_or_init(|| draw_with(&params, &roster, &beacon));
+            }
+        }))
     }
 
     /// Draws the committees with a beacon whose certificate has been checked. A repeat gives `None`.
@@ -97,11 +117,15 @@ impl Scorer {
         beacon: &Certified<Beacon>,
     ) -> Result<Option<DrawProof>, Refusal> {
         match &self.phase {
-            Phase::Frozen(roster, awaited) if awaited == beacon.unverified() => {
+            Phase::Frozen(roster, awaited, ahead) if **awaited == *beacon.unverified() => {
+                let mut draw = ahead.get_or_init(|| draw_with(params, roster, beacon)).clone();
+                // Two eras' keys may each have signed it.
+                if draw.randomness() != beacon.signature().randomness() {
+                    draw = draw_with(params, roster, beacon);
+                }
                 let roster = Roster::clone(roster);
-                let reports = vec![None; roster.relays.len() * params.committee_size as usize];
-                let draw = Draw::new(params, roster.clone(), beacon.signature().randomness());
-                self.phase = Phase::Drawn(Arc::new(draw), reports);
+                let places = roster.relays.len() * params.committee_size as usize;
+                self.phase = Phase::Drawn(draw, Arc::new(vec![None; places]));
                 Ok(Some(DrawProof { roster, beacon: beacon.clone() }))
             }
             Phase::Drawn(draw, _) if draw.roster().epoch == beacon.unverified().epoch => Ok(None),
@@ -165,11 +189,11 @@ impl Scorer {
         }
         let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
         let place = draw.place(prober, report.relay).ok_or(Refusal::NotDrawn)?;
-        let stored = &mut reports[relay * params.committee_size as usize + place];
-        if stored.is_some() {
-            return Ok(());
+        let index = relay * params.committee_size as usize + place;
+        if reports[index].is_none() {
+            let stored = StoredReport { bps: report.bps, status: report.status, pull_bps };
+            Arc::make_mut(reports)[index] = Some(stored);
         }
-        *stored = Some(StoredReport { bps: report.bps, status: report.status, pull_bps });
         Ok(())
     }
 
@@ -183,7 +207,7 @@ impl Scorer {
         let mut pulled = BTreeSet::new();
         let (roster, results) = match &phase {
             Phase::Settled => return Scored::default(),
-            Phase::Frozen(roster, _) => (&**roster, score::undrawn(roster, history)),
+            Phase::Frozen(roster, ..) => (&**roster, score::undrawn(roster, history)),
             Phase::Drawn(draw, reports) => {
                 let reports_on = |relay: usize| &reports[relay * params.committee_size as usize..];
                 for group in draw.groups() {
@@ -228,7 +252,7 @@ impl Scorer {
             measurements.push(row);
         }
         // Keys that come in order fill a map without a search for each.
-        self.records = Arc::new(BTreeMap::from_iter(records));
+        self.records = BTreeMap::from_iter(records).into();
         let scored = Scored { measurements, scores: BTreeMap::from_iter(scores) };
         Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
         if let Phase::Drawn(draw, _) = &phase {
@@ -244,18 +268,31 @@ impl Scorer {
 
     /// Takes a relay's level as confirmed, for a network that is carried over from another.
     pub fn inherit(&mut self, relay: RelayId, level: Rate) {
-        Arc::make_mut(&mut self.records).insert(relay, RelayRecord::settled_at(level));
+        self.records
+            .change(move |records| drop(records.insert(relay, RelayRecord::settled_at(level))));
     }
 
-    /// Notes what a relay was paid for the epoch just settled. When probers run short, those that
-    /// earn most are measured first. One whose users signed for more than its pulls showed is pulled
-    /// again. Neither figure enters a score or a draw.
-    pub fn earned(&mut self, relay: RelayId, paid: ByteCount, signed: ByteCount, length_ms: u64) {
-        if let Some(record) = Arc::make_mut(&mut self.records).get_mut(&relay) {
-            record.earned = paid;
-            record.carried = Rate(signed.0.saturating_mul(8_000) / length_ms.max(1));
-        }
+    /// Notes what each relay was paid for the epoch just settled, and what its users signed for. When probers run
+    /// short, those that earn most are measured first. One whose users signed for more than its pulls showed is
+    /// pulled again. Neither figure enters a score or a draw.
+    pub fn earned(
+        &mut self,
+        rows: impl IntoIterator<Item = (RelayId, ByteCount, ByteCount)> + Send + 'static,
+        length_ms: u64,
+    ) {
+        self.records.change(move |records| {
+            for (relay, paid, signed) in rows {
+                if let Some(record) = records.get_mut(&relay) {
+                    record.earned = paid;
+                    record.carried = Rate(signed.0.saturating_mul(8_000) / length_ms.max(1));
+                }
+            }
+        });
     }
+}
+
+fn draw_with(params: &Params, roster: &Roster, beacon: &Certified<Beacon>) -> Arc<Draw> {
+    Arc::new(Draw::new(params, roster.clone(), beacon.signature().randomness()))
 }
 
 /// The places in a relay's committee of those who report a pull that was ordered of it.

@@ -131,7 +131,12 @@ impl World {
         };
         let filer_came_to = self.execute_filed(&block);
         let executed = self.ledger.execute(&block);
+        // The other ledgers do nothing ahead, and must agree all the same.
+        if let Some(chore) = self.ledger.next_chore().filter(|_| !self.height.is_multiple_of(3)) {
+            chore.run();
+        }
         assert_eq!(filer_came_to, executed.checkpoint);
+        assert_eq!(self.flusher.roots(), self.ledger.roots());
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.execute(&block).checkpoint, executed.checkpoint);
             assert_eq!(twin.supply(), self.ledger.supply());

@@ -6,7 +6,8 @@
 //!
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
 //! - shortly before the end, all that are quiet;
-//! - in the last seconds of a long epoch, all, twice, since everyone's payout waits for the next step;
+//! - in the last seconds of a long epoch, twice, all that are unlikely to have another receipt, since everyone's
+//!   payout waits for the next step;
 //! - at the end, everything that is left;
 //! - when an answer comes after a hold-up, everything again: a grace that was held up too may be waiting.
 //!
@@ -104,6 +105,8 @@ struct Entry {
     /// The part of `unsaved.bytes` that an earlier run may have had saved.
     doubtful: ByteCount,
     touched: Timestamp,
+    /// When it had the receipt before its last.
+    touched_before: Timestamp,
     is_due: bool,
     /// The highest total that is on its way.
     sent: Option<ByteCount>,
@@ -116,6 +119,8 @@ struct Entry {
 enum Sweep {
     Ripe,
     Quiet,
+    /// All but those that have had two receipts in as much time as is left until then.
+    LastCall(Timestamp),
     All,
     /// All, at an epoch's end.
     End,
@@ -156,6 +161,7 @@ impl PendingClaims {
             return;
         }
         let epoch = time.current_epoch();
+        let is_first = entry.unsaved.receipt.is_none();
         let newest = entry.later.last().map_or(entry.unsaved.since, |(epoch, _)| *epoch);
         match entry.unsaved.receipt.replace(receipt) {
             None => entry.unsaved.since = epoch,
@@ -163,6 +169,7 @@ impl PendingClaims {
             Some(_) => {}
         }
         entry.unsaved.bytes += more;
+        entry.touched_before = if is_first { Timestamp(0) } else { entry.touched };
         entry.touched = time.now;
     }
 
@@ -206,7 +213,7 @@ impl PendingClaims {
             self.sweep(sweep, time.now);
             // However far ahead the estimate is, the next epoch's sweeps are still to come.
             self.swept = time.now.min(time.epoch_ends);
-            if sweep >= Sweep::All && !self.due.is_empty() {
+            if sweep > Sweep::Quiet && !self.due.is_empty() {
                 self.answer_due = Some(time.now.plus_ms(self.epoch_ms / 20));
             }
         }
@@ -335,8 +342,9 @@ impl PendingClaims {
             (0..5).map(move |index| (at(50_000 + (index * 1000 + phase) * 160), Sweep::Ripe));
         let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
         // Each leaves the next a third as much, and is spread over a third as long.
-        let last_calls = [20_000 - phase * 12, 5_000 - phase * 7 / 2]
-            .map(|lead_ms| (Timestamp(time.epoch_ends.0.saturating_sub(lead_ms)), Sweep::All));
+        let last_calls = [20_000 - phase * 12, 5_000 - phase * 7 / 2].map(|lead_ms| {
+            (Timestamp(time.epoch_ends.0.saturating_sub(lead_ms)), Sweep::LastCall(time.epoch_ends))
+        });
         let last_calls = last_calls.into_iter().filter(move |_| length >= Self::LONG_EPOCH_MS);
         ripe.chain([(start, Sweep::End), quiet, (time.epoch_ends, Sweep::End)]).chain(last_calls)
     }
@@ -348,7 +356,11 @@ impl PendingClaims {
             let is_ripe = close || bytes >= Self::MUCH_AT_STAKE || quiet_ms >= self.epoch_ms / 4;
             let is_wanted = match sweep {
                 Sweep::Ripe => is_ripe,
-                Sweep::Quiet => is_ripe || quiet_ms >= self.epoch_ms / 50,
+                // The end is near, so what is at stake can wait for it.
+                Sweep::Quiet => close || quiet_ms >= self.epoch_ms / 50,
+                Sweep::LastCall(ends) => {
+                    close || now.ms_since(entry.touched_before) >= ends.ms_since(now)
+                }
                 Sweep::All | Sweep::End => true,
             };
             let is_sent =
@@ -367,6 +379,7 @@ impl Entry {
             unsaved,
             doubtful: ByteCount::ZERO,
             touched,
+            touched_before: Timestamp(0),
             is_due: false,
             sent: None,
             later: Vec::new(),
@@ -430,6 +443,22 @@ mod tests {
             }
         }
         assert!((1..10).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
+    }
+
+    #[test]
+    fn in_a_long_epoch_a_channel_that_stays_busy_with_little_at_stake_is_claimed_once() {
+        let params = Params::for_epoch_ms(600_000);
+        let mut book = PendingClaims::new(RelayId([1; 32]), &params, Vec::new());
+        let mut sent = Vec::new();
+        for now in (500..=600_000).step_by(500).map(Timestamp) {
+            let time = LedgerTime { epoch_ends: Timestamp(600_000), now, epoch: Epoch(0) };
+            book.handle_receipt(receipt(1, now.0), ByteCount(500), time);
+            if let Some(claims) = book.poll_claims(time) {
+                book.handle_saved(&claims, &[]);
+                sent.push(now);
+            }
+        }
+        assert_eq!(sent, [Timestamp(600_000)]);
     }
 
     #[test]

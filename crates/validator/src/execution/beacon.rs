@@ -2,11 +2,13 @@
 //!
 //! It is signed only once the ledger has frozen the roster, so nobody can know it while they can
 //! still change who is drawn. Every validator then submits it, so no one of them can hold it back.
+//! It works out the roster and the draw beside the log first, so that no block waits for either.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_engine::Watch;
+use tollgate_ledger::Lazy;
 use tollgate_protocol::{Beacon, DrawProof, Epoch, Transaction};
 
 use crate::admission::service::Admission;
@@ -22,7 +24,11 @@ pub struct Draws {
 struct State {
     /// Of the oldest epoch that is not settled.
     current: Option<Arc<DrawProof>>,
+    /// While the roster is being worked out.
+    coming: Option<Lazy<Beacon>>,
     awaited: Option<Beacon>,
+    /// How often the ledger has changed the above.
+    changes: u64,
 }
 
 impl Draws {
@@ -32,8 +38,10 @@ impl Draws {
         draws
     }
 
-    pub fn set(&self, current: Option<Arc<DrawProof>>, awaited: Option<Beacon>) {
-        self.state.set(State { current, awaited });
+    pub fn set(&self, current: Option<Arc<DrawProof>>, coming: Option<Lazy<Beacon>>) {
+        self.state.update(|state| {
+            *state = State { current, coming, awaited: None, changes: state.changes + 1 };
+        });
     }
 
     pub fn current(&self) -> Option<Arc<DrawProof>> {
@@ -61,13 +69,24 @@ impl Draws {
 
     async fn supply(self: Arc<Self>, context: Arc<Context>, admission: Arc<Admission>) {
         loop {
-            let beacon = self.state.find(|state| state.awaited).await;
+            let find = |state: &State| Some((state.coming.clone()?, state.changes));
+            let (coming, changes) = self.state.find(find).await;
             let submit = async {
+                let beacon = context.host.compute(move || *coming).await;
+                self.state.update(|state| {
+                    if state.changes == changes {
+                        state.awaited = Some(beacon);
+                    }
+                });
                 // Most of the rosters that a replay passes were drawn long ago.
                 while !context.engine.status().caught_up {
                     context.host.sleep(RETRY / 5).await;
                 }
                 let certified = context.sign(beacon).await;
+                let chore = context.ledger.read().await.draw_ahead(&certified);
+                if let Some(chore) = chore {
+                    context.host.compute(move || chore.run()).await;
+                }
                 while admission.submit_own(Transaction::Beacon(certified.clone())).await.is_err() {
                     context.host.sleep(RETRY).await;
                 }
@@ -75,7 +94,7 @@ impl Draws {
             };
             tokio::select! {
                 biased;
-                () = self.state.until(|state| state.awaited != Some(beacon)) => {}
+                () = self.state.until(|state| state.changes != changes) => {}
                 () = submit => {}
             }
         }

@@ -7,6 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Semaphore;
 use tollgate_engine::{Block, EngineState, Log, Stop};
 use tollgate_ledger::{
     Event, Executed, IdleAnswers, Ledger, LedgerView, Lookup, LookupResults, Membership,
@@ -66,6 +67,8 @@ struct Cursor<'a> {
     log: Log,
     /// The weight of the batches executed since the last snapshot.
     unsaved_bytes: u64,
+    /// Held by the one chore that runs beside the log.
+    beside: Arc<Semaphore>,
 }
 
 /// Where a ledger is, even before its first block.
@@ -126,7 +129,8 @@ pub fn apply(
 impl Executor {
     /// Executes the log until the engine stops.
     pub async fn run(self, log: Log, uncertified: Vec<Uncertified>) -> Stop {
-        Cursor { executor: &self, log, unsaved_bytes: 0 }.run(uncertified).await
+        let beside = Arc::new(Semaphore::new(1));
+        Cursor { executor: &self, log, beside, unsaved_bytes: 0 }.run(uncertified).await
     }
 }
 
@@ -234,6 +238,8 @@ impl Cursor<'_> {
         let charges = admission.charges.clone();
         context.metrics.count_receipts(batches.iter().flat_map(|batch| batch.iter()));
         self.executor.mint.expect(height, batches.iter().flat_map(|batch| batch.iter()));
+        let idle = self.beside.clone().try_acquire_owned().ok();
+        let is_idle = idle.is_some();
         let execute = move || {
             let transactions: Vec<_> =
                 batches.iter().flat_map(|batch| batch.iter()).cloned().collect();
@@ -242,9 +248,10 @@ impl Cursor<'_> {
             charges.settle(network.params(), &ledger, &transactions, &executed);
             ledger.drop_nullifiers(flushed);
             ledger.drop_idle_channels(indexed);
-            (executed, ledger.downgrade(), payload)
+            let chore = is_idle.then(|| ledger.next_chore()).flatten();
+            (executed, ledger.downgrade(), payload, chore)
         };
-        let (executed, ledger, payload) = context.host.compute(execute).await;
+        let (executed, ledger, payload, chore) = context.host.compute(execute).await;
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
@@ -260,6 +267,12 @@ impl Cursor<'_> {
         }
         self.log.acknowledge(&ledger.nominees());
         self.publish(&ledger, Some(proposer));
+        if let Some(chore) = chore {
+            context.host.spawn_blocking(Box::new(move || {
+                chore.run();
+                drop(idle);
+            }));
+        }
         log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
 
@@ -300,7 +313,7 @@ impl Cursor<'_> {
     fn act_on(&self, event: Event, ledger: &Ledger, took: Duration) {
         let Executor { context, archive, draws, .. } = self.executor;
         match event {
-            Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
+            Event::Frozen(_) => draws.set(None, ledger.coming_beacon()),
             Event::Drawn(proof) => draws.set(Some(Arc::new(proof)), None),
             Event::Settled(settlement) => {
                 let epoch = settlement.summary.epoch;
@@ -319,7 +332,7 @@ impl Cursor<'_> {
         tracing::info!(height = engine_state.height(), "going on from a peer's snapshot");
         snapshots.adopt(manifest, catalogue).await;
         context.chain.update(|chain| chain.jump(head_state, head_of(&ledger), context.now()));
-        draws.set(draw, ledger.awaited_beacon());
+        draws.set(draw, ledger.coming_beacon());
         *context.ledger.write().await = ledger;
         assert!(
             self.log.jump(engine_state),
