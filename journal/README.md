@@ -54,7 +54,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
 | [cosigned-heads](cosigned-heads.md) | What keeps a whole quorum with old disks from forking the ledger? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
-| [restart](restart.md) | How does a network go on when its quorum is lost for good? |
+| [eras](eras.md) | How does each committee get keys of its own, and how do nodes follow them? |
+| [restart](restart.md) | How does a network go on when its quorum is lost for good? **Partly superseded:** how nodes learn of it, by [eras](eras.md). |
 | [upgrades](upgrades.md) | How do the rules change while the network runs? |
 | [format-2](format-2.md) | How does a validator's disk from e217baac come through, when the rules, the wire and the state all change? |
 | [epochs-by-root](epochs-by-root.md) | How does a validator, or an auditor, know that an old epoch's file is the right one, or is gone? |
@@ -212,7 +213,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [V8](bugs/bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
 | [C6](bugs/bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
 | [C7](bugs/bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
-| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
+| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Partly fixed** |
 | [S1](bugs/bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
 | [K3](bugs/bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
 | [S2](bugs/bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |

@@ -8,6 +8,7 @@
   If that is old too, it sends an empty query, whose random nonce must come back certified. So a wrong clock locks nobody out.
   A halted ledger answers no query, and promise 5 needs a pass to be shown then. So before a pass, f + 1 members of one certified list must sign a nonce with an epoch in which the key is still taken. That needs no quorum.
   A node with only its file takes a list that drops more than f of the file's validators only if f + 1 answered, or from its seeds, or once the rest have been silent for 3 polls. A newer list counts as news only if f + 1 gave one.
+  A node that has followed a later [era](../eras.md) takes no key, list or checkpoint of an earlier one.
 - **What is left, and why.** To a client that has been off, f + 1 members of its last committee who have all left look just like the f + 1 who are up in a halt. They can read a pass, and nothing that names an account, a note or a channel.
   A device whose clock is behind also believes a checkpoint of the time that it shows.
 - **Tests.** `a_restarted_client_seals_nothing_to_a_key_that_it_knew_to_be_old` and `a_new_node_does_not_trade_*`, which are the first cases; `a_client_that_does_not_know_the_epoch_seals_nothing_to_an_old_key`; `a_former_validator_that_replays_an_old_checkpoint_reads_only_an_empty_query`;

@@ -34,6 +34,8 @@ upgrade-overdue = This version of Tollgate is too old for the network.
 upgrade-advice = Get the new version from where you got this one, or from a friend. Your credit and settings stay as they are.
 went-back = The ledger has lost payments that it had confirmed.
 went-back-advice = Your latest transfers may have been undone, so check your credit.
+rivals = Two groups each claim to run this network, so Tollgate follows neither.
+rivals-advice = Ask someone you trust for a new invitation, and start Tollgate with it. Your credit is kept.
 locked = This page is read-only.
 locked-advice = To make changes, open the link that Tollgate printed when it started.
 

@@ -32,6 +32,8 @@ upgrade-overdue = 此版本的 Tollgate 对网络来说已过旧。
 upgrade-advice = 请从你获取此版本的地方或向朋友获取新版本。你的额度和设置都会保留。
 went-back = 账本丢失了已经确认的付款。
 went-back-advice = 你最近的转账可能已被撤销，请检查你的额度。
+rivals = 有两方都声称在运行此网络，因此 Tollgate 不跟随任何一方。
+rivals-advice = 请向你信任的人索取新的邀请，并用它启动 Tollgate。你的额度仍会保留。
 locked = 此页面为只读。
 locked-advice = 如需更改，请打开 Tollgate 启动时显示的链接。
 

@@ -1,5 +1,6 @@
 //! `tollgate client`: the local proxy.
 
+use std::mem::replace;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,13 +18,14 @@ use tollgate_wallet::{Invitation, Wallet};
 use crate::folder::{FILE, Home};
 use crate::output::Output;
 use crate::owner::{self, Owner};
+use crate::restarts::{self, Ended};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
 use crate::sweep::sweep_notes;
 use crate::wallet;
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(after_help = "\
 Examples:
   tollgate client                          Open the page, which takes an invitation
@@ -70,11 +72,13 @@ enum HopsFlag {
 /// Runs the client until it is told to stop.
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     // One thread outruns any user's link, and hands nothing between threads on the way.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(serve(arguments, output))
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let mut next = arguments.clone();
+    let again = Arguments { no_browser: true, ..arguments };
+    restarts::run_across(runtime, async || serve(replace(&mut next, again.clone()), output).await)
 }
 
-async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<Ended> {
     let Arguments { link, home, invite, socks, http, api, hops, no_browser } = arguments;
     let mut stop = std::pin::pin!(process::stop_signal()?);
     let (folder, mut kept) = home.read()?;
@@ -158,12 +162,16 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         let kept = Config { invite: kept.invite, ..home.read()?.1 };
         tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
-    let Some(client) = client else { return Ok(()) };
-    tokio::select! {
-        _ = async { tokio::join!(announce(&client, server.as_ref(), output), watch(&client)) } => {}
-        () = stop => {}
-    }
+    let Some(client) = client else { return Ok(Ended::ForGood) };
+    let ended = tokio::select! {
+        _ = async { tokio::join!(announce(&client, server.as_ref(), output), watch(&client)) } => Ended::ForGood,
+        ended = restarts::until_ended(stop, client.wallet().network(), client.log()) => ended,
+    };
     drop((server, owner));
+    if ended == Ended::ByRestart {
+        client.stop().await?;
+        return Ok(ended);
+    }
     // A second signal does not wait for them.
     let second_stop = process::stop_signal()?;
     tokio::select! {
@@ -172,7 +180,8 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         () = second_stop => {}
     }
     sweep_notes(client.wallet()).await;
-    Ok(client.stop().await?)
+    client.stop().await?;
+    Ok(ended)
 }
 
 /// A newcomer is told at once that its invitation leads nowhere. A client that has joined before, and

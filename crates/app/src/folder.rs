@@ -8,7 +8,7 @@ use clap::Args;
 use tollgate_client::Config;
 
 /// Where a client's files are.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Home {
     /// The folder with the configuration, key and data [default: ~/.tollgate].
     #[arg(long, global = true, conflicts_with = "config")]

@@ -6,6 +6,7 @@ pub mod client;
 mod folder;
 pub mod output;
 pub mod owner;
+pub mod restarts;
 mod site;
 pub mod status;
 pub mod sweep;

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tollgate_platform::files;
-use tollgate_protocol::{AccountId, Amount, PublicKey, UpgradeNotice};
+use tollgate_protocol::{AccountId, Amount, PublicKey, Rivals, UpgradeNotice};
 use tollgate_uplink::WentBack;
 
 use crate::folder::Home;
@@ -43,6 +43,7 @@ struct ClientStatus {
     trouble: Option<String>,
     upgrade: Option<UpgradeNotice>,
     went_back: Option<WentBack>,
+    rivals: Option<Rivals>,
     balance: Option<BTreeMap<String, Amount>>,
     paths: Vec<Value>,
     known_relays: usize,
@@ -86,6 +87,9 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
     );
     if let Some(trouble) = status.trouble {
         write!(text, "\ntrouble      {trouble}")?;
+    }
+    if let Some(rivals) = status.rivals {
+        write!(text, "\n\n{rivals} {}", Rivals::ADVICE)?;
     }
     if let Some(loss) = status.went_back {
         write!(text, "\n\n{loss} {}", WentBack::ADVICE)?;

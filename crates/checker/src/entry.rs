@@ -6,8 +6,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
-    Digest, DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate,
-    RelayId, RelayRecord, Role, Timestamp, ValidatorId,
+    Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout, ProberId,
+    PublicKey, Rate, RelayId, RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};
@@ -100,6 +100,10 @@ pub enum Entry {
     Counted { epoch: Epoch, prober: ProberId, had_room: bool, places_bps: Vec<(u32, u32)> },
     /// A relay showed this tally, which that prober had signed.
     Tallied { epoch: Epoch, prober: ProberId, relay: RelayId, bytes: ByteCount },
+    /// The era before vouched for this one.
+    Era(Box<Era>),
+    /// This era's key certified the block at `height`, in `epoch`.
+    Sealed { era: EraNumber, height: u64, epoch: Epoch },
 }
 
 /// Whose word a read is.

@@ -5,9 +5,9 @@ use crate::entry::Rows;
 use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Epoch, EpochSummary, Network, Piece, ProbeDisclosure, ProberId,
-    Purpose, Query, Refusal, Report, Reports, Row, SignatureBatch, Signed, Spend, Timestamp,
-    Transaction, TxResult,
+    Action, Certified, Checkpoint, Digest, Epoch, EpochSummary, EraProof, Network, Piece,
+    ProbeDisclosure, ProberId, Purpose, Query, Refusal, Report, Reports, Row, SignatureBatch,
+    Signed, Spend, Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, QueryId, ReadSource};
@@ -92,14 +92,15 @@ pub(crate) fn answered(
 ) -> Option<Vec<Entry>> {
     Some(match (request.transaction(), response) {
         (Some(transaction), Response::Proof(proof)) => {
-            let (outcome, checkpoint) = proof.verify(network).ok()?;
-            let mut entries = vec![Entry::Checkpoint(*checkpoint)];
+            let (outcome, checkpoint) = proof.verify_in_own_era(network).ok()?;
+            let mut entries = block(network, proof.checkpoint())?;
             if outcome.transaction == transaction.digest() {
                 entries.extend(outcomes(network, transaction, &outcome.result, checkpoint, asked));
             }
             entries
         }
-        (_, Response::Tip(tip)) => vec![Entry::Checkpoint(*tip.verify(network).ok()?)],
+        (_, Response::Tip(tip)) => block(network, tip)?,
+        (_, Response::Eras(offered)) => eras(network, offered),
         (_, Response::Epoch(summary)) => {
             vec![Entry::Summary(summary.verify(network).ok()?.clone())]
         }
@@ -131,6 +132,26 @@ fn rows<R: Row>(
     let rows = Rows { piece: piece.number(), pieces: piece.count(), rows: piece.rows.clone() };
     let covered = piece.verify(summary, piece.number()).map(|_| entry(summary.epoch, rows));
     [Entry::Summary(summary.clone())].into_iter().chain(covered).collect()
+}
+
+/// A key that has just been retired may still be on its way, so what it signs is judged later.
+fn block(network: &Network, certified: &Certified<Checkpoint>) -> Option<Vec<Entry>> {
+    let block = *certified.verify_in_own_era(network).ok()?;
+    let sealed = Entry::Sealed { era: certified.era(), height: block.rank(), epoch: block.epoch };
+    (certified.era() >= network.origin().number).then(|| vec![Entry::Checkpoint(block), sealed])
+}
+
+/// Those that a node which knew only the eras before them would take.
+fn eras(network: &Network, offered: &[EraProof]) -> Vec<Entry> {
+    let Some(first) = offered.first() else { return Vec::new() };
+    let mut earlier = network.saved_eras().proofs;
+    earlier.retain(|proof| proof.era.number < first.era.number);
+    let Ok(trial) = Network::with_eras(network.genesis().clone(), &earlier) else {
+        return Vec::new();
+    };
+    trial.follow(offered);
+    let taken = trial.saved_eras().proofs.into_iter().skip(earlier.len());
+    taken.map(|proof| Entry::Era(proof.era.into())).collect()
 }
 
 fn outcomes(

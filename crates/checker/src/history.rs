@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelTerms, Checkpoint, Digest,
-    DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId,
-    RelayRecord, Role, Timestamp, ValidatorId,
+    DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout, ProberId, PublicKey, Rate,
+    RelayId, RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::query::{RecorderId, Sightings};
@@ -41,6 +41,10 @@ pub(crate) struct History {
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
     pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
     pub epochs: BTreeMap<Epoch, EpochHistory>,
+    /// Each list should hold one.
+    pub eras: BTreeMap<EraNumber, Vec<Era>>,
+    /// The last block that each era's key was seen to certify, and its epoch.
+    pub sealed: BTreeMap<EraNumber, (u64, Epoch)>,
     /// The epochs in which the log took something from each prober.
     pub reporting: HashMap<ProberId, BTreeSet<Epoch>>,
     pub totals: Vec<(RelayId, RelayRecord)>,
@@ -232,6 +236,11 @@ impl History {
             Entry::Checkpoint(block) => {
                 keep_first(self.claiming_by.entry(claiming(&block)).or_insert(heard), heard);
                 distinct(self.checkpoints.entry(block.height).or_default(), block)
+            }
+            Entry::Era(era) => distinct(self.eras.entry(era.number).or_default(), *era),
+            Entry::Sealed { era, height, epoch } => {
+                let last = self.sealed.entry(era).or_default();
+                *last = (height, epoch).max(*last);
             }
             Entry::Summary(summary) => distinct(&mut self.epoch(summary.epoch).summaries, summary),
             Entry::Root(epoch, root) => distinct(&mut self.epoch(epoch).roots, root),

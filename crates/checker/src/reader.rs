@@ -22,8 +22,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Transaction,
-    ValidatorId,
+    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, EraNumber, EraProof, Network, Query,
+    Transaction, ValidatorId,
 };
 use tollgate_uplink::{Direct, Uplink};
 
@@ -77,6 +77,9 @@ impl Reader {
     pub async fn sweep(&self) -> io::Result<()> {
         for validator in &self.validators {
             let Some(Some(settled)) = self.status(validator).await else { continue };
+            for after in (0..=self.network.era().0).step_by(EraProof::MAX_AT_ONCE) {
+                self.call(validator, &Request::Eras(EraNumber(after))).await;
+            }
             for epoch in (0..=settled.0).map(Epoch) {
                 self.read_tables(validator, epoch).await?;
                 if self.watched.contains(validator) {

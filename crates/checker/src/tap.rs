@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_protocol::Network;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_uplink::Route;
+use tollgate_uplink::{Route, follow_eras};
 
 use crate::Recorder;
 
@@ -33,6 +33,10 @@ impl Route for Tap {
         self.recorder.request(&self.network, &request);
         let answer = self.route.exchange(bytes).await?;
         if let Ok(reply) = rpc::decode_reply(&answer) {
+            // The uplink above follows eras too, but only after this answer has passed.
+            if reply.as_ref().is_ok_and(|response| response.era() > self.network.era()) {
+                follow_eras(&self.network, self, &[]).await;
+            }
             self.recorder.reply(&self.network, asked, &request, &reply);
         }
         Ok(answer)

@@ -48,6 +48,10 @@ pub enum Breach {
     LostStake,
     /// A relay kept what was saved on a probe's channel.
     PaidProbe,
+    /// An era had two successors, or misstated the epochs that it took over.
+    ForkedEra,
+    /// A key was used beyond its era, or an era did not end.
+    StaleKey,
     /// The record is too thin to show that the promises held.
     Unproven,
 }
@@ -61,6 +65,8 @@ impl Breach {
                 | Self::OverCap
                 | Self::ChangedEpoch
                 | Self::WrongTotals
+                | Self::ForkedEra
+                | Self::StaleKey
                 | Self::ShortEpoch
                 | Self::UnconfirmedScore
         )
@@ -80,6 +86,7 @@ impl Breach {
             Self::Unconserved => "conservation",
             Self::LostStake => "honest stake",
             Self::PaidProbe => "probers' money",
+            Self::ForkedEra | Self::StaleKey => "eras",
             Self::Unproven => "the record",
         }
     }

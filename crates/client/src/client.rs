@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Ownership};
-use tollgate_protocol::{AccountId, Endpoint, Network, SecretKey};
+use tollgate_protocol::{AccountId, Endpoint, Network, NetworkId, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_session::paths::Hops;
@@ -262,6 +262,11 @@ impl Client {
     /// Where it listens.
     pub fn addresses(&self) -> Addresses {
         self.addresses
+    }
+
+    /// The log that it started on. If its network [leaves](Network::leave) that, stop it and start it again.
+    pub fn log(&self) -> NetworkId {
+        self.access.log
     }
 
     /// Its money.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Amount, NetworkId};
+use tollgate_protocol::{Amount, NetworkId, Rivals};
 use tollgate_transport::TunnelError;
 use tollgate_uplink::CallError;
 use tollgate_wallet::WalletError;
@@ -27,6 +27,8 @@ pub enum StartError {
          Keep the invitation, whose credit is still good"
     )]
     UnprovenRestart,
+    #[error("{0} {advice}", advice = Rivals::ADVICE)]
+    Rivals(Rivals),
     #[error("foreign invitation: its relays are not on the network that it names; ask for another")]
     ForeignRelays,
     #[error("none of the invitation's relays answered ({0}); try again, or ask for a newer one")]

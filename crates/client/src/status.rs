@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, Epoch, NetworkId, Rate, RelayId, Timestamp, UpgradeNotice,
-    Version,
+    AccountId, Amount, ByteCount, Epoch, EraNumber, NetworkId, Rate, RelayId, Rivals, Timestamp,
+    UpgradeNotice, Version,
 };
 use tollgate_session::paths::Health;
 use tollgate_wallet::Balance;
@@ -35,6 +35,10 @@ pub struct Status {
     pub upgrade: Option<UpgradeNotice>,
     /// What the ledger has lost, if the client has lately seen it go back.
     pub went_back: Option<tollgate_uplink::WentBack>,
+    /// The newest era that it knows.
+    pub era: EraNumber,
+    /// Two eras that both follow that one.
+    pub rivals: Option<Rivals>,
     /// The most that it has, once its wallet has caught up with the ledger. Another device may have spent some.
     pub balance: Option<Balance>,
     /// Its paths, the one that a new site would get first.

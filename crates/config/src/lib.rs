@@ -1,5 +1,6 @@
 //! Configuration files, which are TOML.
 
+pub mod eras;
 pub mod network_file;
 
 use std::net::SocketAddr;

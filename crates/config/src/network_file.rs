@@ -3,13 +3,13 @@
 //! The file names the validators of the day that it was copied. Nodes never change it. They write
 //! the validators that they learn of to `network.validators.toml`, and whatever reads the network
 //! file on that machine gets that list instead: other nodes, commands, and a node that has lost its
-//! data folder.
+//! data folder. The [eras](crate::eras) that they follow are kept likewise, in `network.eras`.
 
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{FileError, Problem};
-use tollgate_protocol::{Digest, Endpoint, Epoch, Genesis, Network, Witnesses};
+use tollgate_protocol::{Digest, Endpoint, Epoch, EraProof, Genesis, Network, Witnesses};
 
 /// What a network file holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub struct Contents {
     pub witnesses: Witnesses,
     /// What is trusted.
     pub genesis: Genesis,
+    /// The eras up to the day that it was written. They are trusted too, and nodes find the later ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub eras: Vec<EraProof>,
     /// Whom to ask.
     #[serde(default)]
     pub endpoints: Vec<Endpoint>,
@@ -38,7 +41,7 @@ pub struct LocalNetwork {
     pub endpoints: Vec<Endpoint>,
     /// The epoch of the certified list that they came from, or zero if they are the file's own.
     pub epoch: Epoch,
-    /// The height of the newest list that was saved under this genesis, or zero.
+    /// The height of the newest list that was saved for this log, or zero.
     pub height: u64,
     /// The validators that the file itself names.
     pub original: Vec<Endpoint>,
@@ -53,6 +56,8 @@ pub struct LocalNetwork {
     update_path: PathBuf,
     fallback_path: Option<PathBuf>,
     digest: Digest,
+    /// The log when the file was read.
+    log: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +65,7 @@ struct Update {
     /// The network file's genesis and endpoints. An operator who edits them overrules this list.
     replaces: Digest,
     epoch: Epoch,
-    /// The genesis alone. No edit of the addresses overrules the height.
+    /// The [log](Network::log) alone. No edit of the addresses overrules the height.
     genesis: Option<Digest>,
     /// Format 1 wrote `height`, which counted the blocks of the log before the upgrade.
     #[serde(default, rename = "block")]
@@ -73,11 +78,13 @@ impl LocalNetwork {
     ///
     /// `fallback` is a file of the node's own, for when it may not write beside the network file.
     pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
-        let Contents { seeds, witnesses, genesis, endpoints } = crate::load(path)?;
+        let Contents { seeds, witnesses, genesis, eras, endpoints } = crate::load(path)?;
         check_addresses(path, seeds.iter().chain(endpoints.iter().map(|endpoint| &endpoint.api)))?;
         let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
-        let network = Network::new(genesis)
+        let network = Network::with_eras(genesis, &eras)
             .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
+        let own = fallback.map(|file| file.with_file_name(crate::eras::FILE));
+        crate::eras::keep(&network, own.into_iter().chain([path.with_extension("eras")]).collect());
         let update_path = path.with_extension("validators.toml");
         let fallback_path = fallback.map(Path::to_owned);
         let mut updates = Vec::new();
@@ -89,17 +96,20 @@ impl LocalNetwork {
             }
         }
         let is_current = |update: &Update| update.replaces == digest;
-        let genesis = Some(Digest(network.genesis_hash().0));
-        let of_this_log =
-            updates.iter().filter(|update| update.genesis == genesis || is_current(update));
+        let log = Some(Digest(network.log().0));
+        let is_first_log = network.origin().restart.is_none();
+        let is_of_this_log =
+            |update: &Update| update.genesis == log || (is_first_log && is_current(update));
+        let of_this_log = updates.iter().filter(|update| is_of_this_log(update));
         let highest = of_this_log.max_by_key(|update| update.height);
         let height = highest.map_or(0, |update| update.height);
         let edited = highest.filter(|update| !is_current(update));
         let mut overruled = edited.map_or(Vec::new(), |update| update.endpoints.clone());
         let original = endpoints.clone();
         let newest = updates.into_iter().find(is_current);
-        let (epoch, endpoints) =
-            newest.map_or((Epoch(0), endpoints), |update| (update.epoch, update.endpoints));
+        // A restart's survivors are among the last log's validators, but its epochs may be fewer.
+        let epoch = newest.as_ref().filter(|it| is_of_this_log(it)).map_or(Epoch(0), |it| it.epoch);
+        let endpoints = newest.map_or(endpoints, |update| update.endpoints);
         overruled.retain(|member| endpoints.iter().all(|named| named.id != member.id));
         Ok(Self {
             network,
@@ -114,6 +124,7 @@ impl LocalNetwork {
             update_path,
             fallback_path,
             digest,
+            log,
         })
     }
 
@@ -124,7 +135,7 @@ impl LocalNetwork {
         height: u64,
         endpoints: &[Endpoint],
     ) -> Result<(), FileError> {
-        let genesis = Some(Digest(self.network.genesis_hash().0));
+        let genesis = self.log;
         let update =
             Update { replaces: self.digest, epoch, genesis, height, endpoints: endpoints.to_vec() };
         let beside = crate::save_public(&self.update_path, &update);
@@ -184,6 +195,7 @@ mod tests {
             seeds: Vec::new(),
             witnesses: Witnesses::default(),
             genesis,
+            eras: Vec::new(),
             endpoints: validator("old:1"),
         };
         crate::save(&path, &contents).unwrap();
@@ -213,6 +225,7 @@ mod tests {
             seeds: Vec::new(),
             witnesses: Witnesses::default(),
             genesis,
+            eras: Vec::new(),
             endpoints: validator("old:1"),
         };
         crate::save(&path, &contents).unwrap();
@@ -233,6 +246,7 @@ mod tests {
             seeds: Vec::new(),
             witnesses: Witnesses::default(),
             genesis,
+            eras: Vec::new(),
             endpoints: validator("old:1"),
         };
         crate::save(&path, &contents).unwrap();

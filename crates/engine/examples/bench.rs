@@ -20,7 +20,7 @@ use tollgate_engine::{
 };
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    BlindedNote, Denomination, Endpoint, Generation, Genesis, Network, Note, NoteRequest,
+    BlindedNote, Denomination, Endpoint, Era, Generation, Genesis, Network, Note, NoteRequest,
     SecretKey, Statement, ValidatorId,
 };
 
@@ -57,6 +57,10 @@ impl Application for Load {
 
     async fn endorse(&self, _: &Subject, _: &[u8]) -> bool {
         true
+    }
+
+    async fn complete_era(&self, draft: Era) -> Era {
+        draft
     }
 }
 
@@ -136,7 +140,7 @@ async fn execute(engine: Engine, mut log: Log, record: Option<Arc<Load>>) {
     let host = TokioHost::current();
     let validators = engine.status().committee;
     while let Ok(block) = log.next().await {
-        log.acknowledge(&validators);
+        log.acknowledge(&validators, false);
         engine.prune(block.height / 256 * 256);
         let engine = engine.clone();
         let host = host.clone();

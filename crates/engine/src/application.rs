@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_protocol::{NetworkId, NoteRequest, Statement, ValidatorId, codec};
+use tollgate_protocol::{Era, NetworkId, NoteRequest, Statement, ValidatorId, codec};
 
 use crate::Block;
 
@@ -48,6 +48,10 @@ pub trait Application: Send + Sync + 'static {
     /// It may wait up to two seconds to catch up with the asker, who also asks again.
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool;
 
+    /// Fills in the witnesses and the start of the era that follows the last acknowledged block, alike on every
+    /// validator. This one helps to certify that era on return, so it must wait for whatever a certificate waits for.
+    async fn complete_era(&self, draft: Era) -> Era;
+
     /// Whether only the committee may learn this subject's signature, or that it was signed.
     /// Nominees and former members follow the log, and are given any other that they ask for.
     fn is_confidential(&self, _subject: &Subject) -> bool {
@@ -76,6 +80,8 @@ pub enum Subject {
         domain: String,
         /// Its [`Statement::message`].
         message: Vec<u8>,
+        /// Its [`Statement::IS_LASTING`].
+        is_lasting: bool,
     },
     /// Blinded notes, for the mint's keys.
     Notes(Vec<NoteRequest>),
@@ -84,7 +90,8 @@ pub enum Subject {
 impl Subject {
     /// The subject that stands for a statement.
     pub fn of<T: Statement>(network: NetworkId, statement: &T) -> Self {
-        Self::Statement { domain: T::DOMAIN.into(), message: statement.message(network) }
+        let message = statement.message(network);
+        Self::Statement { domain: T::DOMAIN.into(), message, is_lasting: T::IS_LASTING }
     }
 
     /// The statement, if this is exactly one of that type for that network.

@@ -45,7 +45,7 @@ pub struct Framed {
     pub parent: blake3::Digest,
     /// Those that the proposer had lately heard.
     pub nonces: Vec<RecoveryNonce>,
-    /// The proposer's part in handing the keys to a new committee, or nothing.
+    /// One dealer's part in a handover, or the certified era that this block begins, or nothing.
     pub dealing: Bytes,
 }
 

@@ -69,7 +69,7 @@ impl Default for Timing {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum StartError {
-    #[error("the founding file belongs to another network")]
+    #[error("the founding file belongs to another network, or is from before its last restart")]
     WrongFounding,
     #[error("the snapshot belongs to another network")]
     WrongEngineState,

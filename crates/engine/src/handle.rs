@@ -12,7 +12,7 @@ use tollgate_protocol::{
 use crate::net::Topic;
 use crate::shared::Shared;
 use crate::signing::{BadNotes, Demand};
-use crate::{Block, EngineState, PeerMessage, Stop, Subject};
+use crate::{Block, EngineState, HandoverStep, PeerMessage, Stop, Subject};
 
 /// Signs, sends and reports. Clones are cheap.
 #[derive(Clone)]
@@ -49,6 +49,8 @@ pub struct Status {
     pub finalized: u64,
     /// Who votes on the next block.
     pub committee: Vec<ValidatorId>,
+    /// The step of the change of era that is under way.
+    pub handover: Option<HandoverStep>,
     /// Whose turn it is, as far as a voter knows. It changes with every block.
     pub leader: Option<ValidatorId>,
     /// The validators and candidates heard from in the last two seconds.
@@ -93,9 +95,7 @@ impl Engine {
     /// It ends when a quorum has signed the same, and asks again for as long as it is polled. Those
     /// who are asked and do not remember signing turn to [`endorse`](crate::Application::endorse).
     pub async fn sign<T: Statement>(&self, statement: T) -> Certified<T> {
-        let subject = Subject::of(self.0.network.id(), &statement);
-        let signatures = self.0.signer.sign(subject, Demand::Common).await;
-        Certified::new(statement, signatures.expect("every statement hashes to a point")[0])
+        self.0.sign(statement).await
     }
 
     /// The same, for a statement that is signed [on request](crate::Application::is_on_request). With too many
@@ -118,7 +118,7 @@ impl Engine {
         evidence: Vec<u8>,
     ) -> Result<Vec<BlindSignature>, BadNotes> {
         let subject = Subject::Notes(notes.clone());
-        let signatures = self.0.signer.sign(subject, Demand::Mine { evidence }).await?;
+        let (_, signatures) = self.0.signer.sign(subject, Demand::Mine { evidence }).await?;
         Ok((notes.iter().zip(signatures))
             .map(|(note, signature)| BlindSignature { denomination: note.denomination, signature })
             .collect())
@@ -206,13 +206,14 @@ impl Log {
 
     /// Says that the block from [`Self::next`] has been executed, and who should be validating
     /// after it. Every validator must name the same. A new committee takes over, a minute or so
-    /// later, once a quorum of it, with every newcomer, has accepted shares.
+    /// later, once a quorum of it, with every newcomer, has accepted shares. That begins an era, and
+    /// so does saying for as long that the sitting one `wants_new_keys`.
     ///
     /// # Panics
     /// If no block was taken.
-    pub fn acknowledge(&mut self, validators: &[ValidatorId]) {
+    pub fn acknowledge(&mut self, validators: &[ValidatorId], wants_new_keys: bool) {
         let after = self.taken.take().expect("a block is taken before it is acknowledged");
-        self.shared.move_to(after.nominate(validators));
+        self.shared.move_to(after.nominate(validators, wants_new_keys));
     }
 
     /// The engine's state after the last acknowledged block, to be kept in a snapshot of the same.

@@ -12,6 +12,7 @@ use crate::{Block, EngineState, Founding, StartError};
 
 /// A [`Log`](crate::Log) that ends with the last final block on this disk.
 pub struct Replay {
+    network: Network,
     position: EngineState,
     blocks: VecDeque<Framed>,
 }
@@ -41,7 +42,7 @@ impl Replay {
             parent = block.digest();
             blocks.push_back(block);
         }
-        Ok(Self { position, blocks })
+        Ok(Self { network: network.clone(), position, blocks })
     }
 
     /// The engine's state after the last acknowledged block.
@@ -55,9 +56,10 @@ impl Replay {
     }
 
     /// Moves past that block, as [`Log::acknowledge`](crate::Log::acknowledge) does.
-    pub fn acknowledge(&mut self, validators: &[ValidatorId]) {
+    pub fn acknowledge(&mut self, validators: &[ValidatorId], wants_new_keys: bool) {
         if let Some(next) = self.blocks.pop_front() {
-            self.position = self.position.after(&next, next.digest()).nominate(validators);
+            let after = self.position.after(&next, next.digest(), &self.network);
+            self.position = after.nominate(validators, wants_new_keys);
         }
     }
 }

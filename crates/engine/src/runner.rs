@@ -48,7 +48,7 @@ pub fn start(
     claim_panics();
     let shared = Shared::start(config, application)?;
     shared.mux.listen.get_or_init(|| listen);
-    shared.spawn(crate::keys::reshare(shared.clone()));
+    shared.spawn(crate::keys::deal(shared.clone()));
     let inner = shared.clone();
     let folder = folder.to_owned();
     let thread = std::thread::Builder::new().name(THREAD_NAME.into()).spawn(move || {
@@ -145,18 +145,14 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
         RUNTIMES.lock().push(Handle::current().id());
-        let mut preauth = PreAuth::new(
-            shared.identity.clone(),
-            shared.network.genesis_hash().0,
-            shared.host.clone(),
-        );
+        let mut preauth = PreAuth::new(shared.identity.clone(), shared.log.0, shared.host.clone());
         preauth.callers = shared.mux.callers.clone();
         let context = Monotonic::new(context, preauth);
         let mux = shared.mux.clone();
         let (transport, connections) = tcp::start(
             &context,
             &shared.identity,
-            &shared.network.genesis_hash().0,
+            &shared.log.0,
             listen,
             &shared.mux.addresses,
             move |topic, from, body| mux.receive(topic, from, body),

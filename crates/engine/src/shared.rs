@@ -1,20 +1,23 @@
 //! What an engine's parts have in common, and the parts that need no disk.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_protocol::{Network, SecretKey, Timestamp, ValidatorId};
+use tollgate_protocol::{
+    Certified, Era, EraNumber, Network, NetworkId, SecretKey, Statement, Timestamp, ValidatorId,
+};
 
 use crate::clock::{Clock, Refusals};
 use crate::consensus::Marshal;
 use crate::net::Mux;
-use crate::signing::Signer;
+use crate::signing::{Demand, Signer};
 use crate::{
-    Application, Block, Config, EngineState, Host, Standstill, StartError, Status, Stop, Timing,
-    Watch,
+    Application, Block, Config, EngineState, Host, Standstill, StartError, Status, Stop, Subject,
+    Timing, Watch,
 };
 
 /// With more final blocks than this still to execute, a validator is catching up.
@@ -24,6 +27,10 @@ pub(crate) struct Shared {
     pub me: ValidatorId,
     pub identity: SecretKey,
     pub network: Network,
+    /// The log that it keeps, even after the network has left that.
+    pub log: NetworkId,
+    /// That log's first era.
+    pub origin: EraNumber,
     pub timing: Timing,
     pub host: Arc<dyn Host>,
     pub application: Arc<dyn Application>,
@@ -39,8 +46,10 @@ pub(crate) struct Shared {
     /// The next block for the application, and the position after it.
     pub offer: Watch<Option<(Block, EngineState)>>,
     pub progress: Watch<Progress>,
-    /// This validator's finished dealing and its round, to go in its next block.
-    pub dealing: Mutex<Option<(u64, Bytes)>>,
+    /// Finished dealings, by round and dealer, to go in this validator's next blocks.
+    pub dealings: Mutex<BTreeMap<(u64, ValidatorId), Bytes>>,
+    /// The newest era that it has seen certified, for the block that begins it.
+    pub certified_era: Watch<Option<Certified<Era>>>,
     pub clock: Mutex<Clock>,
     pub refusals: Mutex<Refusals>,
     pub work: Notify,
@@ -84,10 +93,13 @@ impl Shared {
         mux.follow(position.term(), position.involved());
         let Config { network, identity, timing, host, .. } = config;
         let me = identity.id();
-        let signer = Signer::new(me, host.clone(), mux.clone(), application.clone());
+        let signer =
+            Signer::new(me, position.era().number, host.clone(), mux.clone(), application.clone());
         let shared = Arc::new(Self {
             me,
             identity,
+            log: network.log(),
+            origin: network.origin().number,
             network,
             timing,
             listed: Watch::default(),
@@ -100,7 +112,8 @@ impl Shared {
             position: Watch::new(position),
             offer: Watch::default(),
             progress: Watch::default(),
-            dealing: Mutex::default(),
+            dealings: Mutex::default(),
+            certified_era: Watch::default(),
             clock: Mutex::default(),
             refusals: Mutex::default(),
             work: Notify::new(),
@@ -109,6 +122,7 @@ impl Shared {
             stopped: Watch::default(),
         });
         shared.spawn(shared.clone().keep_shares_open());
+        shared.spawn(shared.clone().certify_eras());
         shared.spawn(shared.signer.clone().serve());
         Ok(shared)
     }
@@ -118,7 +132,16 @@ impl Shared {
         self.clock.lock().now(&*self.host)
     }
 
+    /// Signs a statement that every validator signs of its own accord.
+    pub async fn sign<T: Statement>(&self, statement: T) -> Certified<T> {
+        let subject = Subject::of(self.network.id(), &statement);
+        let signed = self.signer.sign(subject, Demand::Common).await;
+        let (era, signatures) = signed.expect("every statement hashes to a point");
+        Certified::in_era(if T::IS_LASTING { self.origin } else { era }, statement, signatures[0])
+    }
+
     pub fn move_to(&self, position: EngineState) {
+        self.signer.begin(position.era().number);
         self.mux.follow(position.term(), position.involved());
         if position.height() >= self.listed.get() {
             self.mux.expect(Vec::new(), Vec::new());
@@ -143,6 +166,7 @@ impl Shared {
             acknowledged: at.height(),
             finalized,
             committee: at.committee().members().to_vec(),
+            handover: at.handover(),
             leader: progress.leader,
             reachable: self.mux.reachable(),
         }
@@ -170,17 +194,41 @@ impl Shared {
         }));
     }
 
+    /// The next era's are opened as soon as they are dealt, so that signing does not pause for that.
     async fn keep_shares_open(self: Arc<Self>) {
         let mut open = None;
         loop {
-            let newer = |at: &EngineState| {
-                (Some(at.keys().round_number()) != open).then(|| at.keys().clone())
+            let unopened = |at: &EngineState| {
+                let mut keys = [at.keys()].into_iter().chain(at.next_keys());
+                keys.find(|keys| Some(keys.era) > open).cloned()
             };
-            let keys = self.position.find(newer).await;
+            let keys = self.position.find(unopened).await;
             let identity = self.identity.clone();
             let ring = self.host.compute(move || keys.open(&identity)).await;
-            open = Some(ring.round);
-            self.signer.ring.set(Some(Arc::new(ring)));
+            open = Some(ring.era);
+            self.signer.add_ring(Arc::new(ring));
+        }
+    }
+
+    /// At each era's end, has the old key certify the next. Validators that hold no share of it collect the parts.
+    async fn certify_eras(self: Arc<Self>) {
+        loop {
+            let at = self.position.find(|at| at.seated().map(|_| at.clone())).await;
+            let height = at.height();
+            let certify = async {
+                let draft = self.host.compute(move || at.draft_era()).await;
+                let era = self.application.complete_era(draft.expect("it is seated")).await;
+                // Old copies of a quorum's disks must not give an era a second successor.
+                if self.network.digest_of(era.number).is_none_or(|known| known == era.digest()) {
+                    self.certified_era.set(Some(self.sign(era).await));
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.position.until(|at| at.height() != height) => {}
+                () = certify => {}
+            }
         }
     }
 }

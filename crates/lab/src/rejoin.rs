@@ -5,6 +5,7 @@
 //! keys the run knows, and the returning validator must say that those are spent and that others are not.
 
 use std::fs::{self, File};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -72,7 +73,8 @@ impl Rejoin {
         let mut report = Report::default();
         report.measures.set("write_s", began.elapsed().as_secs_f64());
         handover.write(&snapshot, File::create(rig.genesis_path())?)?;
-        rig.set_genesis(handover.successor(rig.network.genesis().validators.clone()))?;
+        let mut file = BufReader::new(File::open(rig.genesis_path())?);
+        rig.restart_with(Handover::read(&mut file)?.successor(&rig.network, file)?)?;
         let mut bytes = 0;
         for file in fs::read_dir(first.join("notes"))? {
             let file = file?;

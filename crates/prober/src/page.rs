@@ -7,7 +7,7 @@ use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
 use tollgate_protocol::census::SinkState;
-use tollgate_protocol::{Amount, Bond, Epoch, ProbeStatus, Role, Urgency};
+use tollgate_protocol::{Amount, Bond, Epoch, ProbeStatus, Rivals, Role, Urgency};
 use tollgate_uplink::WentBack;
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
@@ -22,6 +22,7 @@ pub fn routes(prober: Arc<ProberState>) -> Router {
             Err(notice.to_string())
         }
         View { went_back: Some(loss), .. } => Err(loss.to_string()),
+        View { rivals: Some(rivals), .. } => Err(rivals.to_string()),
         view => view.problem.map_or(Ok(()), Err),
     };
     let common = tollgate_web::common_routes(prober.status.metrics(), health);
@@ -57,6 +58,8 @@ fn view(prober: &ProberState) -> View {
         id: Some(prober.id),
         upgrade: prober.uplink.upgrade_notice(),
         went_back: prober.uplink.went_back(),
+        era: prober.uplink.network().era(),
+        rivals: prober.uplink.network().rivals(),
         ..prober.status.view()
     }
 }
@@ -70,6 +73,7 @@ fn notices(prober: &ProberState, view: &View) -> Markup {
     html! {
         @if let Some(notice) = view.upgrade { (page::upgrade_notice(notice)) }
         @if let Some(loss) = view.went_back { (page::notice(Tone::Bad, loss, WentBack::ADVICE)) }
+        @if let Some(rivals) = view.rivals { (page::notice(Tone::Bad, rivals, Rivals::ADVICE)) }
         @if let Some(problem) = &view.problem {
             (page::notice(Tone::Bad, problem, format_args!("This prober's account is {}.", prober.id.account().to_bech32m())))
         }

@@ -11,7 +11,8 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tollgate_protocol::census::SinkState;
 use tollgate_protocol::{
-    AccountState, ByteCount, Epoch, ProbeStatus, Rate, RelayId, Report, UpgradeNotice,
+    AccountState, ByteCount, Epoch, EraNumber, ProbeStatus, Rate, RelayId, Report, Rivals,
+    UpgradeNotice,
 };
 
 use crate::{Plan, PlannedProbe};
@@ -42,6 +43,10 @@ pub struct View {
     pub upgrade: Option<UpgradeNotice>,
     /// What the ledger has lost, if the prober has lately seen it go back.
     pub went_back: Option<tollgate_uplink::WentBack>,
+    /// The newest era that it knows.
+    pub era: EraNumber,
+    /// Two eras that both follow that one.
+    pub rivals: Option<Rivals>,
     /// As of the last read that the ledger answered.
     pub account: Option<AccountState>,
     /// Oldest first.

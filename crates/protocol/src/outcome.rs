@@ -224,6 +224,14 @@ impl Proof {
         if !is_bounded || !is_past || self.era() < network.origin().number {
             return Err(BadCertificate::Retired);
         }
+        self.verify_in_own_era(network)
+    }
+
+    /// As [`Certified::verify_in_own_era`].
+    pub fn verify_in_own_era(
+        &self,
+        network: &Network,
+    ) -> Result<(&Outcome, &Checkpoint), BadCertificate> {
         self.check_path()?;
         Ok((&self.outcome, self.checkpoint.verify_in_own_era(network)?))
     }

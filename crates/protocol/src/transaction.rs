@@ -241,6 +241,16 @@ impl Transaction {
         }
     }
 
+    /// The same, from its encoding. Claims, which are most of the log, are not decoded for that.
+    pub fn era_of_encoded(encoded: &[u8]) -> EraNumber {
+        const CLAIMS: u8 = 0;
+        if encoded.first() == Some(&CLAIMS) {
+            return EraNumber::GENESIS;
+        }
+        crate::codec::decode(encoded, Self::MAX_BYTES)
+            .map_or(EraNumber::GENESIS, |it: Self| it.era())
+    }
+
     /// Checks the sizes of its lists, which costs next to nothing.
     pub fn check_shape(&self) -> Result<(), Refusal> {
         let longest = match self {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role, UpgradeNotice, Urgency};
+use tollgate_protocol::{
+    Amount, ByteCount, Epoch, EraNumber, Rate, RelayId, Rivals, Role, UpgradeNotice, Urgency,
+};
 use tollgate_runtime::net;
 use tollgate_uplink::{Uplink, WentBack};
 
@@ -39,6 +41,10 @@ pub struct Overview {
     pub upgrade: Option<UpgradeNotice>,
     /// What the ledger has lost, if the relay has lately seen it go back.
     pub went_back: Option<WentBack>,
+    /// The newest era that it knows.
+    pub era: EraNumber,
+    /// Two eras that both follow that one.
+    pub rivals: Option<Rivals>,
     /// The speed that it registers.
     pub claim_bps: Rate,
     /// The speed that it holds itself to.
@@ -115,6 +121,8 @@ impl Overview {
             notices: Vec::new(),
             upgrade: relay.uplink.upgrade_notice(),
             went_back: relay.uplink.went_back(),
+            era: relay.uplink.network().era(),
+            rivals: relay.uplink.network().rivals(),
             claim_bps: *relay.claim.borrow(),
             limit_bps: relay.scheduler.limit(),
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
@@ -137,6 +145,9 @@ impl Overview {
         }
         if let Some(loss) = overview.went_back {
             overview.add_notice(true, loss, WentBack::ADVICE);
+        }
+        if let Some(rivals) = overview.rivals {
+            overview.add_notice(true, rivals, Rivals::ADVICE);
         }
         if status.has_heard_ledger && !status.is_ledger_reachable {
             let advice = "Users are still served, and their receipts are kept until it is back.";

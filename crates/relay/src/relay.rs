@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_limit::cpu::CpuLimit;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
+use tollgate_protocol::{Contact, Network, Rate, Receipt, RelayId, SecretKey};
 use tollgate_session::relay::{CreditRule, Sessions};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
@@ -269,6 +269,11 @@ impl Relay {
     /// Resolves if the disk has failed. The relay should then be stopped, which gives the error.
     pub async fn failed(&self) {
         self.disk_done.cancelled().await;
+    }
+
+    /// The network that it serves. If that [leaves its log](Network::leave), stop the relay and start it again.
+    pub fn network(&self) -> &Network {
+        self.sources.uplink.network()
     }
 
     /// Sends users elsewhere, lets their streams finish, and submits the last receipts. What the

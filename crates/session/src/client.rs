@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tollgate_protocol::{
-    ByteCount, ChannelId, ChannelTerms, Delivery, Network, PriorityClaim, SecretKey, Signed,
+    ByteCount, ChannelId, ChannelState, ChannelTerms, Delivery, Network, PriorityClaim, SecretKey,
+    Signed,
 };
 use tollgate_runtime::Instant;
 
@@ -257,7 +258,8 @@ impl ClientSession {
             }
             FromRelay::Returned(channel, Ok(highest)) => {
                 let network = self.network.as_ref().ok_or(SessionError::Unasked)?;
-                self.payer.handle_return(channel, proved(highest, network, channel)?);
+                let terms = self.payer.channels().map(|it| it.terms).find(|it| it.id == channel);
+                self.payer.handle_return(channel, proved(highest, network, channel, terms)?);
             }
             FromRelay::Returned(channel, Err(_)) => self.payer.detach(channel),
         }
@@ -343,7 +345,7 @@ impl ClientSession {
             self.offers.pop_front().ok_or(SessionError::Unasked)?;
         let resumed = match verdict {
             Ok(highest) => {
-                let total = proved(highest, &network, terms.id)?.max(signed);
+                let total = proved(highest, &network, terms.id, Some(terms))?.max(signed);
                 self.payer.attach(network.id(), key, terms, total);
                 self.is_credit_blocked = false;
                 self.cancelled.handle_new_channel();
@@ -386,6 +388,7 @@ fn proved(
     highest: Highest,
     network: &Network,
     channel: ChannelId,
+    terms: Option<ChannelTerms>,
 ) -> Result<ByteCount, SessionError> {
     let shown = match highest {
         Highest::AsOffered => Some(ByteCount::ZERO),
@@ -394,8 +397,13 @@ fn proved(
             receipt.filter(|receipt| receipt.channel == channel).map(|receipt| receipt.total)
         }
         Highest::Saved(proof) => {
-            let proved = proof.verify(network).ok();
-            proved.and_then(|(outcome, _)| outcome.result.channel(channel)).map(|state| state.saved)
+            let proved = proof.verify_credential(network).ok();
+            let state = proved.and_then(|(outcome, _)| outcome.result.channel(channel));
+            // A retired key speaks only for a channel of its own time.
+            let is_good = |state: &&ChannelState| {
+                proof.era() == network.era() || terms.is_none_or(|terms| terms == state.terms)
+            };
+            state.filter(is_good).map(|state| state.saved)
         }
     };
     shown.ok_or(SessionError::FalseTotal)

@@ -1,7 +1,7 @@
 //! `tollgate found`: the key ceremony that starts a network, with no dealer.
 
-use std::fs::File;
-use std::io::BufReader;
+pub mod restart;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,10 +14,10 @@ use tollgate_engine::{Ceremony, CeremonyError, Founding};
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Predecessor, ValidatorId,
-    Witnesses,
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId, Witnesses,
 };
-use tollgate_validator::{Handover, InitialState};
+
+use self::restart::Restart;
 
 const EXPORT_FORMAT: u32 = 1;
 /// The files are public, and a founder opens its shares from them. So one that missed the end has lost nothing.
@@ -113,9 +113,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         return output.show(&serde_json::json!({ "id": me }), me);
     };
     let plan = Plan::load(&plan)?;
-    let draft = plan.draft()?;
-    if let Some(stopped) = draft.predecessors.last() {
-        ensure_own_export(&key, stopped)?;
+    let (draft, restart) = plan.draft()?;
+    if let Some(restart) = &restart {
+        ensure_own_export(&key, restart.handover())?;
     }
     let network_file = out.join("network.toml");
     let founding_file = out.join("founding.bin");
@@ -129,8 +129,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             "the plan names no witnesses, so only relays and probers guard against restored disks"
         );
     }
-    let label = Digest::of("tollgate/plan/2", &(&draft, &plan.witnesses));
-    let ceremony = Ceremony::new(identity, &draft.validators, label)?;
+    let founders = Vec::from_iter(plan.founders.iter().map(|founder| founder.id));
+    let era = restart.as_ref().map(Restart::draft);
+    let label = Digest::of("tollgate/plan/3", &(&draft, &plan.witnesses, era));
+    let mut ceremony = Ceremony::new(identity.clone(), &founders, label)?;
+    if let Some(restart) = &restart {
+        ceremony = restart.join(ceremony, identity, &key)?;
+    }
     let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
     let scratch = tempfile::tempdir_in(&out)?;
     let mut reported = Vec::new();
@@ -139,7 +144,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         let note = founding_digest(&founding.to_bytes());
         files::write(&first_start_note(&key), &note.0).map_err(std::io::Error::other)
     };
-    let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, record, |awaited| {
+    let founded = ceremony.hold(listen, &plan.founders, scratch.path(), wait, record, |awaited| {
         if !awaited.is_empty() && reported != awaited {
             if std::mem::replace(&mut reported, awaited.to_vec()).is_empty() {
                 error_line(IF_FINISHED);
@@ -147,17 +152,27 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             error_line(format_args!("Waiting for {}.", plan.describe(awaited)));
         }
     });
-    let founding: Founding = match founding {
+    let founded = match founded {
         Err(CeremonyError::Absent(absent)) => anyhow::bail!(
             "gave up waiting for {}. {IF_FINISHED} Otherwise check that they are running, reachable, and have the same plan",
             plan.describe(&absent)
         ),
         Err(error @ CeremonyError::Spoiled(_)) => anyhow::bail!("{error}. {IF_FINISHED}"),
-        founding => founding?,
+        founded => founded?,
     };
 
-    let genesis = Genesis { key: founding.key(), mint: founding.mint(), ..draft };
-    let network = Network::new(genesis.clone())?.genesis_hash();
+    let founding = &founded.founding;
+    let (genesis, eras, advice) = match &restart {
+        Some(restart) => {
+            let (eras, advice) = restart.conclude(&founded);
+            (draft, eras, advice)
+        }
+        None => {
+            let advice = "Give the first to every other node too.".to_owned();
+            (Genesis { key: founding.key(), mint: founding.mint(), ..draft }, Vec::new(), advice)
+        }
+    };
+    let network = Network::with_eras(genesis.clone(), &eras)?.log();
     files::write_public(&founding_file, &founding.to_bytes())?;
     tollgate_config::save_public(
         &network_file,
@@ -165,11 +180,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             seeds: plan.seeds,
             witnesses: plan.witnesses,
             genesis,
+            eras,
             endpoints: plan.founders,
         },
     )?;
     let text = format!(
-        "Founded network {network}.\nGive {} to every node, and {} to every validator.",
+        "Founded network {network}.\nGive {} and {} to every validator. {advice}",
         network_file.display(),
         founding_file.display(),
     );
@@ -197,10 +213,10 @@ pub fn last_export(key: &Path) -> Result<Option<Digest>, FileError> {
 
 /// Nobody can check another's handover, so a survivor founds only on the state that its own disk gave. A
 /// ceremony takes every founder, so one honest survivor is enough to keep a false state out. The handover's own word for
-/// which network it is of counts for nothing, since a made-up genesis can name the real one as its predecessor.
-fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
+/// which network it is of counts for nothing.
+fn ensure_own_export(key: &Path, handover: Digest) -> anyhow::Result<()> {
     ensure!(
-        may_take(key, stopped)?,
+        may_take(key, handover)?,
         "the plan's handover is not the one that this validator exported since it last ran, and may be false; run the \
          survivors together until their heights are equal, and export again. Only if that export was for \
          an earlier restart, and this validator has no data folder to export now, delete {}",
@@ -210,9 +226,9 @@ fn ensure_own_export(key: &Path, stopped: &Predecessor) -> anyhow::Result<()> {
 }
 
 /// Whether this validator has exported just that handover since it last ran, or is no survivor.
-pub fn may_take(key: &Path, stopped: &Predecessor) -> Result<bool, FileError> {
+pub fn may_take(key: &Path, handover: Digest) -> Result<bool, FileError> {
     let exported: Option<Digest> = files::load(&export_note(key), EXPORT_FORMAT)?;
-    Ok(exported.is_none_or(|own| own == stopped.handover))
+    Ok(exported.is_none_or(|own| own == handover))
 }
 
 /// What a first start's note holds, for a founding file of these bytes.
@@ -252,8 +268,9 @@ impl Plan {
         Ok(plan)
     }
 
-    /// The genesis with stand-in keys, checked now so that no ceremony is held for a bad one.
-    fn draft(&self) -> anyhow::Result<Genesis> {
+    /// The genesis, which has stand-in keys unless it is a restart's. It is checked now, so that no ceremony is held
+    /// for a bad one.
+    fn draft(&self) -> anyhow::Result<(Genesis, Option<Restart>)> {
         let addresses = self.founders.iter().flat_map(|founder| [&founder.peers, &founder.api]);
         for address in addresses.chain(&self.seeds) {
             ensure!(
@@ -261,28 +278,17 @@ impl Plan {
                 "`{address}` in the plan has no port, or no valid host; write it like v1.example.org:7000 or [2001:db8::1]:7000"
             );
         }
-        let genesis = match &self.restart_from {
-            Some(file) => self.restarted(file)?,
-            None => self.fresh()?,
+        let Some(file) = &self.restart_from else {
+            let genesis = self.fresh()?;
+            Network::new(genesis.clone())?;
+            return Ok((genesis, None));
         };
-        Network::new(genesis.clone())?;
-        Ok(genesis)
-    }
-
-    fn restarted(&self, file: &Path) -> anyhow::Result<Genesis> {
         ensure!(
             self.epoch_ms.is_none() && self.params.is_none() && self.accounts.is_empty(),
             "a restart keeps the rules and the money, so leave out epoch_ms, [params] and accounts"
         );
-        let read = || anyhow::Ok(Handover::read(&mut BufReader::new(File::open(file)?))?);
-        let handover = read().with_context(|| format!("cannot read {}", file.display()))?;
-        let founders = self.founders.iter().map(|founder| founder.id).collect();
-        let genesis = Genesis { name: self.name.clone(), ..handover.successor(founders) };
-        // Founders compare only its head, so each checks that its validator could start from the rest.
-        InitialState::inherit(&Network::new(genesis.clone())?, File::open(file)?).with_context(
-            || format!("{} is damaged or false; copy it from another survivor", file.display()),
-        )?;
-        Ok(genesis)
+        let restart = Restart::read(file, self.witnesses.clone())?;
+        Ok((restart.genesis().clone(), Some(restart)))
     }
 
     fn fresh(&self) -> anyhow::Result<Genesis> {

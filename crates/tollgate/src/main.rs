@@ -83,12 +83,12 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Wallet(arguments) => wallet::run(arguments, output),
         Command::Status(arguments) => runtime()?.block_on(status::run(arguments, output)),
         Command::Relay(arguments) => relay::run(arguments, output),
-        Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
+        Command::Prober(arguments) => prober::run(arguments, output),
         #[cfg(feature = "validator")]
         Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments, output)),
         #[cfg(feature = "validator")]
         Command::Found(arguments) => found::run(arguments, output),
-        Command::Witness(arguments) => runtime()?.block_on(witness::run(arguments, output)),
+        Command::Witness(arguments) => witness::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         #[cfg(feature = "validator")]
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
+use tokio::runtime::Runtime;
 use tollgate_app::output::Output;
 use tollgate_app::owner::{self, Owner};
+use tollgate_app::restarts::{self, Ended};
 use tollgate_app::sweep::sweep_notes;
 use tollgate_platform::files;
 use tollgate_platform::home::Home;
@@ -65,7 +67,7 @@ enum Command {
     },
 }
 
-pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
+pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Init { network, link_mbps, origin, config } => {
             init(network, link_mbps, origin, config, output)
@@ -74,30 +76,9 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let mut config = Config::load(&config)?;
             config.api = api.or(config.api);
             config.measurer.link_mbps = link_mbps.unwrap_or(config.measurer.link_mbps);
-            let uplink = Uplink::following(&config.network, config.source, &config.data)?;
-            let key = files::read_key(&config.key)?;
-            let stop = process::stop_signal()?;
-            let remember = uplink.remember(&config.data.join("head"), Some(key.clone()));
-            let ownership = owner::take_over(&Home::of(&config.key, Some(&config.data))).await?;
-            let (wallet, owner) = Owner::with_wallet(&ownership, key, &config.data, &uplink)?;
-            let prober = tollgate_prober::start_with(&config, wallet.clone(), Hooks::default())?;
-            tokio::spawn(remember);
-            let page = prober.api().map(|api| format!("http://{api}/"));
-            tracing::info!(prober = %prober.id(), page, "the prober is running");
-            tokio::select! {
-                () = stop => {}
-                error = wallet.failed() => {
-                    // It can still disclose its probes.
-                    prober.stop().await.ok();
-                    return Err(error).context("the prober stopped because it cannot write its data");
-                }
-            }
-            prober.stop().await?;
-            drop(owner);
-            sweep_notes(&wallet).await;
-            Ok(wallet.stop().await?)
+            restarts::run_across(Runtime::new, async || serve(&config).await)
         }
-        Command::Host { config } => {
+        Command::Host { config } => Runtime::new()?.block_on(async {
             let config = HostConfig::load(&config)?;
             let stop = process::stop_signal()?;
             let (network, _) = tollgate_config::load_network(&config.network)?;
@@ -105,8 +86,37 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             tracing::info!(address = %host.address(), "the host is running");
             stop.await;
             Ok(())
-        }
+        }),
     }
+}
+
+async fn serve(config: &Config) -> anyhow::Result<Ended> {
+    let uplink = Uplink::following(&config.network, config.source, &config.data)?;
+    let log = uplink.network().log();
+    let key = files::read_key(&config.key)?;
+    let stop = process::stop_signal()?;
+    let remember = uplink.remember(&config.data.join("head"), Some(key.clone()));
+    let ownership = owner::take_over(&Home::of(&config.key, Some(&config.data))).await?;
+    let (wallet, owner) = Owner::with_wallet(&ownership, key, &config.data, &uplink)?;
+    let prober = tollgate_prober::start_with(config, wallet.clone(), Hooks::default())?;
+    tokio::spawn(remember);
+    let page = prober.api().map(|api| format!("http://{api}/"));
+    tracing::info!(prober = %prober.id(), page, "the prober is running");
+    let ended = tokio::select! {
+        ended = restarts::until_ended(stop, uplink.network(), log) => ended,
+        error = wallet.failed() => {
+            // It can still disclose its probes.
+            prober.stop().await.ok();
+            return Err(error).context("the prober stopped because it cannot write its data");
+        }
+    };
+    prober.stop().await?;
+    drop(owner);
+    if ended == Ended::ForGood {
+        sweep_notes(&wallet).await;
+    }
+    wallet.stop().await?;
+    Ok(ended)
 }
 
 fn look_up(authority: &str) -> std::io::Result<SocketAddr> {

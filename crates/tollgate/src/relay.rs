@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use tollgate_app::output::Output;
+use tollgate_app::restarts::{self, Ended};
 use tollgate_platform::{files, process, text};
 use tollgate_relay::Config;
 
@@ -57,7 +58,7 @@ enum Command {
     },
 }
 
-#[derive(Args)]
+#[derive(Args, Clone, Copy)]
 struct Overrides {
     /// Where clients connect.
     #[arg(long, value_name = "ADDRESS")]
@@ -75,17 +76,20 @@ struct Overrides {
 
 pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> anyhow::Result<()> {
     // One thread carries ten gigabits a second. With four it carried less, for a third more CPU.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let config = || match Config::load(&path) {
         Err(error) if error.is_missing() => {
             Err(error).context("no relay is set up here; see `tollgate relay init --help`")
         }
         loaded => Ok(loaded?),
     };
-    runtime.block_on(async {
+    if let Command::Run(overrides) = command {
+        return restarts::run_across(runtime, async || serve(config()?, overrides).await);
+    }
+    runtime()?.block_on(async {
         match command {
             Command::Init(arguments) => init::run(arguments, &path, output).await,
-            Command::Run(overrides) => serve(config()?, overrides).await,
+            Command::Run(_) => unreachable!("it has runtimes of its own"),
             Command::Rotate => config().and_then(|_| rotate(&path, output)),
             Command::Status => report::status(&config()?, output).await,
             Command::Statement { csv } => report::statement(&config()?, csv, output).await,
@@ -109,7 +113,7 @@ fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
     )
 }
 
-async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {
+async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<Ended> {
     let config = Config {
         listen: overrides.listen.unwrap_or(config.listen),
         api: overrides.api.or(config.api),
@@ -121,9 +125,13 @@ async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {
     let relay = tollgate_relay::start(config)?;
     let page = relay.api_address().map(|address| format!("http://{address}"));
     tracing::info!(id = %relay.id(), page, "relay started");
-    tokio::select! {
-        () = stop => tracing::info!("letting streams finish, and claiming the last receipts"),
-        () = relay.failed() => {}
-    }
-    relay.stop().await.context("the relay stopped because it cannot write its data")
+    let ended = tokio::select! {
+        ended = restarts::until_ended(stop, relay.network(), relay.network().log()) => {
+            tracing::info!("letting streams finish, and claiming the last receipts");
+            ended
+        }
+        () = relay.failed() => Ended::ForGood,
+    };
+    relay.stop().await.context("the relay stopped because it cannot write its data")?;
+    Ok(ended)
 }

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tollgate_app::output::Output;
 use tollgate_app::status::{self, Arguments};
 use tollgate_protocol::{
-    AccountId, AccountState, Epoch, Role, UpgradeNotice, ValidatorId, Version, WitnessId,
+    AccountId, AccountState, Epoch, Rivals, Role, UpgradeNotice, ValidatorId, Version, WitnessId,
 };
 use tollgate_uplink::WentBack;
 
@@ -92,6 +92,9 @@ async fn show<Status: for<'de> Deserialize<'de>>(
     let mut text = describe(Status::deserialize(&value).with_context(absent)?);
     if let Ok(notice) = UpgradeNotice::deserialize(&value["upgrade"]) {
         write!(text, "\n\n{notice}")?;
+    }
+    if let Ok(rivals) = Rivals::deserialize(&value["rivals"]) {
+        write!(text, "\n\n{rivals} {}", Rivals::ADVICE)?;
     }
     if let Ok(loss) = WentBack::deserialize(&value["went_back"]) {
         write!(text, "\n\n{loss} {}", WentBack::ADVICE)?;

@@ -1,13 +1,11 @@
 //! `tollgate validator upgrade`: carries a validator's disk over from storage format 1.
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde_json::json;
 use tollgate_app::output::Output;
-use tollgate_engine::Founding;
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files;
 use tollgate_protocol::Epoch;
 use tollgate_validator::{Config, Past, Upgrade};
 
@@ -79,10 +77,4 @@ pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
         config.founding.display()
     );
     output.show(&value, text)
-}
-
-/// Whether this validator's log began with an upgrade.
-pub fn is_upgraded(config: &Config) -> Result<bool, FileError> {
-    let file = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
-    Ok(Founding::from_bytes(&file).is_ok_and(|founding| founding.base().is_some()))
 }

@@ -91,7 +91,7 @@ async fn export(
     if crate::found::last_export(&key)?.is_none() {
         crate::found::note_survivor(&key)?;
     }
-    let remembered = tollgate_validator::remembered_height(&config)?;
+    let (shown, remembered) = tollgate_validator::remembered(&config)?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
@@ -110,6 +110,11 @@ async fn export(
     }
     // A start that has the folder by now may have looked for the note already.
     let _folder = FolderLock::take(&data)?;
+    crate::found::restart::note_declaration(
+        &key,
+        handover.digest(),
+        declares_loss.then_some(shown),
+    )?;
     crate::found::note_export(&key, handover.digest())?;
     fs::rename(&draft, &out).map_err(FileError::at(&out))?;
     let digest = handover.digest();
@@ -146,18 +151,14 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 fn start(config: &Config, is_first_start: bool) -> anyhow::Result<Handle> {
     let start = || Ok(tollgate_validator::start(config, Hooks::default())?);
     let (network, _) = tollgate_config::load_network(&config.network)?;
-    // After an upgrade the log begins from the upgrade's state, and not from a restart's handover.
-    let is_upgraded = crate::upgrade::is_upgraded(config)?;
-    let stopped = network.genesis().predecessors.last().filter(|_| !is_upgraded);
-    if is_first_start && let Some(stopped) = stopped {
+    let began_from = network.origin().restart.map(|restart| restart.handover);
+    if is_first_start && let Some(handover) = began_from {
         ensure!(
-            crate::found::may_take(&config.key, stopped)?,
-            "this validator has run on the old network since its export, so the new one may lack confirmed payments; export again with the old configuration, and if the digest is not {}, hold a new ceremony",
-            stopped.handover
+            crate::found::may_take(&config.key, handover)?,
+            "this validator has run on the old network since its export, so the new one may lack confirmed payments; export again with the old configuration, and if the digest is not {handover}, hold a new ceremony"
         );
         return start();
     }
-    let began_from = stopped.map(|stopped| stopped.handover);
     let Some(earlier) = end_export(&config.key, began_from)? else { return start() };
     start().inspect_err(|_| _ = crate::found::note_export(&config.key, earlier))
 }

@@ -10,13 +10,17 @@ mod sources;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tollgate_app::output::Output;
+use tollgate_config::network_file::Contents;
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Amount, ByteCount, Digest, Epoch, EpochSummary, Transaction, Version};
+use tollgate_protocol::{
+    Amount, ByteCount, Digest, Epoch, EpochSummary, EraNumber, EraProof, Rivals, Transaction,
+    Version,
+};
 use tollgate_uplink::{Backoff, Uplink, sitting_validators};
 
 use self::audit::Audit;
@@ -27,7 +31,7 @@ const EPOCHS_AT_ONCE: usize = 8;
 
 /// Check the settled epochs, trusting no validator.
 ///
-/// Every epoch must be certified by the network's key, have the root that the ledger has for it, and follow from the one before. Every
+/// Every epoch must be certified by the sitting validators or taken over by their era, have the root that the ledger has for it, and follow from the one before. Every
 /// committee is drawn again and every score worked out again. No score may exceed what its majority measured, no pay may exceed its
 /// cap or what was signed, none may be held or burned against the rules, and the money must add up.
 /// Of epochs whose rows the validators have pruned, only the summaries are checked. An epoch that
@@ -39,10 +43,16 @@ pub struct Arguments {
     /// The network file.
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
     network: PathBuf,
+    /// Then write a network file that names the present era and validators, to hand on to others.
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
 }
 
 #[derive(Default, Serialize)]
 struct Verdict {
+    era: EraNumber,
+    /// What each restart declared lost.
+    declared_losses: Vec<String>,
     epochs: u64,
     /// Of those, how many had no rows left to check.
     pruned_epochs: u64,
@@ -61,7 +71,11 @@ struct Verdict {
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (network, endpoints) = tollgate_uplink::find_validators(&arguments.network, None).await?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
-    let offered = offered_epochs(&uplink).await?;
+    let offered = offered_epochs(&uplink).await;
+    if let Some(rivals) = network.rivals() {
+        bail!("{rivals} {}", Rivals::ADVICE);
+    }
+    let offered = offered?;
     let roots = certified_roots(&uplink).await;
     let epochs = roots.as_ref().map_or(offered, |roots| roots.len() as u64);
     // The file may be old, and it takes `f + 1` of those who sit now to say that rows are pruned.
@@ -110,6 +124,14 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             verdict.silent_validators
         );
     }
+    let eras = network.saved_eras().proofs;
+    let declared = |EraProof { era, .. }: &EraProof| Some(era.restart?.lost?.describe(&era.start));
+    verdict.declared_losses = eras.iter().filter_map(declared).collect();
+    verdict.era = network.era();
+    if let Some(path) = &arguments.save {
+        let old: Contents = tollgate_config::load(&arguments.network)?;
+        tollgate_config::save_public(path, &Contents { eras, endpoints, ..old })?;
+    }
     output.show(&verdict, verdict.text())
 }
 
@@ -123,6 +145,9 @@ impl Verdict {
             "Verified {verified} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
              The newest root is {root}."
         );
+        for loss in &self.declared_losses {
+            text += &format!("\n{loss}");
+        }
         if *pruned_epochs > 0 {
             text += &format!(
                 "\nThe rows of {pruned_epochs} epochs are pruned, so only their summaries were checked."

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use tokio::runtime::Runtime;
 use tollgate_app::output::{Output, error_line};
+use tollgate_app::restarts::{self, Ended};
 use tollgate_platform::{files, process};
 use tollgate_protocol::WitnessId;
 use tollgate_witness::Config;
@@ -44,7 +46,7 @@ enum Command {
     },
 }
 
-pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
+pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Init { network, config: path } => {
             ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
@@ -71,13 +73,19 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
         Command::Run { config, api } => {
             let mut config = Config::load(&config)?;
             config.api = api.or(config.api);
-            let stop = process::stop_signal()?;
-            let witness = tollgate_witness::start(&config)?;
-            tracing::info!(id = %witness.id(), "witness started");
-            witness
-                .run_until(stop)
-                .await
-                .context("the witness stopped because it cannot write its data")
+            restarts::run_across(Runtime::new, async || serve(&config).await)
         }
     }
+}
+
+async fn serve(config: &Config) -> anyhow::Result<Ended> {
+    let stop = process::stop_signal()?;
+    let witness = tollgate_witness::start(config)?;
+    tracing::info!(id = %witness.id(), "witness started");
+    let (network, log) = witness.log();
+    let mut ended = Ended::ForGood;
+    let until_ended = async { ended = restarts::until_ended(stop, &network, log).await };
+    let stopped = witness.run_until(until_ended).await;
+    stopped.context("the witness stopped because it cannot write its data")?;
+    Ok(ended)
 }

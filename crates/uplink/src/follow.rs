@@ -17,8 +17,9 @@ use tokio::time::timeout;
 use tollgate_config::network_file::LocalNetwork;
 use tollgate_platform::files::FileError;
 use tollgate_protocol::rpc::{self, Request, Response};
-use tollgate_protocol::{Endpoint, Epoch, Network, ValidatorList};
+use tollgate_protocol::{Endpoint, Epoch, Network, NetworkId, ValidatorList};
 
+use crate::eras::follow_eras;
 use crate::seeds::ask_seeds;
 use crate::uplink::exchange;
 use crate::{Direct, Route, Uplink};
@@ -45,6 +46,7 @@ struct Follower {
     ceiling: Ceiling,
     is_wary: bool,
     /// Of the list that they came from.
+    log: NetworkId,
     epoch: Epoch,
     height: u64,
     /// How many members that list has, whether or not their addresses are known.
@@ -130,10 +132,12 @@ impl Uplink {
         let steered = uplink.clone();
         tokio::spawn(async move {
             while !steered.is_last() {
+                let next_era = file.network.era().next();
                 if follower.update(&file, source).await {
                     follower.steer(&steered);
                 }
-                tokio::time::sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
+                let pause = epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0));
+                timeout(pause, file.network.reach(next_era)).await.ok();
             }
         });
         uplink
@@ -146,6 +150,7 @@ impl Follower {
         let ceiling = Box::new(|| None);
         let seats = endpoints.len();
         Self {
+            log: network.log(),
             network,
             dial,
             ceiling,
@@ -237,6 +242,10 @@ impl Follower {
     async fn poll(&mut self, elsewhere: impl Future<Output = Vec<Endpoint>>) {
         self.samples_left = 0;
         let mut answers = self.ask(self.endpoints()).await;
+        if std::mem::replace(&mut self.log, self.network.log()) != self.log {
+            self.epoch = Epoch(0);
+            self.height = 0;
+        }
         // A network file has no epoch, so a list that replaces it may be older. One that would cost the
         // node its quorum takes more answers than there can be liars, unless the rest stay silent.
         let faults = self.known.len().saturating_sub(1) / 3;
@@ -313,6 +322,9 @@ impl Follower {
             let Ok(Ok(Response::Validators(list, hints))) = timeout(TIMEOUT, reply).await else {
                 return None;
             };
+            if list.era() > self.network.era() {
+                timeout(TIMEOUT, follow_eras(&self.network, &*route, &self.routes())).await.ok();
+            }
             let list = list.verify(&self.network).ok()?.clone();
             let is_within = (self.ceiling)().is_none_or(|ceiling| list.height <= ceiling);
             is_within.then_some(Answer { from, list, hints })

@@ -14,7 +14,7 @@ use tollgate_protocol::{
     Descriptor, HOMES, IpPrefix, RelayId, Sighting, Signed, Timestamp, ValidatorId, homes,
 };
 
-use crate::{Route, Uplink, exchange};
+use crate::{Route, Uplink};
 
 /// What one relay has told the directory, and whose turn it is to hear from it.
 #[derive(Debug, Default)]
@@ -64,7 +64,7 @@ impl Homes {
         let request = bytes::Bytes::from(rpc::encode(&Request::Heartbeat(descriptor.into())));
         let request = &request;
         let ask = |route: Arc<dyn Route>| async move {
-            (route.validator(), exchange(&*route, request.clone()).await)
+            (route.validator(), uplink.exchange(&*route, request.clone()).await)
         };
         let mut untried = routes.into_iter().take(wanted + uplink.max_liars());
         let mut asked: FuturesUnordered<_> = untried.by_ref().take(wanted).map(ask).collect();

@@ -1,7 +1,7 @@
 //! The ledger as everyone but a validator sees it.
 //!
 //! An [`Uplink`] asks over any number of [`Route`]s: straight to validators, or through relays.
-//! It trusts none of them. Every answer is checked against the network's key and against the
+//! It trusts none of them. Every answer is checked against the key of the newest era and against the
 //! question, and a route that lies, fails or is slow only costs the time to try the next.
 //!
 //! One call ends when each route has answered, or soon after nearly all have said no. Every request
@@ -14,6 +14,7 @@ mod calls;
 mod clock;
 mod direct;
 mod epochs;
+mod eras;
 mod follow;
 mod homes;
 mod memory;
@@ -30,6 +31,7 @@ pub use backoff::Backoff;
 pub use calls::{Announced, Answer, CallError};
 pub use direct::Direct;
 pub use epochs::Followed;
+pub use eras::{RIVALS_WITHIN, follow_eras, read_eras};
 pub use follow::{find_validators, sitting_validators};
 pub use homes::Homes;
 pub use memory::WentBack;

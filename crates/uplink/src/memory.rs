@@ -4,7 +4,9 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{Certified, Checkpoint, Head, Network, NetworkId, Remembered, Timestamp};
+use tollgate_protocol::{
+    Certified, Checkpoint, Digest, EraNumber, Head, Network, NetworkId, Remembered, Timestamp,
+};
 
 /// The ledger has lost a block that it had certified.
 #[derive(
@@ -48,18 +50,20 @@ impl fmt::Display for WentBack {
 impl Memory {
     const REPORTED_FOR_MS: u64 = 24 * 3_600_000;
 
-    /// What to keep of a memory that was saved under this genesis. A restart begins a new log.
-    pub fn carried_over(self, genesis: NetworkId, network: &Network) -> Self {
-        if genesis == network.genesis_hash() {
+    /// What to keep of a memory of this log. A restart begins another, and may have lost the end of it.
+    pub fn carried_over(self, log: NetworkId, network: &Network) -> Self {
+        if log == network.log() {
             return self;
         }
-        let ended = network.genesis().predecessors.iter().find(|ended| ended.genesis == genesis);
-        let Remembered { head, checkpoint } = &self.remembered;
-        let settled = (head.as_ref().and_then(|head| Some(head.unverified().settled?.0)))
-            .max(checkpoint.as_ref().and_then(|checkpoint| checkpoint.unverified().settled));
-        let is_lost = ended.is_some_and(|ended| settled >= Some(ended.unsettled));
-        let lost = self.head().max(self.checkpoint()).filter(|_| is_lost);
-        let went_back = lost.map(|(height, time_ms)| WentBack { height, time_ms });
+        let Some(first) = network.number_of(Digest(log.0)) else { return Self::default() };
+        let later = (first.next().0..).map_while(|number| network.era_at(EraNumber(number)));
+        let mut seen = self.head().max(self.checkpoint());
+        let mut went_back = self.went_back;
+        for (era, restart) in later.filter_map(|era| Some((era.clone(), era.restart?))) {
+            let beyond = seen.take().filter(|(height, _)| *height > era.start.height);
+            let lost = beyond.max(restart.lost.map(|lost| (lost.height, lost.time)));
+            went_back = lost.map(|(height, time_ms)| WentBack { height, time_ms }).or(went_back);
+        }
         Self { went_back, ..Self::default() }
     }
 
@@ -129,7 +133,7 @@ fn follows(new: Place, known: Place) -> bool {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Ancestry, Digest};
+    use tollgate_protocol::{Ancestry, Boundary, Loss, Restart};
 
     use super::*;
 
@@ -154,6 +158,24 @@ mod tests {
         // Anyone may have kept a head of the lost log.
         assert_eq!(memory.see_head(&head(100, 5_000)), None);
         assert_eq!((memory.remembered.height(), memory.went_back), (95, Some(loss)));
+    }
+
+    #[test]
+    fn a_restart_is_a_loss_if_it_declares_one_or_begins_before_a_block_that_was_seen() {
+        let old = Authority::default();
+        let after_restart = |height, lost| {
+            let mut proof = old.next_era(Boundary { height, ..Boundary::ORIGIN });
+            proof.era.restart = Some(Restart { handover: Digest::ZERO, lost });
+            let new = Network::with_eras(old.network().genesis().clone(), &[proof]).unwrap();
+            // No epoch has settled, so only the heights can tell.
+            let mut memory = Memory::default();
+            memory.see_head(&head(100, 5_000));
+            memory.carried_over(old.network().log(), &new).went_back.map(|loss| loss.height)
+        };
+        let declared = Loss { height: 120, time: Timestamp(6_000), settled: None };
+        assert_eq!(after_restart(100, None), None);
+        assert_eq!(after_restart(99, None), Some(100));
+        assert_eq!(after_restart(110, Some(declared)), Some(120));
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl GatewayKeys {
 
     fn current(&self) -> Option<GatewayKey> {
         let known = self.known.lock();
-        known.key.clone().filter(|key| key.is_current(known.epoch))
+        known.key.clone().filter(|key| key.era == self.network.era() && key.is_current(known.epoch))
     }
 
     /// Whether the latest checkpoint is within one key's life of the present.
@@ -124,11 +124,14 @@ impl GatewayKeys {
 impl<Relay: Route> Oblivious<Relay> {
     async fn ask_relay(&self, request: &Request) -> Reply {
         let reply = self.relay.exchange(rpc::encode(request).into()).await?;
+        let era = self.keys.network.era();
         match rpc::decode_reply(&reply) {
             // Validators seal their refusals, so the relay has made these up.
             Ok(Err(RpcError::NotAdmitted(_) | RpcError::NotFound)) | Err(_) => {
                 Err(RpcError::Unreachable)
             }
+            // The uplink fetches the era, and asks again.
+            Ok(Ok(response)) if response.era() > era => Err(RpcError::LacksEras(era)),
             Ok(reply) => reply,
         }
     }
@@ -167,8 +170,8 @@ impl<Relay: Route> Oblivious<Relay> {
     /// Asks from the validator `first` places on, once the key is known not to be an old one.
     async fn ask_from(&self, first: u8, encoded: Bytes) -> Result<Bytes, RpcError> {
         let request = match rpc::decode_request(&encoded) {
-            // The relay answers this itself, and the network's identity is the hash of the answer.
-            Ok(Request::Network) => return self.relay.exchange(encoded).await,
+            // The relay answers these itself, and the answers prove themselves.
+            Ok(Request::Network | Request::Eras(_)) => return self.relay.exchange(encoded).await,
             Ok(request) => request,
             Err(error) => return Err(RpcError::Malformed(error.to_string())),
         };

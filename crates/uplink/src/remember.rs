@@ -9,13 +9,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_platform::files;
 use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{NetworkId, SecretKey, Signed, Testimony};
 
 use crate::memory::{Memory, WentBack};
-use crate::uplink::exchange;
 use crate::{Backoff, Route, Uplink};
 
 const FORMAT: u32 = 1;
@@ -33,6 +32,12 @@ const ROUND: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Keeper {
     memory: Mutex<Memory>,
+    /// The log that the memory is of, once it has been used.
+    log: Mutex<Option<NetworkId>>,
+    /// Held while eras are compared and taken.
+    pub following: tokio::sync::Mutex<()>,
+    /// When an era was last looked for on a stranger's word.
+    pub hearsay: tokio::sync::Mutex<Option<Instant>>,
     /// A validator was away, or catching up.
     pub trouble: Notify,
     losses: AtomicU64,
@@ -48,17 +53,19 @@ impl Uplink {
     ) -> impl Future<Output = ()> + use<> {
         let keeper = self.keeper();
         let mut saved = Memory::default();
-        if let Ok(Some((genesis, memory))) = files::load::<(NetworkId, Memory)>(file, FORMAT) {
+        if let Ok(Some((log, memory))) = files::load::<(NetworkId, Memory)>(file, FORMAT) {
             saved = memory.clone();
-            let memory = memory.carried_over(genesis, self.network());
+            let memory = memory.carried_over(log, self.network());
             if let Some(loss) = memory.went_back {
                 tracing::error!("{loss}");
                 self.forget_clock();
             }
-            if memory.went_back.is_some() || self.network().succeeds(genesis) {
+            if memory.went_back.is_some() || self.network().succeeds(log) {
                 keeper.losses.fetch_add(1, Relaxed);
             }
-            *keeper.memory.lock() = memory;
+            let mut held = keeper.memory.lock();
+            *keeper.log.lock() = Some(self.network().log());
+            *held = memory;
         }
         let this = self.clone();
         let file = file.to_owned();
@@ -80,9 +87,18 @@ impl Uplink {
 
     /// Shows the memory a certificate that has been verified.
     pub(crate) fn memorise(&self, see: impl FnOnce(&mut Memory) -> Option<WentBack>) {
-        let loss = see(&mut self.keeper().memory.lock());
+        let mut memory = self.keeper().memory.lock();
+        let log = self.network().log();
+        let ended = self.keeper().log.lock().replace(log).filter(|last| *last != log);
+        if let Some(ended) = ended {
+            *memory = std::mem::take(&mut *memory).carried_over(ended, self.network());
+        }
+        let loss = see(&mut memory).or(ended.and(memory.went_back));
+        drop(memory);
         if let Some(loss) = loss {
             tracing::error!("{loss}");
+        }
+        if loss.is_some() || ended.is_some() {
             self.forget_clock();
             self.keeper().losses.fetch_add(1, Relaxed);
         }
@@ -126,7 +142,7 @@ impl Uplink {
     }
 
     async fn testify_until_news(&self, route: Arc<dyn Route>, key: &SecretKey) {
-        let ask = |request| exchange(&*route, rpc::encode(&request).into());
+        let ask = |request| self.exchange(&*route, rpc::encode(&request).into());
         let mut backoff = Backoff::between(LONGEST_PAUSE / 8, LONGEST_PAUSE);
         let mut answered = None;
         loop {
@@ -171,9 +187,12 @@ impl Uplink {
     async fn save_memory(&self, file: PathBuf, mut saved: Memory) {
         loop {
             sleep(SAVE_EVERY).await;
-            let memory = self.keeper().memory.lock().clone();
-            if memory != saved {
-                let content = (self.network().genesis_hash(), memory.clone());
+            let (log, memory) = {
+                let memory = self.keeper().memory.lock();
+                (*self.keeper().log.lock(), memory.clone())
+            };
+            if let Some(log) = log.filter(|_| memory != saved) {
+                let content = (log, memory.clone());
                 let file = file.clone();
                 let save =
                     tollgate_runtime::spawn_blocking(move || files::save(&file, FORMAT, &content));

@@ -123,7 +123,7 @@ impl Uplink {
         &self.inner.network
     }
 
-    /// Who sits, as far as this node knows. Until it is told, they are the founders.
+    /// Who sits, as far as this node knows. Until it is told, they are the newest era's members.
     pub fn validators(&self) -> Vec<ValidatorId> {
         self.inner.validators.lock().clone()
     }
@@ -227,7 +227,7 @@ impl Uplink {
                     pacing.ready(index).await;
                 }
                 let began = Instant::now();
-                let reply = exchange(route, request).await;
+                let reply = self.exchange(route, request).await;
                 if let Some(pacing) = &self.pacing {
                     pacing.handle_reply(index, began, &reply);
                 }
@@ -363,7 +363,7 @@ impl Uplink {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let asked: FuturesUnordered<_> =
-            routes.iter().map(|route| exchange(&**route, request.clone())).collect();
+            routes.iter().map(|route| self.exchange(&**route, request.clone())).collect();
         let mut asked = asked.inspect(|reply| {
             if let Err(error) = reply {
                 on_error(error);
@@ -393,12 +393,12 @@ impl Uplink {
     /// A relay that lies can send them all to one validator. What must hold even then needs a
     /// [certified query](tollgate_protocol::Query).
     pub async fn ask_several(&self, request: &Request) -> Result<Vec<Response>, CallError> {
-        let faults = self.network().genesis().validators.len().saturating_sub(1) / 3;
+        let faults = self.network().newest_era().max_liars();
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let ask = |route: Arc<dyn Route>, skip: usize| {
             let request = request.clone();
-            async move { exchange(&Skipping { route, skip: skip as u8 }, request).await }
+            async move { self.exchange(&Skipping { route, skip: skip as u8 }, request).await }
         };
         let ways = (0..=2 * faults).flat_map(|skip| routes.iter().map(move |route| (route, skip)));
         let mut asked = FuturesUnordered::new();
@@ -471,7 +471,7 @@ impl Uplink {
     ) -> Self {
         let preferred = AtomicUsize::new(0);
         let routes = Mutex::new(shuffled(routes));
-        let validators = Mutex::new(network.genesis().validators.clone());
+        let validators = Mutex::new(network.newest_era().members.clone());
         let roll = watch::Sender::default();
         let inner = Inner { network, routes, validators, preferred, roll, clock, keeper };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
 use tollgate_protocol::{
-    Beacon, Checkpoint, Disowned, EpochSummary, Head, RoutedPrefix, Statement, ValidatorList,
+    Beacon, Checkpoint, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement, ValidatorList,
 };
 
+use crate::execution::era;
 use crate::storage::snapshot::SnapshotDigest;
 use crate::validator::Validator;
 use crate::wire::batch::Payload;
@@ -101,6 +102,11 @@ impl Application for EngineAdapter {
         validator.context.host.within(ENDORSE_WITHIN, endorses).await.unwrap_or(false)
     }
 
+    async fn complete_era(&self, draft: Era) -> Era {
+        let context = self.0.find(Weak::upgrade).await.context.clone();
+        era::complete(&context, draft).await
+    }
+
     /// All but what it takes to follow the log and the committee. The rest includes the directory's
     /// secret and relays' IP prefixes, of which even a hash is easily searched for.
     fn is_confidential(&self, subject: &Subject) -> bool {
@@ -108,6 +114,7 @@ impl Application for EngineAdapter {
         ![
             Checkpoint::DOMAIN,
             Head::DOMAIN,
+            Era::DOMAIN,
             EpochSummary::DOMAIN,
             Beacon::DOMAIN,
             SnapshotDigest::DOMAIN,

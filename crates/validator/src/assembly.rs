@@ -32,6 +32,7 @@ use crate::signing::mint::Mint;
 use crate::signing::validator_list::ListSigner;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
+use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
 use crate::sync::epochs::{Archive, History};
 use crate::sync::idle::IdleStore;
@@ -91,6 +92,7 @@ impl Validator {
             prior,
         } = setup;
         let id = key.id();
+        eras::keep(&network, disk.clone());
         let (kept, loaded) = newest_sound(&network, &*disk, versions.known)?;
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let (resume, InitialState { ledger, carried, is_placeholder }) =
@@ -106,9 +108,10 @@ impl Validator {
         let committee = log.engine_state().committee().clone();
         let admitted = committee.members().into();
         let list = Arc::new(executor::list_of(&ledger, &log.engine_state()));
+        let era = log.engine_state().era().number;
         let signal = ledger.signal_of(id);
         let progress =
-            Progress { tip, committee, admitted, list, signal, executed_at: host.uptime() };
+            Progress { tip, era, committee, admitted, list, signal, executed_at: host.uptime() };
         let charges = Charges::new(rate_limits, network.params(), host.random());
         let head_state = head_state.unwrap_or_default();
         let chain = Chain::new(witnesses, head_state, executor::head_of(&ledger), host.uptime());

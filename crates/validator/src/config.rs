@@ -15,7 +15,7 @@ use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::{Network, UnknownVersion, Version, Witnesses};
+use tollgate_protocol::{Network, NetworkId, Remembered, UnknownVersion, Version, Witnesses};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
@@ -25,9 +25,10 @@ use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
-use crate::head::hearing::{Hearing, Prior};
+use crate::head::hearing::{self, Hearing, Prior};
 use crate::signing::validator_list;
 use crate::storage::disk::{Disk, Folder};
+use crate::storage::eras;
 use crate::storage::snapshot::OtherRelease;
 use crate::sync::epochs::History;
 use crate::validator::Validator;
@@ -97,6 +98,7 @@ pub struct Handle {
     validator: Arc<Validator>,
     api: SocketAddr,
     host: Arc<TokioHost>,
+    log: NetworkId,
     _folder: FolderLock,
 }
 
@@ -118,7 +120,9 @@ pub enum StartError {
     Export(#[from] ExportError),
     #[error(transparent)]
     OtherRelease(#[from] OtherRelease),
-    #[error("this network's genesis names a snapshot: set genesis_snapshot to a copy of it")]
+    #[error(
+        "this network's log began from a snapshot or a handover: set genesis_snapshot to a copy of it"
+    )]
     NoSnapshot,
     #[error(
         "a validator notes how far the log has come outside its data folder, so let it write in the folder of \
@@ -135,6 +139,11 @@ pub enum Stopped {
     Engine(Stop),
     #[error(transparent)]
     Outdated(UnknownVersion),
+    #[error(
+        "the network has been restarted, and this log has ended; to take part again, get the restart's network.toml, \
+         founding.bin and handover"
+    )]
+    Restarted,
 }
 
 impl Config {
@@ -182,12 +191,13 @@ impl Config {
             let file = Folder::of(network, &self.data).path(BASE);
             return Ok(InitialState::upgraded(network, base, &file));
         }
-        if network.genesis().snapshot.is_none() {
+        let is_restarted = network.origin().restart.is_some();
+        if !is_restarted && network.genesis().snapshot.is_none() {
             return Ok(Ledger::new(network).into());
         }
         let path = self.genesis_snapshot.as_ref().ok_or(StartError::NoSnapshot)?;
         let file = File::open(path).map_err(FileError::at(path))?;
-        if network.genesis().predecessors.is_empty() {
+        if !is_restarted {
             return Ok(Ledger::inherit(network, file)?.into());
         }
         Ok(InitialState::inherit(network, file)?)
@@ -210,14 +220,17 @@ impl Config {
 /// Replays a stopped validator's disk to its last block, and writes the state to the new file `to`,
 /// for a network to be restarted from. It blocks, so call it outside any async runtime.
 pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
-    let (network, _) = tollgate_config::load_network(&config.network)?;
+    let network = config.local_network()?.network;
     let _lock = FolderLock::take(&config.data)?;
     let folder = config.open_data(&network)?;
     let engine_folder = folder.path(ENGINE);
     let disk: Arc<dyn Disk> = Arc::new(folder);
+    eras::restore(&network, &*disk);
     let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
+    let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
     let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
     let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
+    let log = (log, head_state.unwrap_or_default());
     let (handover, ledger) = restart::export(&network, &disk, origin, log, config.history)?;
     let write = || {
         let file = File::create_new(to)?;
@@ -229,12 +242,16 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     Ok(handover)
 }
 
-/// The height that witnesses and bonded nodes have shown a stopped validator, if it has not run since. An export
-/// that ends before it loses what was certified.
-pub fn remembered_height(config: &Config) -> Result<u64, StartError> {
-    let (network, _) = tollgate_config::load_network(&config.network)?;
+/// What witnesses and bonded nodes have shown a stopped validator, if it has not run since, and how far that and
+/// its eras show the log to have come. An export that ends sooner loses what was certified.
+pub fn remembered(config: &Config) -> Result<(Remembered, u64), StartError> {
+    let network = config.local_network()?.network;
     let disk = Folder::of(&network, &config.data);
-    Ok(Hearing::open(Prior::default(), &network, &disk).remembered.height())
+    eras::restore(&network, &disk);
+    let remembered = Hearing::open(Prior::default(), &network, &disk).remembered;
+    let era_start = hearing::era_start(&network).map_or(0, |start| start.height);
+    let height = remembered.height().max(era_start);
+    Ok((remembered, height))
 }
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
@@ -259,6 +276,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         return Err(tollgate_engine::StartError::WrongFounding.into());
     }
     disk.claim(&network);
+    let log = network.log();
     let engine_folder = disk.path(ENGINE);
     let setup = Setup {
         network: network.clone(),
@@ -308,7 +326,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         validator.clone(),
     ));
     validator.context.spawn(validator_list::show_to_absent(validator.clone()));
-    Ok(Handle { validator, api, host, _folder: folder })
+    Ok(Handle { validator, api, host, log, _folder: folder })
 }
 
 /// Whether a list of validators was saved, and none that can be read says how far the log has come.
@@ -348,7 +366,8 @@ impl Handle {
     /// After a start, the validator waits for that list's height. A fork's list is certified too, and the real log
     /// may never get to its height without this validator. So while it votes, it saves none beyond its own ledger.
     pub fn follow_committee(&self, config: &Config) -> Result<Uplink, StartError> {
-        let file = config.local_network()?;
+        let mut file = config.local_network()?;
+        file.network = self.validator.context.network.clone();
         // A damaged list stays until a certified one replaces it, so that the next start waits too.
         if has_lost_height(&file) {
             tokio::spawn(await_mended_list(config.clone(), Arc::downgrade(&self.validator)));
@@ -364,9 +383,15 @@ impl Handle {
         Ok(Uplink::following_up_to(file, None, ceiling))
     }
 
-    /// Waits until it has stopped, which it does by itself only on a failure, or if it is out of date.
+    /// Waits until it has stopped, which it does by itself only on a failure, if it is out of date, or if its log has ended.
     pub async fn stopped(&self) -> Stopped {
-        let stop = self.validator.engine().stopped().await;
+        let stop = tokio::select! {
+            stop = self.validator.engine().stopped() => stop,
+            () = self.validator.context.network.leave(self.log) => {
+                self.validator.stop().await;
+                return Stopped::Restarted;
+            }
+        };
         self.validator.outdated().map_or(Stopped::Engine(stop), Stopped::Outdated)
     }
 

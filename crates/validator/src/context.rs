@@ -8,12 +8,12 @@ use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{
-    Certified, Checkpoint, Network, SecretKey, Statement, UnknownVersion, UpgradeNotice,
+    Certified, Checkpoint, EraNumber, Network, SecretKey, Statement, UnknownVersion, UpgradeNotice,
     ValidatorId, ValidatorList, Version,
 };
 
 use crate::head::chain::Chain;
-use crate::head::hearing::Hearing;
+use crate::head::hearing::{self, Hearing};
 use crate::metrics::Metrics;
 use crate::standing::{Facts, Standing};
 use crate::storage::disk::Disk;
@@ -67,6 +67,8 @@ impl Versions {
 #[derive(Clone)]
 pub struct Progress {
     pub tip: Checkpoint,
+    /// The era whose keys it signs with. The network may know a later one.
+    pub era: EraNumber,
     /// Who votes on the next block.
     pub committee: Committee,
     /// The members and the nominees: those who may put batches in the log.
@@ -109,6 +111,7 @@ impl Context {
         let now = self.now();
         let executed_at = self.progress.read(|progress| progress.executed_at);
         let is_admitted = self.is_admitted(self.me);
+        let era_start = hearing::era_start(&self.network).map_or(0, |start| start.height);
         let gather = |chain: &Chain, hearing: &Hearing| Facts {
             height: engine.acknowledged,
             finalized: engine.finalized,
@@ -119,7 +122,7 @@ impl Context {
             is_admitted,
             is_voting: engine.voting,
             standstill: engine.standstill,
-            listed: hearing.listed,
+            listed: hearing.listed.max(era_start),
             is_list_damaged: hearing.is_list_damaged,
             remembered: hearing.remembered.height().max(hearing.shown),
             lacks_witnesses: hearing.lacks_quorum_of(chain.wanted()),

@@ -44,9 +44,7 @@ pub mod wire;
 
 pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
-pub use config::{
-    Config, Handle, Hooks, StartError, Stopped, Wrapper, export, remembered_height, start,
-};
+pub use config::{Config, Handle, Hooks, StartError, Stopped, Wrapper, export, remembered, start};
 pub use context::Versions;
 pub use execution::restart::{ExportError, Handover, InitialState};
 pub use head::appointment::WitnessChoice;

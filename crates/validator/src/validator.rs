@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tollgate_engine::Engine;
+use tollgate_engine::{Engine, HandoverStep};
 use tollgate_protocol::{
-    Endpoint, Epoch, ProofOfWork, Timestamp, UnknownVersion, UpgradeNotice, ValidatorId, Version,
-    WitnessId,
+    Endpoint, Epoch, EraNumber, ProofOfWork, Rivals, Timestamp, UnknownVersion, UpgradeNotice,
+    ValidatorId, Version, WitnessId,
 };
 
 use crate::admission::grace::Grace;
@@ -72,6 +72,12 @@ pub struct Status {
     pub epoch: Epoch,
     /// When that is due to end.
     pub epoch_ends_ms: Timestamp,
+    /// The era of the last block executed.
+    pub era: EraNumber,
+    /// The step of the change to the next, if one is under way.
+    pub handover: Option<HandoverStep>,
+    /// Two eras that both follow the newest that it knows.
+    pub rivals: Option<Rivals>,
     /// The last block executed.
     pub height: u64,
     /// The highest block that it knows the log to have reached.
@@ -144,6 +150,9 @@ impl Validator {
             settled_epoch: self.archive.newest(),
             epoch: tip.epoch,
             epoch_ends_ms: tip.epoch_ends,
+            era: self.context.progress.read(|progress| progress.era),
+            handover: engine.handover,
+            rivals: self.context.network.rivals(),
             height: tip.height,
             time_ms: tip.time,
             stalled: facts.is_stalled(),

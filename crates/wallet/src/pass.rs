@@ -70,7 +70,7 @@ impl Core {
             let bought = self.state.lock().record.passes.pop_first();
             if let Some((slot, proof)) = bought {
                 self.save_later();
-                let proved = proof.verify(self.uplink.network()).map(|(_, at)| at.time);
+                let proved = proof.verify_credential(self.uplink.network()).map(|(_, at)| at.time);
                 let proved = proved.unwrap_or_default();
                 let purchase = purchase.filter(|(spent, _)| *spent == slot);
                 let request = self.discover(slot, proof);

@@ -114,7 +114,7 @@ impl Wallet {
 
     /// A folder's record, unless the account may have paid for notes that it lacks.
     async fn saved_record(&self, folder: &Path) -> Result<Option<WalletRecord>, WalletError> {
-        let new = WalletRecord::new(self.network().genesis_hash(), self.account());
+        let new = WalletRecord::new(self.network().log(), self.account());
         let record = match Store::read(folder) {
             Err(error) if matches!(error.problem, Problem::Damaged | Problem::Format { .. }) => {
                 return Ok(None);

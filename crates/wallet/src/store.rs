@@ -44,7 +44,7 @@ impl Store {
         account: AccountId,
     ) -> Result<(Self, WalletRecord), WalletError> {
         let lock = FolderLock::take(folder).map_err(Arc::new)?;
-        let genesis = network.genesis_hash();
+        let genesis = network.log();
         // A folder that was moved by a false network file can go back to a genesis that it has left.
         let mark = |genesis: NetworkId| folder.join(format!("left-{genesis}"));
         let may_move = |from| from != genesis && (network.succeeds(from) || mark(genesis).exists());

@@ -138,7 +138,7 @@ impl Wallet {
         account_uplink: Uplink,
         load_test: LoadTest,
     ) -> Self {
-        let empty = || record::WalletRecord::new(uplink.network().genesis_hash(), key.id());
+        let empty = || record::WalletRecord::new(uplink.network().log(), key.id());
         let (store, mut record) = saved.unwrap_or_else(|| (Store::default(), empty()));
         let (history, outbox) = history.unzip();
         record.doubt_notes();
@@ -216,7 +216,7 @@ impl Wallet {
         folder: &Path,
         network: &Network,
     ) -> Result<Vec<ChannelRecord>, WalletError> {
-        let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
+        let record = Store::read(folder)?.filter(|record| record.owner.0 == network.log());
         Ok(record.as_ref().map(channels_of).unwrap_or_default())
     }
 

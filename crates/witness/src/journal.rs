@@ -20,11 +20,10 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Each genesis has files of its own, since a restart of the network begins a new log.
-    pub fn open(folder: &Path, genesis: NetworkId) -> Result<(Self, Record), FileError> {
+    /// Each [log](tollgate_protocol::Network::log) has files of its own.
+    pub fn open(folder: &Path, log: NetworkId) -> Result<(Self, Record), FileError> {
         let lock = FolderLock::take(folder)?;
-        let [first, second] =
-            ["a", "b"].map(|half| folder.join(format!("heads-{genesis:.12}-{half}")));
+        let [first, second] = ["a", "b"].map(|half| folder.join(format!("heads-{log:.12}-{half}")));
         let mut halves = [(read(&first)?, first), (read(&second)?, second)];
         halves.sort_by_key(|((entries, _), _)| {
             entries.last().map(|last| last.head.unverified().height())

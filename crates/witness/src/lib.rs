@@ -10,6 +10,7 @@ mod config;
 mod journal;
 mod page;
 mod record;
+mod restart;
 mod status;
 mod witness;
 

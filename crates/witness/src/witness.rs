@@ -10,15 +10,17 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::rpc::{self, Response, RpcError};
-use tollgate_protocol::{Extension, Head, SecretKey, ValidatorId, WitnessId};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{
+    EraProof, Extension, Head, Network, NetworkId, Rivals, SecretKey, ValidatorId, WitnessId,
+};
 use tollgate_uplink::{CallError, Route, Uplink, exchange};
 use tollgate_web::ListenError;
 
 use crate::journal::Journal;
 use crate::record::{Entry, Record};
 use crate::status::{Answer, Status, View};
-use crate::{Config, page};
+use crate::{Config, page, restart};
 
 /// How many requests a witness keeps waiting at each validator. So many heads can be on their way within one round trip.
 pub const WAITING_REQUESTS: usize = 4;
@@ -31,6 +33,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// A running witness. Dropping it stops it.
 pub struct Witness {
     id: WitnessId,
+    network: Network,
+    log: NetworkId,
     writer: JoinHandle<Result<(), FileError>>,
     alive: DropGuard,
 }
@@ -43,12 +47,19 @@ pub enum StartError {
     File(#[from] FileError),
     #[error(transparent)]
     Listen(#[from] ListenError),
+    #[error(
+        "this witness has approved a restart, and serves the old log no more; give it that restart's network file"
+    )]
+    EndedLog,
 }
 
 pub(crate) struct Shared {
     pub uplink: Uplink,
     pub status: Status,
     key: SecretKey,
+    log: NetworkId,
+    /// A restart with its approval, for every validator.
+    approved: Option<EraProof>,
     record: Mutex<Record>,
     /// Entries come no faster than blocks, and the writer takes all at once.
     unsaved: mpsc::UnboundedSender<Entry>,
@@ -63,13 +74,18 @@ pub fn start(config: &Config) -> Result<Witness, StartError> {
 /// The same, over an uplink whose every route [names its validator](Route::validator).
 pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError> {
     let key = files::read_key(&config.key)?;
-    let (journal, record) = Journal::open(&config.data, uplink.network().genesis_hash())?;
+    let network = uplink.network().clone();
+    let log = network.log();
+    let approved = restart::approve(&config.data, &network, &key)?;
+    let (journal, record) = Journal::open(&config.data, log)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let (unsaved, entries) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
         uplink,
         status: Status::default(),
         key,
+        log,
+        approved,
         saved_height: watch::Sender::new(record.head().map_or(0, Head::height)),
         record: Mutex::new(record),
         unsaved,
@@ -82,13 +98,18 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().log_problems()));
     let id = shared.key.id();
     let writer = tokio::spawn(shared.write(journal, entries, stop.clone()));
-    Ok(Witness { id, writer, alive: stop.drop_guard() })
+    Ok(Witness { id, network, log, writer, alive: stop.drop_guard() })
 }
 
 impl Witness {
     /// The id by which validators appoint it.
     pub fn id(&self) -> WitnessId {
         self.id
+    }
+
+    /// Its network, and the log that it cosigns. If the one [leaves](Network::leave) the other, start it again.
+    pub fn log(&self) -> (Network, NetworkId) {
+        (self.network.clone(), self.log)
     }
 
     /// Runs until `stop` or until its disk fails, and then lets go of its folder.
@@ -106,7 +127,11 @@ impl Witness {
 
 impl Shared {
     pub fn view(&self) -> View {
-        self.status.view(self.key.id(), &self.record.lock())
+        let mut view = self.status.view(self.key.id(), &self.record.lock());
+        if let Some(rivals) = self.uplink.network().rivals() {
+            view.problem = Some(format!("{rivals} {}", Rivals::ADVICE));
+        }
+        view
     }
 
     async fn follow_validators(self: Arc<Self>) {
@@ -135,11 +160,17 @@ impl Shared {
         let network = self.uplink.network().id();
         let mut nonce = 0;
         let mut wanted = None;
+        // The validator's nonce when it was last shown the approval. It has another after each start.
+        let mut shown = None;
         loop {
             let request =
                 self.record.lock().testify(network, &self.key, (validator, nonce), wanted.take());
             let next = tokio::time::Instant::now() + PAUSE;
-            match exchange(&*route, rpc::encode(&request).into()).await {
+            if let Some(restart) = self.approved.as_ref().filter(|_| shown != Some(nonce)) {
+                let show = rpc::encode(&Request::ShowEras(vec![restart.clone()]));
+                shown = exchange(&*route, show.into()).await.ok().map(|_| nonce);
+            }
+            match self.uplink.exchange(&*route, rpc::encode(&request).into()).await {
                 Ok(Response::Extension(extension)) => {
                     let answer = self.cosign(validator, *extension).await;
                     self.status.answered(validator, answer);
@@ -164,6 +195,10 @@ impl Shared {
 
     /// Returns once the head is on disk, even if another request brought it first.
     async fn cosign(&self, from: ValidatorId, extension: Extension) -> Answer {
+        // Its record is of another log, and it is about to start again.
+        if self.uplink.network().log() != self.log {
+            return Answer::Fine;
+        }
         let height = extension.head.unverified().height();
         {
             let mut record = self.record.lock();

@@ -108,7 +108,8 @@ impl Caller {
         let Reply::Encoded(genesis) = self.ask(Request::Genesis).await? else {
             bail!(Reply::WRONG)
         };
-        let network = Network::new(codec::decode(&genesis, genesis.len())?)?;
+        let (genesis, eras): (_, Vec<_>) = codec::decode(&genesis, genesis.len())?;
+        let network = Network::with_eras(genesis, &eras)?;
         Ok(Uplink::new(network, vec![self.clone()]))
     }
 

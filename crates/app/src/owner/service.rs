@@ -140,7 +140,10 @@ impl Service {
         const LIST_TIMEOUT: Duration = Duration::from_secs(600);
         Ok(match request {
             Request::StepDown => Reply::Done,
-            Request::Genesis => Reply::Encoded(codec::encode(wallet.network().genesis())),
+            Request::Genesis => {
+                let network = wallet.network();
+                Reply::Encoded(codec::encode(&(network.genesis(), network.saved_eras().proofs)))
+            }
             Request::Ledger(request) => {
                 let request = rpc::decode_request(&request)?;
                 Reply::Encoded(rpc::encode(&forward(wallet.account_uplink(), &request).await))

@@ -24,6 +24,7 @@ pub fn routes(site: Arc<Site>) -> Router {
     let watched = site.clone();
     let health = move || match watched.client.get().ok_or(Site::NOT_JOINED)?.status() {
         Status { went_back: Some(loss), .. } => Err(loss.to_string()),
+        Status { rivals: Some(rivals), .. } => Err(rivals.to_string()),
         Status { upgrade: Some(notice), .. } if notice.urgency == Urgency::Overdue => {
             Err(notice.to_string())
         }

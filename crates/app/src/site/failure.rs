@@ -36,6 +36,7 @@ fn message(error: &anyhow::Error) -> &'static str {
     }
     match error.downcast_ref() {
         Some(StartError::ForeignInvitation { .. } | StartError::ForeignRelays) => "error-foreign",
+        Some(StartError::Rivals(_)) => "rivals",
         Some(StartError::UnprovenRestart) => "error-restart",
         Some(StartError::Unanswered(_)) => "error-unanswered",
         Some(StartError::Wallet(WalletError::SpentGift)) => "error-gift-spent",

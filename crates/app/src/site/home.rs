@@ -71,6 +71,9 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
         @if status.went_back.is_some() {
             (page::notice(Tone::Bad, visitor.text("went-back"), visitor.text("went-back-advice")))
         }
+        @if status.rivals.is_some() {
+            (page::notice(Tone::Bad, visitor.text("rivals"), visitor.text("rivals-advice")))
+        }
         (warning(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))

@@ -6,6 +6,7 @@ mod caps;
 pub(crate) mod census;
 mod closing;
 mod conservation;
+mod eras;
 mod finality;
 mod partition;
 mod payouts;
@@ -35,6 +36,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     receipts::check(history, &closings, &mut violations);
     refunds::check(history, &closings, &mut violations);
     finality::check(history, network.params(), &mut violations);
+    eras::check(history, network, &mut violations);
     totals::check(history, network.params(), &mut violations);
     scores::check(history, network, &mut violations);
     census::check(history, network.params(), &mut violations);

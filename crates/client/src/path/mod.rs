@@ -344,6 +344,8 @@ impl Paths {
             have_relays_failed,
             upgrade: wallet.uplink().upgrade_notice(),
             went_back: wallet.uplink().went_back(),
+            era: wallet.network().era(),
+            rivals: wallet.network().rivals(),
             balance,
             paths,
             known_relays: relays.len(),

@@ -20,10 +20,13 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
+use tollgate_config::eras;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{AccountId, Contact, Endpoint, EraNumber, Genesis, Network, RelayId};
+use tollgate_protocol::{
+    AccountId, Contact, Endpoint, EraNumber, Genesis, Network, NetworkId, RelayId,
+};
 use tollgate_session::paths::{EndCause, Hops};
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
@@ -50,6 +53,8 @@ pub struct Access {
     gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
     folder: PathBuf,
+    /// The log that its passes are of.
+    pub(crate) log: NetworkId,
     /// Held while the list of relays is written.
     saving: Arc<tokio::sync::Mutex<()>>,
     /// In a client, the wallet has it.
@@ -67,6 +72,8 @@ pub(crate) enum Caller {
 impl Access {
     const FILE: &str = "relays";
     const FORMAT: u32 = 8;
+    /// Names the log that the saved passes are of, if that is not the first.
+    const LOG: &str = "relays.log-id";
     /// Has a newcomer's invitation from when its relays have answered until it has joined.
     const JOINING: &str = "joining";
 
@@ -134,8 +141,13 @@ impl Access {
             }
             (None, None, None) => return Err(StartError::NoNetwork),
         };
+        if let Some(era) = config.invite.as_ref().and_then(|invitation| invitation.era) {
+            network.prefer(era);
+        }
+        eras::keep(&network, vec![config.data.join(eras::FILE)]);
+        let log = network.log();
         let known = match saved {
-            Some((saved, known)) if saved.genesis_hash() == network.genesis_hash() => known,
+            Some((saved, known)) if Self::log_of(&config.data, &saved) == log => known,
             // Only the relays outlive a restart. The new ledger neither takes nor renews old passes.
             Some((saved, known)) if saved.id() == network.id() => {
                 Known { relays: known.relays, ..Known::default() }
@@ -151,7 +163,8 @@ impl Access {
 
         let roster = Arc::new(Mutex::new(roster));
         let uplink = Uplink::new(network, Vec::new());
-        greeting.iter().flat_map(|greeting| greeting.tip).for_each(|tip| uplink.observe(tip));
+        let tip = greeting.as_ref().and_then(|greeting| greeting.tip.as_ref());
+        tip.and_then(|tip| tip.verify(uplink.network()).ok()).inspect(|tip| uplink.observe(**tip));
         uplink.latest().inspect(|tip| gateway_keys.observe_checkpoint(tip));
         if let Some(key) = greeting.and_then(|greeting| greeting.gateway_key) {
             gateway_keys.learn(&key);
@@ -183,6 +196,7 @@ impl Access {
             gateway_keys,
             hook,
             folder: config.data.clone(),
+            log,
             saving: Arc::default(),
             _owner: None,
         };
@@ -298,9 +312,16 @@ impl Access {
         let known = self.roster.lock().known.to_save(epoch);
         let saved = (self.uplink.network().genesis().clone(), known);
         let path = self.folder.join(Self::FILE);
+        let folder = self.folder.clone();
+        let network = self.uplink.network().clone();
+        let log = self.log;
         let write = tollgate_runtime::spawn_blocking(move || {
             let _turn = turn;
-            files::save(&path, Self::FORMAT, &saved)
+            files::save(&path, Self::FORMAT, &saved)?;
+            if Self::log_of(&folder, &network) == log {
+                return Ok(());
+            }
+            files::save(&folder.join(Self::LOG), Self::FORMAT, &log)
         });
         write.await?.map_err(std::io::Error::other)?;
         self.end_join();
@@ -311,9 +332,19 @@ impl Access {
         match files::load::<(Genesis, Known)>(&folder.join(Self::FILE), Self::FORMAT) {
             Err(error) if matches!(error.problem, Problem::Damaged) => Ok(None),
             saved => {
-                Ok(saved?.and_then(|(genesis, known)| Some((Network::new(genesis).ok()?, known))))
+                let Some((genesis, known)) = saved? else { return Ok(None) };
+                // A network file may have vouched for them, and may be gone.
+                let eras = eras::read(&folder.join(eras::FILE)).proofs;
+                let network =
+                    Network::with_eras(genesis.clone(), &eras).or_else(|_| Network::new(genesis));
+                Ok(network.ok().map(|network| (network, known)))
             }
         }
+    }
+
+    fn log_of(folder: &Path, saved: &Network) -> NetworkId {
+        let log = files::load(&folder.join(Self::LOG), Self::FORMAT).ok().flatten();
+        log.unwrap_or(saved.genesis_hash())
     }
 
     fn change_session_routes(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {

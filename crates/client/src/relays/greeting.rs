@@ -2,24 +2,31 @@
 
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::{self, Request, Response};
-use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{Certified, Checkpoint, Contact, EraNumber, EraProof, GatewayKey, Network};
 use tollgate_session::Liveness;
-use tollgate_uplink::Backoff;
+use tollgate_transport::RelayConnection;
+use tollgate_uplink::{Backoff, RIVALS_WITHIN, Route, read_eras};
 use tollgate_wallet::{Introduction, Invitation};
 
 use super::links::LinkCache;
+use super::membership;
 use crate::error::StartError;
 use crate::timers;
 
 /// What an invited relay said, checked against the invitation.
 pub(super) struct Greeting {
     pub network: Network,
-    pub tip: Option<Checkpoint>,
+    /// Its offer, which `network` has not taken yet.
+    eras: Vec<EraProof>,
     /// Not checked yet.
+    pub tip: Option<Certified<Checkpoint>>,
+    /// Likewise.
     pub gateway_key: Option<Certified<GatewayKey>>,
 }
 
@@ -38,7 +45,7 @@ pub(super) async fn greet(
         let mut backoff = Backoff::default();
         let mut retries = 0..RETRIES;
         loop {
-            let answer = ask(contact, invitation.network, links).await;
+            let answer = ask(contact, invitation, links).await;
             if answer.is_err() {
                 links.forget(contact.relay);
             }
@@ -72,7 +79,22 @@ pub(super) async fn greet(
         None
     };
     let first = timeout(timers::GREETING.max(last_turn + Liveness::MAX_TIMEOUT), first).await;
-    first.ok().flatten().ok_or(failure)
+    let mut greeting = first.ok().flatten().ok_or(failure)?;
+    // Only the other relays can show that an era beyond the invitation's has a rival.
+    if greeting.eras.last().is_some_and(|last| Some(last.era.digest()) != invitation.era) {
+        let others = async {
+            while let Some(answer) = asked.next().await {
+                greeting.eras.extend(answer.into_iter().flat_map(|other| other.eras));
+            }
+        };
+        timeout(RIVALS_WITHIN, others).await.ok();
+    }
+    invitation.era.inspect(|era| greeting.network.prefer(*era));
+    greeting.network.follow(&greeting.eras);
+    match greeting.network.rivals() {
+        Some(rivals) => Err(StartError::Rivals(rivals)),
+        None => Ok(greeting),
+    }
 }
 
 /// Whom to ask, and when. An exit that sees the address, if only as a rendezvous, is lost as an exit.
@@ -107,14 +129,30 @@ fn turns_that_spare_exits(
     (0..).zip(order).map(|(rank, relay)| (&relay.contact, turn(rank, relay))).collect()
 }
 
-async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Greeting, StartError> {
-    let link = links.share(contact).await.map_err(unanswered)?;
+async fn ask(
+    contact: &Contact,
+    invitation: &Invitation,
+    links: &LinkCache,
+) -> Result<Greeting, StartError> {
+    let id = invitation.network;
+    let link = Unsealed(links.share(contact).await.map_err(unanswered)?);
     let ask = async |request| {
-        let reply = link.rpc(rpc::encode(&request).into()).await.map_err(unanswered)?;
+        let reply = link.0.rpc(rpc::encode(&request).into()).await.map_err(unanswered)?;
         rpc::decode_reply(&reply).map_err(unanswered)?.map_err(unanswered)
     };
-    let (file, tip, key) =
-        tokio::join!(ask(Request::Network), ask(Request::Tip), ask(Request::GatewayKey));
+    // A relay may learn of an era only as it fetches the tip, and its first page would then lack that.
+    let first_eras = || ask(Request::Eras(EraNumber::GENESIS));
+    let (file, mut eras, tip, key) = tokio::join!(
+        ask(Request::Network),
+        first_eras(),
+        ask(Request::Tip),
+        ask(Request::GatewayKey)
+    );
+    if let (Ok(Response::Eras(page)), Ok(tip)) = (&eras, &tip)
+        && tip.era().0 > page.len() as u64
+    {
+        eras = first_eras().await;
+    }
     let Response::Network(file) = file? else { return Err(StartError::ForeignRelays) };
     let network = Network::new(file.genesis).or(Err(StartError::ForeignRelays))?;
     if network.succeeds(id) {
@@ -123,15 +161,35 @@ async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Gree
     if network.genesis_hash() != id {
         return Err(StartError::ForeignRelays);
     }
+    let Response::Eras(first_page) = eras? else { return Err(StartError::ForeignRelays) };
+    let eras = read_eras(&network, &link, first_page).await;
+    let trial = network.detached();
+    trial.follow(&eras);
+    if membership::has_unproven_restart(&trial, &eras) {
+        return Err(StartError::UnprovenRestart);
+    }
+    if invitation.era.is_some_and(|era| trial.number_of(era).is_none()) {
+        return Err(unanswered("it does not show the validators that the invitation names"));
+    }
     let tip = match tip {
-        Ok(Response::Tip(tip)) => tip.verify(&network).ok().copied(),
+        Ok(Response::Tip(tip)) => Some(tip),
         _ => None,
     };
     let gateway_key = match key {
         Ok(Response::GatewayKey(key)) => Some(key),
         _ => None,
     };
-    Ok(Greeting { network, tip, gateway_key })
+    Ok(Greeting { network, eras, tip, gateway_key })
+}
+
+/// For the public facts that a relay answers itself.
+struct Unsealed(RelayConnection);
+
+#[async_trait]
+impl Route for Unsealed {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.0.rpc(request).await.or(Err(RpcError::Unreachable))
+    }
 }
 
 fn unanswered(why: impl ToString) -> StartError {

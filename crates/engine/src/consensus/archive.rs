@@ -150,10 +150,13 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
                 shared.clock.lock().observe(&*shared.host, block.time);
             }
             let after = if next.inner().dealing.is_empty() {
-                at.after(next.inner(), next.digest())
+                at.after(next.inner(), next.digest(), &shared.network)
             } else {
-                shared.host.compute(move || at.after(next.inner(), next.digest())).await
+                let network = shared.network.clone();
+                shared.host.compute(move || at.after(next.inner(), next.digest(), &network)).await
             };
+            // What follows from an era's first block is signed before that block is acknowledged.
+            shared.signer.begin(after.era().number);
             shared.offer.set(Some((block, after)));
             std::future::pending().await
         };
@@ -212,7 +215,7 @@ impl Provider for Committees {
 
     fn scoped(&self, term: Epoch) -> Option<Scoped<Scheme>> {
         let committee = self.0.position.read(|at| at.committee_of(term.get()).cloned())?;
-        let scheme = Scheme::verifier(self.0.network.genesis_hash(), &committee);
+        let scheme = Scheme::verifier(self.0.log, &committee);
         Some(Scoped::scheme(Arc::new(scheme)))
     }
 }

@@ -19,14 +19,14 @@ use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::{Digested, Digestible};
 use futures::StreamExt;
-use tollgate_protocol::Timestamp;
+use tollgate_protocol::{Certified, Era, Timestamp, codec};
 
 use super::limits::VotingLimits;
 use super::{Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::clock::TOLERANCE_MS;
 use crate::committee::{MAX_PEERS, validator_id};
-use crate::{Block, MAX_PAYLOAD_BYTES};
+use crate::{Block, EngineState, MAX_PAYLOAD_BYTES};
 
 /// How many final blocks may await execution.
 const MAX_BACKLOG: u64 = 32;
@@ -64,6 +64,10 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             ancestors.push(ancestry.next().await?.inner().block.clone());
         }
         ancestors.reverse();
+        let era = match self.ending_era(parent_height) {
+            Some(at) => Some(self.era_after(&at).await?),
+            None => None,
+        };
         let payload = self.await_work(&ancestors, parent_time).await;
         if payload.len() > MAX_PAYLOAD_BYTES {
             tracing::error!(bytes = payload.len(), "the application's payload is too big");
@@ -78,7 +82,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
             parent: parent.digest(),
             nonces: self.run.nonces().into_iter().take(MAX_PEERS).collect(),
-            dealing: self.dealing().unwrap_or_default(),
+            dealing: era.or_else(|| self.dealing()).unwrap_or_default(),
         };
         let digest = framed.digest();
         Some(Digested::precomputed(framed, digest))
@@ -97,6 +101,16 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let parent = &parent.inner().block;
         if block.proposer != validator_id(&context.leader) || block.time < parent.time {
             return false;
+        }
+        if let Some(at) = self.ending_era(parent.height) {
+            let network = shared.network.clone();
+            let framed = framed.inner().clone();
+            let begins_era = move || {
+                at.era_in(&framed).is_some_and(|era| era.verify_in_own_era(&network).is_ok())
+            };
+            if !shared.host.compute(begins_era).await {
+                return false;
+            }
         }
         let now = shared.now();
         shared.refusals.lock().saw_proposal(block.time, now);
@@ -143,10 +157,31 @@ impl Builder {
         }
     }
 
+    /// A dealing that the log lacks. Leaders choose differently, since each sees only the final ones.
     fn dealing(&self) -> Option<Bytes> {
         let shared = &self.run.shared;
-        let (round, dealing) = shared.dealing.lock().clone()?;
-        shared.position.read(|at| at.awaits_dealing(round, shared.me)).then_some(dealing)
+        let at = shared.position.get();
+        let mut dealings = shared.dealings.lock();
+        dealings.retain(|&(round, dealer), _| at.awaits_dealing(round, dealer));
+        let own = dealings.iter().find(|((_, dealer), _)| *dealer == shared.me);
+        let turn = at.committee().index(shared.me)?.checked_rem(dealings.len())?;
+        own.or(dealings.iter().nth(turn)).map(|(_, dealing)| dealing.clone())
+    }
+
+    /// The position after this block, if that is an era's last. Nobody votes in a term before it has
+    /// acknowledged the one before.
+    fn ending_era(&self, height: u64) -> Option<EngineState> {
+        let at = self.run.shared.position.get();
+        (at.height() == height && at.seated().is_some()).then_some(at)
+    }
+
+    /// The next era's certificate, unless it does not come within this leader's turn.
+    async fn era_after(&self, at: &EngineState) -> Option<Bytes> {
+        let shared = &self.run.shared;
+        let is_next = |era: &&Certified<Era>| era.unverified().start.height == at.height();
+        let certified =
+            shared.certified_era.find(|era| era.as_ref().filter(is_next).map(codec::encode));
+        shared.host.within(shared.timing.leader_timeout, certified).await.map(Bytes::from)
     }
 }
 
@@ -154,8 +189,7 @@ impl Run {
     /// The time between empty blocks. Recoveries and changes of committee count blocks, so neither rests.
     pub(super) fn idle_pause(&self) -> Duration {
         let shared = &self.shared;
-        let changes_committee =
-            shared.position.read(|at| at.round().is_some() || !at.incoming().is_empty());
+        let changes_committee = shared.position.read(|at| at.handover().is_some());
         if changes_committee || !self.nonces().is_empty() || !shared.application.can_rest() {
             return shared.timing.idle_block;
         }

@@ -220,7 +220,7 @@ fn same(a: &Vote, b: &Vote) -> bool {
 fn is_mine(run: &Run, vote: &Vote) -> bool {
     let Some(alone) = Committee::new(&[run.shared.me]) else { return false };
     // The vote may be from a term whose committee is not known here.
-    let scheme = Scheme::verifier(run.shared.network.genesis_hash(), &alone);
+    let scheme = Scheme::verifier(run.shared.log, &alone);
     let rng = &mut rand::rng();
     let first = Participant::new(0);
     match &signed_as(vote.clone(), first) {

@@ -52,8 +52,7 @@ pub(super) async fn vote<E: Runtime>(
     loop {
         let at = shared.position.get();
         let term_over = shared.position.until(|now| now.term() != at.term());
-        let scheme =
-            Scheme::signer(shared.network.genesis_hash(), at.committee(), &shared.identity);
+        let scheme = Scheme::signer(shared.log, at.committee(), &shared.identity);
         let scheme = scheme.map(|scheme| permit.restrict(run, &at, scheme));
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));

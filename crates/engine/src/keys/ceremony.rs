@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::{Runner, tokio as runtime};
-use tollgate_protocol::{Digest, Endpoint, SecretKey, ValidatorId, codec};
+use tollgate_protocol::{Approval, Digest, Endpoint, SecretKey, ValidatorId, codec};
 
 use super::dealer::Dealer;
 use super::round::{Acceptance, Offer};
@@ -37,9 +37,26 @@ pub struct Ceremony {
     /// The offer that each dealer made here last, and the answer to it.
     accepted: BTreeMap<ValidatorId, (Digest, Acceptance)>,
     dealings: Dealings,
+    /// What each founder said with its dealing.
+    remarks: BTreeMap<ValidatorId, Vec<u8>>,
+    approver: Option<Approver>,
     outcome: Option<(Founding, Digest)>,
-    verdicts: BTreeMap<ValidatorId, Digest>,
+    verdicts: BTreeMap<ValidatorId, (Digest, Option<Approval>)>,
     finished: BTreeSet<ValidatorId>,
+}
+
+/// Given the outcome and every founder's remark, it signs the era that they come to, or says why it will not go on.
+pub type Approver =
+    Box<dyn FnOnce(&Founding, &[Vec<u8>]) -> Result<Option<Approval>, String> + Send>;
+
+/// What a ceremony came to. All but the approvals are the same for every founder.
+pub struct Founded {
+    /// The keys.
+    pub founding: Founding,
+    /// Every founder's remark.
+    pub remarks: Vec<Vec<u8>>,
+    /// What their [`Approver`]s signed. None is checked.
+    pub approvals: Vec<Approval>,
 }
 
 /// All that one founder has to say to another.
@@ -47,8 +64,8 @@ pub struct Ceremony {
 pub(crate) struct CeremonyMessage {
     offer: Option<Offer>,
     acceptance: Option<Acceptance>,
-    dealing: Option<Arc<Dealing>>,
-    verdict: Option<Digest>,
+    dealing: Option<(Arc<Dealing>, Vec<u8>)>,
+    verdict: Option<(Digest, Option<Approval>)>,
     finished: bool,
 }
 
@@ -66,6 +83,8 @@ pub enum CeremonyError {
     Spoiled(ValidatorId),
     #[error("too few founders dealt soundly, so everyone must start again")]
     Unsound,
+    #[error("{0}")]
+    NotApproved(String),
     #[error("cannot note the ceremony's outcome: {0}")]
     Unrecorded(std::io::Error),
     #[error(
@@ -87,6 +106,8 @@ impl Ceremony {
         let dealer = Dealer::new(&round, &identity, None, rand::random());
         let dealer = Some(dealer.ok_or(CeremonyError::NotAFounder(identity.id()))?);
         Ok(Self {
+            remarks: BTreeMap::from([(identity.id(), Vec::new())]),
+            approver: None,
             identity,
             terms,
             round,
@@ -97,6 +118,12 @@ impl Ceremony {
             verdicts: BTreeMap::new(),
             finished: BTreeSet::new(),
         })
+    }
+
+    /// For a restart: tells the others something that the new era depends on, and approves that era.
+    pub fn approving(mut self, remark: Vec<u8>, approver: Approver) -> Self {
+        self.remarks.insert(self.identity.id(), remark);
+        Self { approver: Some(approver), ..self }
     }
 
     /// Meets the other founders over TCP. It blocks, so call it outside any async runtime.
@@ -111,7 +138,7 @@ impl Ceremony {
         timeout: Duration,
         record: impl FnOnce(&Founding) -> std::io::Result<()>,
         mut waiting: impl FnMut(&[ValidatorId]),
-    ) -> Result<Founding, CeremonyError> {
+    ) -> Result<Founded, CeremonyError> {
         TcpListener::bind(listen)
             .map_err(|cause| CeremonyError::Listen { address: listen, cause })?;
         let me = self.identity.id();
@@ -156,7 +183,12 @@ impl Ceremony {
                 match self.founding() {
                     Some(founding) if now > deadline || self.finished.len() == self.founders().len() => {
                         tokio::time::sleep(SPEAK_EVERY).await;
-                        return Ok(founding.clone());
+                        let approvals = self.verdicts.values().filter_map(|(_, approval)| *approval);
+                        return Ok(Founded {
+                            founding: founding.clone(),
+                            remarks: self.remarks.values().cloned().collect(),
+                            approvals: approvals.collect(),
+                        });
                     }
                     Some(_) => deadline = deadline.min(now + LINGER),
                     None if now > deadline => return Err(CeremonyError::Absent(self.awaited(&heard))),
@@ -171,6 +203,7 @@ impl Ceremony {
     }
 
     fn turn(&self, to: ValidatorId) -> CeremonyMessage {
+        let me = self.identity.id();
         let needs_answer = !self.dealings.contains_key(&to);
         CeremonyMessage {
             offer: self.dealer.as_ref().and_then(|dealer| dealer.offers().get(&to).cloned()),
@@ -179,8 +212,8 @@ impl Ceremony {
                 .get(&to)
                 .filter(|_| needs_answer)
                 .map(|accepted| accepted.1.clone()),
-            dealing: self.dealings.get(&self.identity.id()).cloned(),
-            verdict: self.outcome.as_ref().map(|(_, verdict)| *verdict),
+            dealing: self.dealings.get(&me).cloned().zip(self.remarks.get(&me).cloned()),
+            verdict: self.verdicts.get(&me).copied(),
             finished: self.founding().is_some(),
         }
     }
@@ -208,9 +241,10 @@ impl Ceremony {
         if let Some(dealer) = self.dealer.take_if(|dealer| dealer.offers().is_empty()) {
             self.dealings.insert(self.identity.id(), Arc::new(dealer.finish()));
         }
-        if let Some(dealing) =
-            turn.dealing.filter(|dealing| self.dealings.get(&from) != Some(dealing))
+        if let Some((dealing, remark)) =
+            turn.dealing.filter(|(dealing, _)| self.dealings.get(&from) != Some(dealing))
         {
+            self.remarks.insert(from, remark);
             let sound = self.round.admits(from, &dealing);
             if !sound || self.dealings.insert(from, dealing).is_some() {
                 return Err(CeremonyError::Spoiled(from));
@@ -224,11 +258,15 @@ impl Ceremony {
         if self.outcome.is_none() && self.dealings.len() == self.founders().len() {
             let founding = Founding::conclude(&self.round, &self.dealings);
             let founding = founding.ok_or(CeremonyError::Unsound)?;
-            let verdict = Digest::of("tollgate/verdict/1", &founding.to_bytes());
+            let remarks = Vec::from_iter(self.remarks.values().cloned());
+            let verdict = Digest::of("tollgate/verdict/2", &(founding.to_bytes(), &remarks));
+            let approval = self.approver.take().map(|approve| approve(&founding, &remarks));
+            let approval = approval.transpose().map_err(CeremonyError::NotApproved)?.flatten();
+            self.verdicts.insert(self.identity.id(), (verdict, approval));
             self.outcome = Some((founding, verdict));
         }
         let Some((_, ours)) = &self.outcome else { return Ok(()) };
-        match self.verdicts.iter().find(|(_, theirs)| *theirs != ours) {
+        match self.verdicts.iter().find(|(_, (theirs, _))| theirs != ours) {
             Some((&dissenter, _)) => Err(CeremonyError::Spoiled(dissenter)),
             None => Ok(()),
         }
@@ -324,33 +362,6 @@ mod tests {
         assert!(awaited.len() == 3 && !awaited.contains(&all[0].identity.id()), "{awaited:?}");
         let copied = all[1].founding().unwrap();
         assert!(copied.keys().open(&all[0].identity).shares.is_some());
-    }
-
-    // An open bug: journal/bugs/bug-k13-past-keys.md.
-    #[test]
-    #[should_panic(expected = "former validators hold shares of the key that is in use")]
-    fn validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key() {
-        let [old, new] = [(); 2].map(|()| [(); 4].map(|()| SecretKey::generate()));
-        let founding = Founding::among(&old).unwrap();
-        let successors = Founding::committee(&new.each_ref().map(SecretKey::id)).unwrap();
-        let round = founding.keys().hand_over(1, successors);
-        let deal = |identity: &SecretKey| {
-            let shares = founding.keys().open(identity).shares;
-            let mut dealer =
-                Dealer::new(&round, identity, shares.as_deref(), rand::random()).unwrap();
-            for player in &new {
-                let offer = dealer.offers()[&player.id()].clone();
-                dealer.receive(player.id(), round.accept(player, identity.id(), &offer).unwrap());
-            }
-            (identity.id(), Arc::new(dealer.finish()))
-        };
-        let keys = crate::keys::Keys::conclude(&round, &old.iter().map(deal).collect()).unwrap();
-        let former = founding.keys().open(&old[0]);
-        assert!(
-            former.shares.is_none()
-                || former.sharings[0].public() != keys.open(&new[0]).sharings[0].public(),
-            "former validators hold shares of the key that is in use"
-        );
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub(super) struct Dealer {
 }
 
 impl Dealer {
-    /// Deals these shares, or at the founding new secrets. `seed` is secret, and used once.
+    /// Deals these shares, or else new secrets. `seed` is secret, and used once.
     pub fn new(
         round: &Round,
         identity: &SecretKey,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tollgate_protocol::{Digest, Network, SecretKey, ThresholdKey, ValidatorId, codec};
 
 use super::dealer::Dealer;
-use super::{Dealings, Keys, Round};
+use super::{Dealings, KEY_COUNT, Keys, Round};
 use crate::block::MAX_DEALING_BYTES;
 use crate::{Committee, MAX_VALIDATORS};
 
@@ -128,15 +128,15 @@ impl Founding {
     }
 
     pub(super) fn new(keys: Arc<Keys>, base: Option<Digest>) -> Option<Self> {
-        let public = keys.sharings()?.iter().map(|sharing| (*sharing.public()).into()).collect();
+        let public = keys.public().filter(|public| public.len() == KEY_COUNT)?;
         Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public, base })
     }
 
-    /// Whether this is the ceremony that made a network's keys.
+    /// Whether this is the ceremony with which a network's present log began.
     pub fn founded(&self, network: &Network) -> bool {
-        let genesis = network.genesis();
-        (self.key(), self.mint()) == (genesis.key, genesis.mint.clone())
-            && (self.base.is_some() || self.keys.holders().is(&genesis.validators))
+        let era = network.origin();
+        (self.key(), self.mint()) == (era.key, era.mint.clone())
+            && (self.base.is_some() || self.keys.holders().is(&era.members))
     }
 
     /// For an [upgraded](Self::upgrade) network, the digest of the state that its log begins from.

@@ -1,6 +1,6 @@
 //! The network's key and the mint's keys, which no one ever holds whole.
 //!
-//! They are made, and later handed from committee to committee, by Commonware's Feldman-Desmedt
+//! They are made, and one of them is handed from committee to committee ([`EraKeys`]), by Commonware's Feldman-Desmedt
 //! protocol, run for all the keys at once. In a [`Round`], each dealer sends each player an
 //! *offer*. The player checks it, and answers with an *acceptance*: its acknowledgements, and the
 //! offer's secrets in an *envelope* that only its own identity key opens. The dealer publishes the
@@ -11,10 +11,11 @@
 //! founding file or the log whenever it starts, so no number of lost disks can lose a key.
 
 mod ceremony;
+mod deal;
 mod dealer;
+mod era;
 mod format1;
 mod founding;
-mod reshare;
 mod round;
 
 use std::collections::BTreeMap;
@@ -27,12 +28,13 @@ use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::Sharing;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_parallel::Sequential;
-use tollgate_protocol::{Denomination, SecretKey, ValidatorId};
+use tollgate_protocol::{Denomination, SecretKey, ThresholdKey, ValidatorId};
 
 pub(crate) use self::ceremony::CeremonyMessage;
-pub use self::ceremony::{Ceremony, CeremonyError};
+pub use self::ceremony::{Approver, Ceremony, CeremonyError, Founded};
+pub(crate) use self::deal::{Message, deal};
+pub(crate) use self::era::{EraKeys, KeyRing, LASTING_KEY};
 pub use self::founding::{BadFounding, Founding};
-pub(crate) use self::reshare::{Message, reshare};
 pub(crate) use self::round::{Dealing, Round};
 use crate::Committee;
 
@@ -50,11 +52,9 @@ pub(crate) struct Keys {
     outputs: Vec<Vec<u8>>,
 }
 
-/// [`Keys`] made ready for one validator's use.
-pub(crate) struct KeyRing {
-    /// Names the sharing. Parts of a signature combine only within one.
-    pub round: u64,
-    pub holders: Committee,
+/// [`Keys`] decoded for one validator.
+#[derive(Clone)]
+pub(crate) struct Opened {
     pub sharings: Vec<Sharing<MinSig>>,
     /// A share of each key, for a holder.
     pub shares: Option<Vec<Share>>,
@@ -88,23 +88,35 @@ impl Keys {
         self.round.successor(number, self.outputs.clone(), players)
     }
 
+    /// The round in which these keys' holders deal new ones among themselves.
+    pub fn renew(&self, number: u64) -> Round {
+        self.round.renewal(number)
+    }
+
+    /// Whether a holder accepted none of the dealings, so that its shares are public.
+    pub fn was_absent(&self, holder: ValidatorId) -> bool {
+        self.dealings.values().all(|dealing| !dealing.envelopes.contains_key(&holder))
+    }
+
+    pub fn public(&self) -> Option<Vec<ThresholdKey>> {
+        Some(self.sharings()?.iter().map(|sharing| (*sharing.public()).into()).collect())
+    }
+
     pub fn sharings(&self) -> Option<Vec<Sharing<MinSig>>> {
         let outputs = self.outputs.iter().map(|bytes| round::output(bytes));
         let sharings: Vec<_> =
             outputs.map(|output| Some(output?.public().clone())).collect::<Option<_>>()?;
-        (sharings.len() == KEY_COUNT).then_some(sharings)
+        (sharings.len() == self.round.key_count()).then_some(sharings)
     }
 
     /// Decodes the sharings, and opens this validator's shares if it is a holder.
-    pub fn open(&self, identity: &SecretKey) -> KeyRing {
+    pub fn open(&self, identity: &SecretKey) -> Opened {
         let holder = self.holders().contains(identity.id());
         let shares = holder.then(|| self.round.open(identity, &self.dealings)).flatten();
         if holder && shares.is_none() {
             tracing::error!(round = self.round_number(), "cannot open this validator's shares");
         }
-        KeyRing {
-            round: self.round_number(),
-            holders: self.holders().clone(),
+        Opened {
             sharings: self.sharings().expect("keys are concluded here, or checked, or certified"),
             shares,
         }

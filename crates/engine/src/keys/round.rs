@@ -90,6 +90,20 @@ impl Round {
         Self { label: self.label, number, previous: Some(outputs), dealers, players }
     }
 
+    pub(super) fn renewal(&self, number: u64) -> Self {
+        let players = self.players.clone();
+        Self { label: self.label, number, previous: None, dealers: players.clone(), players }
+    }
+
+    /// Whether it makes new keys, and does not hand old ones on.
+    pub fn is_fresh(&self) -> bool {
+        self.previous.is_none()
+    }
+
+    pub(super) fn key_count(&self) -> usize {
+        self.previous.as_ref().map_or(KEY_COUNT, Vec::len)
+    }
+
     pub fn number(&self) -> u64 {
         self.number
     }
@@ -187,7 +201,7 @@ impl Round {
             Info::new::<N3f1>(&namespace.0, self.number, previous, mode, reveal, dealers, players)
                 .ok()
         };
-        (0..KEY_COUNT).map(info).collect()
+        (0..self.key_count()).map(info).collect()
     }
 
     /// For each key, a player who has seen these offers, and its acknowledgements of them.
@@ -199,7 +213,7 @@ impl Round {
         let fresh = |info| Some((Player::new(info, signing_key(identity)).ok()?, Vec::new()));
         let mut players: Vec<_> = self.infos()?.into_iter().map(fresh).collect::<Option<_>>()?;
         for (dealer, Offer { commitments, secrets }) in offers {
-            if commitments.len() != KEY_COUNT || secrets.len() != KEY_COUNT {
+            if commitments.len() != players.len() || secrets.len() != players.len() {
                 return None;
             }
             for (key, (player, acks)) in players.iter_mut().enumerate() {

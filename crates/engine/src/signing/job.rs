@@ -14,11 +14,11 @@ use commonware_math::algebra::Space;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use parking_lot::Mutex;
-use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId};
+use tollgate_protocol::{Digest, EraNumber, ThresholdSignature, ValidatorId};
 
 use super::lagrange::Weights;
 use crate::Subject;
-use crate::keys::{KEY_COUNT, KeyRing};
+use crate::keys::{KeyRing, LASTING_KEY};
 
 /// The most notes in one request, which fit in a message with room for evidence.
 pub(super) const MAX_NOTES: usize = 2048;
@@ -31,10 +31,10 @@ pub struct BadNotes;
 /// What a validator says when asked to sign.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Reply {
-    /// Each point times its share, from the sharing of this round.
-    Part { round: u64, values: Vec<ThresholdSignature> },
+    /// Each point times its share in this era.
+    Part { era: EraNumber, values: Vec<ThresholdSignature> },
     /// A statement's finished signature.
-    Whole(ThresholdSignature),
+    Whole { era: EraNumber, signature: ThresholdSignature },
 }
 
 /// Replies that should make a signature.
@@ -76,11 +76,13 @@ pub(super) fn attempt(
     let mut parts = Vec::new();
     for (&from, reply) in replies.iter().filter(|(from, _)| !liars.contains(from)) {
         match reply {
-            Reply::Whole(signature) => return Some(Attempt::Whole(from, *signature)),
+            Reply::Whole { era, signature } if *era == ring.era => {
+                return Some(Attempt::Whole(from, *signature));
+            }
             Reply::Part { values, .. } if reply.counts_in(ring) && ring.holders.contains(from) => {
                 parts.push((from, values));
             }
-            Reply::Part { .. } => {}
+            Reply::Whole { .. } | Reply::Part { .. } => {}
         }
     }
     // Our own part is the one that is surely good.
@@ -91,7 +93,7 @@ pub(super) fn attempt(
 
 impl Reply {
     pub fn counts_in(&self, ring: &KeyRing) -> bool {
-        matches!(self, Self::Part { round, .. } if *round == ring.round)
+        matches!(self, Self::Part { era, .. } if *era == ring.era)
     }
 
     pub fn is_single(&self) -> bool {
@@ -103,9 +105,10 @@ impl Job {
     /// Only a hash ever meets the network's key, so that nothing can be signed with it blindly.
     pub fn new(subject: &Subject) -> Result<Self, BadNotes> {
         let points = match subject {
-            Subject::Statement { domain, message } => {
+            Subject::Statement { domain, message, is_lasting } => {
+                let key = if *is_lasting { LASTING_KEY } else { 0 };
                 let domain = domain.as_bytes();
-                vec![(0, ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, message))]
+                vec![(key, ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, message))]
             }
             Subject::Notes(notes) if notes.is_empty() || notes.len() > MAX_NOTES => {
                 return Err(BadNotes);
@@ -184,7 +187,7 @@ impl Job {
         let mut keys = Vec::new();
         let mut points = Vec::new();
         let mut signatures = Vec::new();
-        for key in 0..KEY_COUNT {
+        for key in 0..=LASTING_KEY {
             let (of_key, signed): (Vec<G1>, Vec<G1>) = (self.points.iter().zip(values))
                 .filter(|((signer, _), _)| *signer == key)
                 .map(|((_, point), value)| (*point, *value))

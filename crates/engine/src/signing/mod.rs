@@ -4,7 +4,7 @@
 //! validators reach by themselves, each sends its part to all, so it takes one trip. Otherwise the
 //! one who wants it asks, and the parts go only to the asker.
 //!
-//! Nothing is stored. Every way to lose a part (a dropped message, a restart, a change of shares)
+//! Nothing is stored. Every way to lose a part (a dropped message, a restart, a change of era)
 //! is repaired in the same way: the asker asks again, with the whole subject. A peer answers with
 //! the signature if it has it, with its part if it remembers agreeing, and otherwise asks its
 //! application.
@@ -18,6 +18,7 @@ mod lane;
 mod parts;
 mod recent;
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId, codec};
+use tollgate_protocol::{Digest, EraNumber, ThresholdSignature, ValidatorId, codec};
 
 pub use self::job::BadNotes;
 use self::job::{Job, Reply};
@@ -67,8 +68,8 @@ pub(crate) struct Signer {
     host: Arc<dyn Host>,
     mux: Arc<Mux>,
     application: Arc<dyn Application>,
-    /// Empty until the shares have been opened.
-    pub ring: Watch<Option<Arc<KeyRing>>>,
+    /// Of the era in force. It is empty until those shares have been opened.
+    ring: Watch<Option<Arc<KeyRing>>>,
     state: Mutex<State>,
     parts: Arc<OwnParts>,
     /// One for each [`Kind`].
@@ -76,9 +77,13 @@ pub(crate) struct Signer {
 }
 
 struct State {
+    /// The era in force.
+    era: EraNumber,
+    /// The shares of the next, if they are open already.
+    next_ring: Option<Arc<KeyRing>>,
     open: BTreeMap<Digest, Arc<Replies>>,
-    /// Common statements that this validator agreed to, with their signatures once known.
-    agreed: Recent<Digest, Option<ThresholdSignature>>,
+    /// Common statements that this validator agreed to, with their signatures once known, and the era of those.
+    agreed: Recent<Digest, Option<(EraNumber, ThresholdSignature)>>,
     /// Parts from validators who reached a statement before this one did.
     early: BTreeMap<ValidatorId, Recent<Digest, Reply>>,
     answering: BTreeSet<(ValidatorId, Digest)>,
@@ -105,11 +110,14 @@ struct Collection<'a> {
 impl Signer {
     pub fn new(
         me: ValidatorId,
+        era: EraNumber,
         host: Arc<dyn Host>,
         mux: Arc<Mux>,
         application: Arc<dyn Application>,
     ) -> Self {
         let state = Mutex::new(State {
+            era,
+            next_ring: None,
             open: BTreeMap::new(),
             agreed: Recent::new(REMEMBERED_STATEMENTS),
             early: BTreeMap::new(),
@@ -121,18 +129,37 @@ impl Signer {
         Self { me, host, mux, application, ring, state, parts: Arc::default(), lanes }
     }
 
+    /// Signs with no earlier era's shares from now on.
+    pub fn begin(&self, era: EraNumber) {
+        let mut state = self.state.lock();
+        if era > state.era {
+            state.era = era;
+            self.ring.set(state.next_ring.take().filter(|ring| ring.era == era));
+        }
+    }
+
+    /// Takes the shares of the era in force, or of the next.
+    pub fn add_ring(&self, ring: Arc<KeyRing>) {
+        let mut state = self.state.lock();
+        match ring.era.cmp(&state.era) {
+            Ordering::Less => {}
+            Ordering::Equal => self.ring.set(Some(ring)),
+            Ordering::Greater => state.next_ring = Some(ring),
+        }
+    }
+
     /// Agrees to a common statement, and says whether there is no time to collect its signature here.
     pub fn declines(&self, subject: &Subject) -> bool {
-        let is_signed = self.state.lock().agreed.or_insert(job::id(subject), None).is_some();
+        let is_signed = self.state.lock().agree(job::id(subject)).is_some();
         !is_signed && self.lane(subject).is_congested()
     }
 
-    /// One signature for a statement, or one for each note.
+    /// One signature for a statement, or one for each note, and the era that made them.
     pub async fn sign(
         &self,
         subject: Subject,
         demand: Demand,
-    ) -> Result<Vec<ThresholdSignature>, BadNotes> {
+    ) -> Result<(EraNumber, Vec<ThresholdSignature>), BadNotes> {
         let id = job::id(&subject);
         let (common, evidence) = match demand {
             Demand::Common => (true, Vec::new()),
@@ -140,8 +167,8 @@ impl Signer {
         };
         // First, because parts of a statement that is agreed but not being collected are dropped.
         let collection = self.collect(id);
-        if common && let Some(signature) = *self.state.lock().agreed.or_insert(id, None) {
-            return Ok(vec![signature]);
+        if common && let Some((era, signature)) = self.state.lock().agree(id) {
+            return Ok((era, vec![signature]));
         }
         let ask = codec::encode(&Message::Ask { subject: subject.clone(), evidence }).into();
         let lane = self.lane(&subject);
@@ -153,19 +180,19 @@ impl Signer {
             Audience::AllPeers
         };
         let job = Arc::new(lane.compute(move || Job::new(&subject)).await?);
-        let signatures = loop {
+        let (era, signatures) = loop {
             let ring = self.ring.find(Option::clone).await;
             tokio::select! {
                 biased;
-                () = self.ring.until(|now| now.as_ref().is_some_and(|now| now.round != ring.round)) => {}
-                signatures = self.combine(lane, &job, &ring, &collection.replies) => break signatures,
+                () = self.ring.until(|now| now.as_ref().is_none_or(|now| now.era != ring.era)) => {}
+                signatures = self.combine(lane, &job, &ring, &collection.replies) => break (ring.era, signatures),
                 () = self.canvass(lane, &job, &ring, &collection, audience, &ask) => {}
             }
         };
         if common {
-            *self.state.lock().agreed.or_insert(id, None) = signatures.first().copied();
+            *self.state.lock().agreed.or_insert(id, None) = Some((era, signatures[0]));
         }
-        Ok(signatures)
+        Ok((era, signatures))
     }
 
     /// Handles other validators' messages, for as long as the engine runs.
@@ -271,8 +298,10 @@ impl Signer {
             return None;
         }
         let agreed = self.state.lock().agreed.get(&id).copied();
-        if let Some(Some(signature)) = agreed {
-            return Some(Reply::Whole(signature));
+        if let Some(Some((era, signature))) = agreed
+            && era == self.state.lock().era
+        {
+            return Some(Reply::Whole { era, signature });
         }
         let kind = self.kind(&subject);
         let turns = self.turns(asker, kind);
@@ -340,6 +369,13 @@ impl Signer {
         let early = early.iter().filter_map(|(&from, parts)| Some((from, parts.get(&id)?.clone())));
         let replies = open.entry(id).or_insert_with(|| Arc::new(Watch::new(early.collect())));
         Collection { signer: self, id, replies: replies.clone() }
+    }
+}
+
+impl State {
+    /// Agrees to a common statement, and returns its signature if the era in force has made that.
+    fn agree(&mut self, id: Digest) -> Option<(EraNumber, ThresholdSignature)> {
+        self.agreed.or_insert(id, None).filter(|(era, _)| *era == self.era)
     }
 }
 

@@ -4,7 +4,7 @@
 //! Notes come in other company each time, so parts are remembered point by point.
 
 use parking_lot::Mutex;
-use tollgate_protocol::{Digest, ThresholdSignature};
+use tollgate_protocol::{Digest, EraNumber, ThresholdSignature};
 
 use super::job::{self, Job, Reply};
 use super::recent::Recent;
@@ -14,8 +14,8 @@ use crate::keys::KeyRing;
 /// Several seconds of the mint at its fastest, in about 12 MB.
 const REMEMBERED: usize = 1 << 16;
 
-/// By the round of the shares, and the point's name.
-pub(super) struct OwnParts(Mutex<Recent<(u64, Digest), ThresholdSignature>>);
+/// By the era of the shares, and the point's name.
+pub(super) struct OwnParts(Mutex<Recent<(EraNumber, Digest), ThresholdSignature>>);
 
 impl Default for OwnParts {
     fn default() -> Self {
@@ -26,13 +26,13 @@ impl Default for OwnParts {
 impl OwnParts {
     /// Signs all of a job's points, if this validator holds shares.
     pub fn make(&self, job: &Job, ring: &KeyRing) -> Option<Reply> {
-        Some(Reply::Part { round: ring.round, values: self.sign(job, ring)? })
+        Some(Reply::Part { era: ring.era, values: self.sign(job, ring)? })
     }
 
     /// The part, if it takes no arithmetic.
     pub fn recall(&self, subject: &Subject, ring: &KeyRing) -> Option<Reply> {
         let values = self.known(subject, ring)?.into_iter().collect::<Option<_>>()?;
-        Some(Reply::Part { round: ring.round, values })
+        Some(Reply::Part { era: ring.era, values })
     }
 
     /// The part, for which only new points are signed.
@@ -49,14 +49,14 @@ impl OwnParts {
                 *value = Some(made);
             }
         }
-        Some(Reply::Part { round: ring.round, values: values.into_iter().flatten().collect() })
+        Some(Reply::Part { era: ring.era, values: values.into_iter().flatten().collect() })
     }
 
     /// What is remembered for each point, unless there are none or too many.
     fn known(&self, subject: &Subject, ring: &KeyRing) -> Option<Vec<Option<ThresholdSignature>>> {
         let names = job::names(subject);
         let parts = self.0.lock();
-        let known = names.iter().map(|name| parts.get(&(ring.round, *name)).copied());
+        let known = names.iter().map(|name| parts.get(&(ring.era, *name)).copied());
         (1..=job::MAX_NOTES).contains(&names.len()).then(|| known.collect())
     }
 
@@ -64,7 +64,7 @@ impl OwnParts {
         let values = job.part(ring)?;
         let mut parts = self.0.lock();
         for (name, value) in job.names.iter().zip(&values) {
-            parts.or_insert((ring.round, *name), *value);
+            parts.or_insert((ring.era, *name), *value);
         }
         Some(values)
     }
@@ -78,6 +78,7 @@ mod tests {
 
     use super::*;
     use crate::Founding;
+    use crate::keys::EraKeys;
 
     fn notes(seeds: &[u8], denomination: Denomination) -> Subject {
         let request = |seed: &u8| {
@@ -90,7 +91,8 @@ mod tests {
     #[test]
     fn a_note_is_signed_once_in_any_company_but_afresh_for_another_size_or_other_shares() {
         let founders = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
-        let mut ring = Founding::seeded(&founders, [0; 32]).unwrap().keys().open(&founders[0]);
+        let founding = Founding::seeded(&founders, [0; 32]).unwrap();
+        let mut ring = EraKeys::founded(EraNumber::GENESIS, founding.keys()).open(&founders[0]);
         let size = Denomination::SMALLEST;
         let parts = OwnParts::default();
         parts.recall_or_make(&notes(&[1, 2], size), &ring).unwrap();
@@ -104,7 +106,7 @@ mod tests {
 
         assert!(parts.recall(&notes(&[1], Denomination::all().last().unwrap()), &ring).is_none());
         assert!(parts.recall_or_make(&notes(&[], size), &ring).is_none());
-        ring.round += 1;
+        ring.era = ring.era.next();
         assert!(parts.recall(&mixed, &ring).is_none());
     }
 }

@@ -174,7 +174,7 @@ impl Boot {
         application: Arc<dyn Application>,
     ) -> Result<(Engine, Log, Inbox), StartError> {
         let shared = Shared::start(config, application)?;
-        shared.spawn(crate::keys::reshare(shared.clone()));
+        shared.spawn(crate::keys::deal(shared.clone()));
         let machine = &self.machine;
         let ends = handle::ends(&shared);
         let Some(inner) = self.life.context() else { return Ok(ends) };

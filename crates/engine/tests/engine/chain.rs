@@ -13,8 +13,8 @@ use tollgate_engine::{
     Application, Block, Engine, EngineState, Founding, Host, Log, Stop, Subject, Watch,
 };
 use tollgate_protocol::{
-    Certified, Digest, Genesis, Network, Params, RoutedPrefix, SecretKey, Statement, Timestamp,
-    ValidatorId, codec,
+    Certified, Digest, Era, Genesis, Network, Params, RoutedPrefix, SecretKey, Statement,
+    Timestamp, ValidatorId, codec,
 };
 
 const SNAPSHOT_EVERY: u64 = 40;
@@ -155,7 +155,7 @@ impl Chain {
                 }
             };
             self.execute(&mut state, &block);
-            log.acknowledge(&state.nominees.1);
+            log.acknowledge(&state.nominees.1, false);
             if block.height % SNAPSHOT_EVERY == 0 {
                 state.engine_state = log.engine_state();
                 self.publish(&state);
@@ -211,7 +211,13 @@ impl Chain {
         let signed: Option<Certified<Link>> =
             host.within(Duration::from_secs(10), engine.sign(link)).await;
         if let Some(certified) = signed {
-            assert_eq!(certified.verify(&self.world.network), Ok(&link));
+            let network = &self.world.network;
+            assert_eq!(certified.verify_in_own_era(network), Ok(&link));
+            let next = network.era_at(certified.era().next());
+            assert!(
+                next.is_none_or(|next| link.height <= next.start.height),
+                "a retired key signed"
+            );
             self.certified.update(|highest| *highest = link.height.max(*highest));
         }
     }
@@ -257,6 +263,10 @@ impl Application for Chain {
 
     fn is_ready_to_join(&self) -> bool {
         self.is_ready.get()
+    }
+
+    async fn complete_era(&self, draft: Era) -> Era {
+        draft
     }
 }
 

@@ -1,6 +1,7 @@
 //! The engine's tests, in one program: it is slow to link.
 
 mod chain;
+mod eras;
 mod greed;
 mod harness;
 mod hidden_rollbacks;

@@ -23,10 +23,11 @@ use anyhow::{Context, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Serialize;
+use tollgate_config::network_file::Contents;
 use tollgate_engine::Founding;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, Params, SecretKey,
+    Allocation, Digest, Endpoint, Era, EraProof, Genesis, Network, NetworkFile, Params, SecretKey,
 };
 use tollgate_validator::RateLimits;
 
@@ -253,11 +254,13 @@ impl Rig {
         Ok(given.unwrap_or(RateLimits::default().connections).get() as usize)
     }
 
-    /// Replaces the genesis, before any validator has started.
-    pub fn set_genesis(&mut self, genesis: Genesis) -> anyhow::Result<()> {
-        let file = NetworkFile { genesis, endpoints: self.endpoints.clone() };
-        tollgate_config::save(&self.folder.join(Self::NETWORK), &file)?;
-        self.network = Network::new(file.genesis)?;
+    /// Has the validators begin with a restart's era, before any has started.
+    pub fn restart_with(&mut self, era: Era) -> anyhow::Result<()> {
+        let path = self.folder.join(Self::NETWORK);
+        let eras = vec![EraProof { era, certificate: None, approvals: Vec::new() }];
+        let file = Contents { eras, ..tollgate_config::load(&path)? };
+        tollgate_config::save(&path, &file)?;
+        self.network = Network::with_eras(file.genesis, &file.eras)?;
         Ok(())
     }
 

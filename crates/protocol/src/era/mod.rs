@@ -167,6 +167,21 @@ impl Boundary {
     }
 }
 
+impl Loss {
+    /// What was lost by a restart from `kept`, for people.
+    pub fn describe(&self, kept: &Boundary) -> String {
+        let epochs = match self.settled.filter(|last| *last >= kept.unsettled) {
+            Some(last) => format!("epochs {} to {last}, which are settled again", kept.unsettled),
+            None => format!("a part of epoch {}", kept.unsettled),
+        };
+        format!(
+            "The restart lost blocks {} to {} at least: {epochs}.",
+            kept.height + 1,
+            self.height
+        )
+    }
+}
+
 /// Whose approvals a restart still lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MissingApprovals {
@@ -179,6 +194,12 @@ pub struct MissingApprovals {
 impl EraProof {
     /// The most in one message.
     pub const MAX_AT_ONCE: usize = 16;
+
+    /// Whether one message may hold these. Each can cost a pairing, so no era is offered twice.
+    pub fn is_page(eras: &[Self]) -> bool {
+        eras.len() <= Self::MAX_AT_ONCE
+            && eras.is_sorted_by(|one, next| one.era.number < next.era.number)
+    }
 
     /// Whose approvals it lacks, if it is a restart after `last`.
     pub fn missing_approvals(&self, network: NetworkId, last: &Era) -> MissingApprovals {
@@ -220,3 +241,6 @@ impl EraProof {
         approvals
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -25,6 +25,7 @@ pub(super) async fn serve(
     let mut messages = Deframer::default();
     let hello = timeout(timers::BODY, next_message(&mut messages, &mut receive)).await;
     let FromSink::Hello(hello) = hello.ok()?.ok()? else { return None };
+    census.uplink.catch_up(hello.ticket.era()).await;
     let (sink, mut granted) =
         census.admit(*hello).map_err(|denial| deny(&mut respond, denial)).ok()?;
     // A flood of unpaid connections must not push it out.

@@ -30,6 +30,7 @@ pub struct Credentials {
     pub(super) state: ChannelState,
     pub(super) checkpoint: Checkpoint,
     pub(super) receipt: Option<Verified<Receipt>>,
+    pub(super) is_retired: bool,
 }
 
 impl Credentials {
@@ -51,13 +52,18 @@ impl Credentials {
             receipt.verify(network.id()).ok().filter(|_| fits).ok_or(Rejection::BadReceipt)
         };
         let receipt = receipt.map(check).transpose()?;
-        let (_, &checkpoint) = proof.verify(network).map_err(|_| Rejection::BadProof)?;
-        Ok(Self { state, checkpoint, receipt })
+        let (_, &checkpoint) = proof.verify_credential(network).map_err(|_| Rejection::BadProof)?;
+        Ok(Self { state, checkpoint, receipt, is_retired: proof.era() < network.era() })
     }
 
     /// What the ledger certified.
     pub fn terms(&self) -> ChannelTerms {
         self.state.terms
+    }
+
+    /// Whether that was with keys that are now retired, and so counts only until the ledger can be asked.
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
     }
 
     /// When it did.
@@ -169,6 +175,7 @@ impl Sessions {
         let height = credentials.checkpoint.rank();
         match self.channels.get(&credentials.state.terms.id) {
             Some(channel) if channel.is_closed => false,
+            None if credentials.is_retired => true,
             Some(channel) => !channel.is_confirmed || settled.max(channel.checked) < self.unplaced,
             None => self.horizon.is_none_or(|horizon| height <= horizon) || settled < self.unplaced,
         }
@@ -305,7 +312,7 @@ impl Sessions {
         time: LedgerTime,
         now: Instant,
     ) -> Result<(Highest, bool), Rejection> {
-        let Credentials { state, checkpoint, receipt } = credentials;
+        let Credentials { state, checkpoint, receipt, .. } = credentials;
         let channel_id = state.terms.id;
         let session = self.sessions.get(&id).filter(|session| session.ending.is_none());
         let session = session.ok_or(Rejection::Resting)?;

@@ -42,7 +42,7 @@ fn terms(id: ChannelId, deposit: u64) -> ChannelTerms {
 
 fn as_opened(terms: ChannelTerms) -> Credentials {
     let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
-    Credentials { state, checkpoint: CHECKPOINT, receipt: None }
+    Credentials { state, checkpoint: CHECKPOINT, receipt: None, is_retired: false }
 }
 
 struct Pair {

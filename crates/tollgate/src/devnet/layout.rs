@@ -75,7 +75,7 @@ impl Layout {
     pub fn writes(name: &str) -> bool {
         let role = name.split_once('-').filter(|(_, number)| number.parse::<u16>().is_ok());
         matches!(role, Some(("validator" | "witness" | "relay" | "prober" | "client", _)))
-            || matches!(name, "plan.toml" | "network.toml" | "devnet.json")
+            || matches!(name, "plan.toml" | "network.toml" | "network.eras" | "devnet.json")
     }
 
     /// Has the validators hold their key ceremony, and publishes the network file.

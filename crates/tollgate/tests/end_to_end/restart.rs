@@ -146,14 +146,18 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
     }
     assert_eq!(recruits[0].read("/v1/supply")["issued"], issued);
 
+    // Nobody else is given a file, or is restarted.
     let old_file = net.path("old.toml");
-    fs::rename(net.path("network.toml"), &old_file).unwrap();
-    fs::copy(file(&witness, "restart/network.toml"), net.path("network.toml")).unwrap();
-    for node in
-        ["relay", "prober", "client"].into_iter().flat_map(|role| net.all(role)).collect::<Vec<_>>()
-    {
-        net.stop(&node, Signal::KILL);
-        net.restart(&node);
+    fs::copy(net.path("network.toml"), &old_file).unwrap();
+    for node in ["relay", "prober", "client"].into_iter().flat_map(|role| net.all(role)) {
+        wait("a node to follow", || {
+            origin.try_download(&client, Proxy::Socks, 1000).ok();
+            let has_followed = fs::read_to_string(&node.log).unwrap().contains("was restarted");
+            let status =
+                node.get("/v1/status").filter(|status| has_followed && status["era"] == 1)?;
+            assert!(status["went_back"].is_null(), "{status}");
+            Some(())
+        });
     }
     moved += wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());
     let saved_after: u64 = all_saved(&net, &recruits[1]).values().sum();
@@ -177,8 +181,7 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
     let [key, peers, api] = [key.display().to_string(), peers.to_string(), api.to_string()];
     let place = ["--peers", &peers, "--api", &api, "--network", &network, "--key", &key];
     succeed(&[&["wallet", "stake", "validator"][..], &place].concat());
-    let old_audit = tollgate(&["verify", "--network", old_file.to_str().unwrap()]);
-    assert!(!old_audit.status.success(), "the old key verified the new ledger");
+    assert_eq!(succeed(&["verify", "--network", old_file.to_str().unwrap()])["era"], 1);
 }
 
 #[test]
@@ -230,7 +233,9 @@ fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_node
 
     refound(&validators, &out);
     validators.iter().for_each(|validator| net.restart(validator));
-    fs::copy(file(&validators[0], "restart/network.toml"), net.path("network.toml")).unwrap();
+    // One survivor is too few for nodes to follow by themselves.
+    let network = file(&validators[0], "restart/network.toml");
+    fs::copy(&network, net.path("network.toml")).unwrap();
     for node in [net.all("relay"), net.all("prober")].concat() {
         net.stop(&node, Signal::KILL);
         net.restart(&node);
@@ -245,27 +250,71 @@ fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_node
     wait("a download", || origin.try_download(&net.client(), Proxy::Socks, 5_000_000).ok());
     all_saved(&net, &validators[1]);
     wait("the user's alarm", || net.client().get("/v1/status")?["went_back"]["height"].as_u64());
+    let declared = succeed(&["verify", "--network", &network])["declared_losses"].take();
+    assert!(declared[0].as_str().unwrap().contains("lost blocks"), "{declared}");
 }
 
-#[test]
-fn a_user_is_told_of_a_restart_and_to_keep_her_invitation() {
-    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
-    let client = net.client();
-    let gift = ["wallet", "gift", "2GB", "--invite", "--config", &client.command[4]];
+/// Makes an invitation, loses two validators, and restarts the network from so many of the others' exports.
+fn invite_and_restart(net: &mut Devnet, exporters: usize) -> String {
+    let gift = ["wallet", "gift", "2GB", "--invite", "--config", &net.client().command[4]];
     let link = succeed(&gift)["link"].as_str().unwrap().to_owned();
     let validators = net.all("validator");
     validators[2..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
     let stalled = |node: &Node| node.read("/v1/status")["stalled"] == true;
     wait("the log to stop", || validators[..2].iter().all(stalled).then_some(()));
-    for survivor in &validators[..2] {
-        net.stop(survivor, Signal::KILL);
+    validators[..2].iter().for_each(|survivor| net.stop(survivor, Signal::KILL));
+    for survivor in &validators[..exporters] {
         let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(survivor, name));
         succeed(&["validator", "export", "--config", &settings, "--out", &out]);
     }
-    let recruits = ["validator-5", "validator-6"].map(|name| recruit(&net, name, &validators[0]));
+    let recruits = ["validator-5", "validator-6"].map(|name| recruit(net, name, &validators[0]));
     refound(&[&validators[..2], &recruits].concat(), &file(&validators[0], "handover.bin"));
     validators[..2].iter().for_each(|survivor| net.restart(survivor));
     recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    link
+}
+
+#[test]
+fn a_user_with_only_an_old_invitation_gets_online_after_a_restart() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let link = invite_and_restart(&mut net, 2);
+    let relay = net.all("relay").remove(0);
+    let has_followed = || {
+        let log = fs::read_to_string(&relay.log).unwrap();
+        log.matches("relay started").count() == 2
+            && relay.get("/v1/status").is_some_and(|it| it["listed"] == true)
+    };
+    wait("the relay to follow", || has_followed().then_some(()));
+
+    let [socks, http, api] = [(); 3].map(|()| spare_address().to_string());
+    let folder = net.path("newcomer").display().to_string();
+    let join = ["client", "--dir", &folder, "--invite", &link, "--no-browser"];
+    let arguments = [&join[..], &["--socks", &socks, "--http", &http, "--api", &api]].concat();
+    let old = net.client();
+    let newcomer = Node {
+        name: "newcomer".into(),
+        command: [&old.command[0]]
+            .into_iter()
+            .cloned()
+            .chain(arguments.into_iter().map(Into::into))
+            .collect(),
+        log: net.path("newcomer.log"),
+        api: format!("http://{api}"),
+        socks: Some(socks),
+        ..old
+    };
+    net.add(newcomer.clone());
+    let origin = Origin::start();
+    wait("a download", || origin.try_download(&newcomer, Proxy::Socks, 5_000_000).ok());
+    assert_eq!(newcomer.read("/v1/status")["era"], 1);
+}
+
+#[test]
+fn a_user_is_told_of_a_restart_that_too_few_approved_and_to_keep_her_invitation() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let client = net.client();
+    let link = invite_and_restart(&mut net, 1);
+    let validators = net.all("validator");
     fs::copy(file(&validators[0], "restart/network.toml"), net.path("network.toml")).unwrap();
     let relay = net.all("relay").remove(0);
     net.stop(&relay, Signal::KILL);

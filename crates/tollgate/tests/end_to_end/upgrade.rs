@@ -177,7 +177,11 @@ fn loses_nothing(archive: &str) {
     let spent = expected.balances[0] - total([&balance], "total");
     assert!((used..used + FEES).contains(&spent), "she used {used}, and spent {spent}");
 
+    // The old file leads to new keys, and those vouch for every old summary.
+    wait("new keys", || (validators[0].read("/v1/status")["era"].as_u64() > Some(0)).then_some(()));
     let network = net.path("network.toml").display().to_string();
+    let audit = json(tollgate(&["--json", "verify", "--network", &network]));
+    assert!(audit["era"].as_u64() > Some(0), "{audit}");
     let found = restore(&expected.phrase, &net.path("restored"), &network);
     assert!(expected.balances[1] - found < FEES, "the phrase finds {found}");
 

@@ -46,6 +46,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
         Transaction::Beacon(beacon) if ledger.awaited_beacon() != Some(*beacon.unverified()) => {
             Err(Refusal::WrongEpoch)
         }
+        Transaction::Beacon(beacon) if beacon.era() != ledger.era() => Err(Refusal::BadSignature),
         Transaction::Beacon(_) | Transaction::Spend(_) | Transaction::Query { .. } => Ok(()),
     }
 }

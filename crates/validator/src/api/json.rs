@@ -29,6 +29,7 @@ pub fn routes() -> Router<ApiState> {
         .route("/v1/relays/{id}", get(relay))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
+        .route("/v1/eras", get(eras))
         .route("/v1/endpoints", get(endpoints))
 }
 
@@ -53,7 +54,21 @@ async fn epoch(api: State<ApiState>, Path(epoch): Path<Epoch>) -> Result<Json<Va
     let mut answer = json!(certified.unverified());
     answer["root"] = json!(certified.unverified().root());
     answer["certificate"] = json!(certified.signature());
+    answer["era"] = json!(certified.era());
     Ok(Json(answer))
+}
+
+/// From era 1 on. Each can be checked against the one before.
+async fn eras(
+    api: State<ApiState>,
+    Extension(from): Extension<IpPrefix>,
+) -> Result<Json<Value>, Failure> {
+    /// An era is as long as so many rows.
+    const ROWS: usize = 50;
+    api.validator.freshen().await?;
+    let network = &api.validator.context.network;
+    api.validator.charge_rows(from, network.era().0 as usize * ROWS)?;
+    Ok(Json(json!(network.saved_eras().proofs)))
 }
 
 async fn channel(api: State<ApiState>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {

@@ -75,7 +75,7 @@ impl Validator {
     }
 
     async fn open(&self, sealed: Sealed, from: Requester) -> Reply {
-        let gateway = self.gateway.get(self.near(sealed.key)?).await?;
+        let gateway = self.gateway.get(sealed.era, self.near(sealed.key)?).await?;
         let dispatch = async |request, proof| {
             if !self.standing().serves(service(&request)) {
                 return Err(RpcError::CatchingUp);
@@ -113,7 +113,7 @@ impl Validator {
             Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
             Request::Epoch(epoch) => {
-                Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
+                Response::Epoch(self.archive.show(&self.archive.summary(self.near(epoch)?).await?))
             }
             Request::Holdings => {
                 /// Going through this many epochs takes about as long as sending one row.
@@ -181,10 +181,8 @@ impl Validator {
         })
     }
 
-    /// Each costs a pairing, so one era cannot be offered twice.
     async fn see_eras(&self, eras: Vec<EraProof>) -> Reply {
-        let is_ascending = eras.is_sorted_by(|one, next| one.era.number < next.era.number);
-        if eras.len() > EraProof::MAX_AT_ONCE || !is_ascending {
+        if !EraProof::is_page(&eras) {
             return Err(RpcError::Malformed("too many eras, or out of order".into()));
         }
         let network = self.context.network.clone();

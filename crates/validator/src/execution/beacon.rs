@@ -71,6 +71,8 @@ impl Draws {
         loop {
             let find = |state: &State| Some((state.coming.clone()?, state.changes));
             let (coming, changes) = self.state.find(find).await;
+            // The ledger takes a beacon only in the era that signed it.
+            let era = context.progress.read(|progress| progress.era);
             let submit = async {
                 let beacon = context.host.compute(move || *coming).await;
                 self.state.update(|state| {
@@ -95,6 +97,7 @@ impl Draws {
             tokio::select! {
                 biased;
                 () = self.state.until(|state| state.changes != changes) => {}
+                () = context.progress.until(|progress| progress.era != era) => {}
                 () = submit => {}
             }
         }

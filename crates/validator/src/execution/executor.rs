@@ -13,8 +13,8 @@ use tollgate_ledger::{
     Event, Executed, IdleAnswers, Ledger, LedgerView, Lookup, LookupResults, Membership,
 };
 use tollgate_protocol::{
-    Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, ValidatorId, ValidatorList,
-    Verified,
+    Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp, ValidatorId,
+    ValidatorList, Verified,
 };
 
 use crate::admission::bonded;
@@ -22,7 +22,9 @@ use crate::admission::grace::Grace;
 use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
+use crate::execution::era;
 use crate::execution::uncertified::Uncertified;
+use crate::head::appointment::HeadState;
 use crate::head::chain::LedgerTip;
 use crate::head::service::Heads;
 use crate::mempool::dissemination::{Mempool, Transactions};
@@ -113,6 +115,9 @@ pub fn apply(
     transactions: &[Verified<Checked>],
     lookup_results: LookupResults,
 ) -> Executed {
+    if before.next_block_era() != ledger.era() {
+        ledger.begin_era(before.next_block_era());
+    }
     let members = before.committee().members();
     ledger.follow_committee(members, before.incoming());
     if let Some(version) = payload.signal {
@@ -124,6 +129,18 @@ pub fn apply(
     let block =
         tollgate_ledger::Block { height: block.height, time: block.time, drained, transactions };
     ledger.execute_with(&block, lookup_results)
+}
+
+/// Whether the era is over after the block that follows `before`, which has been executed.
+pub fn wants_new_keys(
+    params: &Params,
+    ledger: &Ledger,
+    before: &EngineState,
+    head: &HeadState,
+) -> bool {
+    let era = before.era();
+    era.number == ledger.era()
+        && era::is_over(params, era, tip_of(ledger).epoch, head.appointed.as_ref())
 }
 
 impl Executor {
@@ -265,7 +282,15 @@ impl Cursor<'_> {
         for event in events {
             self.act_on(event, &ledger, context.now() - began);
         }
-        self.log.acknowledge(&ledger.nominees());
+        let engine_state = self.log.engine_state();
+        let wants_new_keys = context.chain.read(|chain| {
+            wants_new_keys(context.network.params(), &ledger, &engine_state, chain.state())
+        });
+        self.log.acknowledge(&ledger.nominees(), wants_new_keys);
+        let begins_era = engine_state.era().number != ledger.era();
+        if begins_era {
+            tracing::info!(era = %ledger.era(), height, "a new era has begun");
+        }
         self.publish(&ledger, Some(proposer));
         if let Some(chore) = chore {
             context.host.spawn_blocking(Box::new(move || {
@@ -277,13 +302,16 @@ impl Cursor<'_> {
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
 
         self.unsaved_bytes += payload.size() as u64;
-        if snapshots::is_due(
-            context.network.params(),
-            &before,
-            &checkpoint,
-            self.unsaved_bytes,
-            &ledger,
-        ) {
+        // A retired key is not enough for a peer to take a snapshot.
+        if begins_era
+            || snapshots::is_due(
+                context.network.params(),
+                &before,
+                &checkpoint,
+                self.unsaved_bytes,
+                &ledger,
+            )
+        {
             self.unsaved_bytes = 0;
             let engine_state = self.log.engine_state();
             let draw = self.executor.draws.current();
@@ -367,7 +395,16 @@ impl Cursor<'_> {
         grace.follow(closing, leader, now);
         let list = Arc::new(list_of(ledger, &self.log.engine_state()));
         let signal = ledger.signal_of(context.me);
-        context.progress.set(Progress { tip, committee, admitted, list, signal, executed_at: now });
+        let era = self.log.engine_state().era().number;
+        context.progress.set(Progress {
+            tip,
+            era,
+            committee,
+            admitted,
+            list,
+            signal,
+            executed_at: now,
+        });
     }
 
     /// Lets members and nominees connect, and returns who they are. Applicants may not.

@@ -1,6 +1,7 @@
 //! Runs final blocks through the ledger, and acts on what they cause.
 
 pub mod beacon;
+pub mod era;
 pub mod executor;
 pub mod restart;
 pub mod uncertified;

@@ -3,9 +3,9 @@
 //! A validator signs a checkpoint only when that block and its batches are on its disk, and a
 //! certificate takes a quorum of `n - f`. Any `f + 1` validators therefore include one whose disk has
 //! everything that was ever acknowledged. [`export`] replays one disk to its end and gives a
-//! [`Handover`]. The new founders hold a ceremony for a genesis that names its digest.
+//! [`Handover`]. The new founders hold a ceremony for an era that names its digest, and the survivors approve that era.
 //!
-//! The new network has new keys, so nothing that the old committee signs afterwards counts in it.
+//! It has new keys and a new log, so nothing that the old committee signs afterwards counts in it.
 //! `docs/operations.md` has the procedure.
 
 use std::fs::File;
@@ -19,12 +19,14 @@ use tollgate_ledger::{
     BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, Nullifier, Settlement, Snapshot,
 };
 use tollgate_protocol::{
-    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction,
-    UnknownVersion, ValidatorId, Version,
+    BadGenesis, Boundary, Checkpoint, Digest, DrawProof, Epoch, Era, EraProof, Genesis, Loss,
+    Network, Restart, Transaction, UnknownVersion, Version,
 };
 
 use crate::execution::executor;
 use crate::execution::uncertified::Uncertified;
+use crate::head::appointment::HeadState;
+use crate::head::hearing;
 use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
@@ -34,7 +36,7 @@ use crate::storage::segment::Damaged;
 use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
 
-const HEADER: [u8; 19] = *b"tollgate/handover/6";
+const HEADER: [u8; 19] = *b"tollgate/handover/7";
 
 /// The state from which a network's log begins.
 pub struct InitialState {
@@ -64,6 +66,9 @@ pub struct Handover {
     /// The digest of the snapshot.
     pub(crate) ledger: Digest,
     pub(crate) carried: Carried,
+    /// All that the exporter knew, which may go beyond its ledger. Format 1 had none, so they follow the rest.
+    #[borsh(skip)]
+    pub(crate) eras: Vec<EraProof>,
 }
 
 /// Why a disk gave no handover.
@@ -87,16 +92,15 @@ impl From<Ledger> for InitialState {
 }
 
 impl InitialState {
-    /// Reads the handover file that a restarted network's genesis names.
+    /// Reads the handover file that a network's last restart names.
     pub fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
         let mut from = BufReader::new(from);
         let handover = Handover::read(&mut from)?;
-        let named = network.genesis().predecessors.last().map(|last| last.handover);
-        if named != Some(handover.digest()) {
+        if network.origin().restart.map(|restart| restart.handover) != Some(handover.digest()) {
             return Err(BadSnapshot::NotTheGenesis);
         }
-        handover.checkpoint.version.check_known(Version::NEWEST)?;
-        Ok(Self { carried: handover.carried, ..Ledger::inherit(network, from)?.into() })
+        let ledger = handover.read_ledger(network, from)?.into_new_log();
+        Ok(Self { carried: handover.carried, ..ledger.into() })
     }
 
     /// The state with the digest `base`, which an upgrade left in `file`, or else a placeholder.
@@ -104,8 +108,8 @@ impl InitialState {
         let read = || {
             let mut from = BufReader::new(File::open(file).ok()?);
             let handover = Handover::read(&mut from).ok().filter(|head| head.digest() == base)?;
-            let (ledger, digest) = Ledger::restore(network, from).ok()?;
-            (digest == handover.ledger).then(|| Self { carried: handover.carried, ..ledger.into() })
+            let ledger = handover.read_ledger(network, from).ok()?;
+            Some(Self { carried: handover.carried, ..ledger.into() })
         };
         read().unwrap_or_else(|| {
             tracing::info!(
@@ -122,13 +126,24 @@ impl Handover {
         if <[u8; HEADER.len()]>::deserialize_reader(from)? != HEADER {
             return Err(BadSnapshot::Format);
         }
-        Ok(Self::deserialize_reader(from)?)
+        let (handover, eras) = BorshDeserialize::deserialize_reader(from)?;
+        Ok(Self { eras, ..handover })
+    }
+
+    /// Reads the rest of the file.
+    fn read_ledger(&self, network: &Network, from: impl Read) -> Result<Ledger, BadSnapshot> {
+        self.checkpoint.version.check_known(Version::NEWEST)?;
+        let (ledger, digest) = Ledger::restore(network, from)?;
+        (digest == self.ledger).then_some(ledger).ok_or(BadSnapshot::NotTheGenesis)
     }
 
     /// Names the whole file. Validators that have executed the same blocks export the same, unless
     /// only some of them have the last epoch's certificate.
     pub fn digest(&self) -> Digest {
-        Digest::of("tollgate/handover/1", self)
+        match self.eras.last() {
+            Some(last) => Digest::of("tollgate/handover/2", &(self, last.era.digest())),
+            None => Digest::of("tollgate/handover/1", self),
+        }
     }
 
     /// The ledger after the last block that it includes.
@@ -136,24 +151,30 @@ impl Handover {
         self.checkpoint
     }
 
-    /// The genesis of the network that goes on from here with these founders. It has the old keys,
-    /// for the ceremony to replace.
-    pub fn successor(&self, founders: Vec<ValidatorId>) -> Genesis {
-        let unsettled = self.checkpoint.settled.map_or(Epoch(0), Epoch::next);
-        let mut genesis = self.genesis.clone();
-        genesis.predecessors.push(Predecessor {
-            genesis: self.genesis.hash(),
-            key: self.genesis.key,
-            unsettled,
-            undrawn: self.carried.draw.as_ref().map_or(unsettled, |draw| draw.roster.epoch.next()),
-            handover: self.digest(),
+    /// The network that stopped, as the exporter knew it.
+    pub fn network(&self) -> Result<Network, BadGenesis> {
+        Network::with_eras(self.genesis.clone(), &self.eras)
+    }
+
+    /// The era that goes on from here, with the rest of the file checked. It has the last era's members, witnesses
+    /// and keys, for the founders to replace. Its loss is only that of any eras beyond the ledger.
+    pub fn successor(&self, network: &Network, rest: impl Read) -> Result<Era, BadSnapshot> {
+        let ledger = self.read_ledger(network, rest)?;
+        let last = network.newest_era();
+        let lost =
+            hearing::era_start(network).filter(|start| start.height > self.checkpoint.height);
+        let lost = lost.map(|Boundary { height, time, unsettled, .. }| Loss {
+            height,
+            time,
+            settled: unsettled.previous(),
         });
-        Genesis {
-            validators: founders,
-            accounts: Vec::new(),
-            snapshot: Some(self.ledger),
-            ..genesis
-        }
+        Ok(Era {
+            number: last.number.next(),
+            previous: network.digest_of(last.number).expect("it is known"),
+            start: ledger.boundary(),
+            restart: Some(Restart { handover: self.digest(), lost }),
+            ..Era::clone(&last)
+        })
     }
 
     /// The handover of a network that never ran, for measuring one with a long past. Its `ledger` has
@@ -195,13 +216,14 @@ impl Handover {
             checkpoint: snapshot.checkpoint().ok_or(ExportError::Empty)?,
             ledger: snapshot.write(io::sink()).expect("a sink takes any write"),
             carried,
+            eras: network.saved_eras().proofs,
         };
         Ok((handover, snapshot))
     }
 
     /// Writes the whole file.
     pub fn write(&self, ledger: &Snapshot, mut to: impl Write) -> io::Result<()> {
-        to.write_all(&borsh::to_vec(&(HEADER, self))?)?;
+        to.write_all(&borsh::to_vec(&(HEADER, self, &self.eras))?)?;
         ledger.write(to).map(drop)
     }
 }
@@ -212,7 +234,7 @@ pub(crate) fn export(
     network: &Network,
     disk: &Arc<dyn Disk>,
     InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
-    mut log: Replay,
+    (mut log, mut head_state): (Replay, HeadState),
     history: History,
 ) -> Result<(Handover, Snapshot), ExportError> {
     if is_placeholder {
@@ -261,7 +283,11 @@ pub(crate) fn export(
                 }
             }
         }
-        log.acknowledge(&ledger.nominees());
+        let before = log.engine_state();
+        head_state
+            .count(payload.witnesses.map(|named| (block.proposer, named)), before.committee());
+        let wants_new_keys = executor::wants_new_keys(params, &ledger, before, &head_state);
+        log.acknowledge(&ledger.nominees(), wants_new_keys);
     }
     ledger.version().check_known(Version::NEWEST)?;
     let files = EpochFiles { network, disk: &**disk };

@@ -40,6 +40,11 @@ impl HeadState {
         committee: &Committee,
     ) {
         self.ancestry = self.ancestry.after(block);
+        self.count(named, committee);
+    }
+
+    /// The part of that which decides who is appointed.
+    pub fn count(&mut self, named: Option<(ValidatorId, Witnesses)>, committee: &Committee) {
         self.named.extend(named);
         self.named.retain(|member, _| committee.contains(*member));
         let has_quorum = |choice: &&Witnesses| {

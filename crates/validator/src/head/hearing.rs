@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{Amount, Network, PublicKey, Remembered, Role, Witnesses, codec};
+use tollgate_protocol::{Amount, Boundary, Network, PublicKey, Remembered, Role, Witnesses, codec};
 
 use crate::storage::disk::Disk;
 
@@ -35,6 +35,12 @@ pub struct Hearing {
     pub heard: BTreeSet<PublicKey>,
 }
 
+/// The end of the last era, if that was on the present log. The log has come so far.
+pub fn era_start(network: &Network) -> Option<Boundary> {
+    let era = network.newest_era();
+    (era.number > network.origin().number).then_some(era.start)
+}
+
 impl Hearing {
     /// It blocks.
     pub fn open(prior: Prior, network: &Network, disk: &dyn Disk) -> Self {
@@ -46,7 +52,7 @@ impl Hearing {
             shown: 0,
             awaits_bonded: prior.awaits_bonded,
             lacks_bonded: prior.awaits_bonded,
-            remembered: saved.filter(|saved| saved.verify(network).is_ok()).unwrap_or_default(),
+            remembered: saved.and_then(|saved| saved.verify(network).ok()).unwrap_or_default(),
             heard: BTreeSet::new(),
         }
     }

@@ -125,10 +125,12 @@ impl Heads {
             return Err(RpcError::CatchingUp);
         }
         let mut disowned = None;
-        if let Some(theirs) = theirs
+        let is_of_this_log =
+            |head: &&Certified<Head>| head.era() >= context.network.origin().number;
+        if let Some(theirs) = theirs.filter(is_of_this_log)
             && self.disowns(theirs.unverified()).await
         {
-            let theirs = theirs.verify(&context.network).or(Err(RpcError::Forbidden))?;
+            let theirs = theirs.verify_in_own_era(&context.network).or(Err(RpcError::Forbidden))?;
             context.tip_cosigned().await;
             let signed = context.engine.sign_unless_busy(Disowned { head: theirs.clone() }).await;
             disowned = Some(signed.ok_or(RpcError::Busy)?.into());
@@ -173,13 +175,15 @@ impl Heads {
 
     fn note(&self, key: PublicKey, remembered: &Remembered) -> Result<(), RpcError> {
         let Context { hearing, network, .. } = &*self.context;
-        let is_further = remembered.height() > hearing.read(|hearing| hearing.remembered.height());
-        if is_further {
-            remembered.verify(network).or(Err(RpcError::Forbidden))?;
+        if remembered.era() > network.era() {
+            return Err(RpcError::LacksEras(network.era()));
         }
+        let is_further = remembered.height() > hearing.read(|hearing| hearing.remembered.height());
+        let genuine = is_further.then(|| remembered.verify(network)).transpose();
+        let genuine = genuine.or(Err(RpcError::Forbidden))?.unwrap_or_default();
         hearing.update(|hearing| {
-            if is_further && remembered.height() > hearing.remembered.height() {
-                hearing.remembered = remembered.clone();
+            if genuine.height() > hearing.remembered.height() {
+                hearing.remembered = genuine;
             }
             hearing.heard.insert(key);
         });

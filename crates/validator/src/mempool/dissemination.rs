@@ -195,6 +195,10 @@ impl Mempool {
         let now = self.context.now();
         let Author { threads, banned_until } = self.origin(from, |origin| origin.clone());
         let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
+        // An honest origin is a block ahead, and will offer it again.
+        if batch.era() > self.context.network.era() {
+            return;
+        }
         let mut pool = self.pool.lock();
         if now < banned_until
             || pool.companion(batch.digest).is_some()
@@ -494,6 +498,7 @@ impl Mempool {
         });
         let check = async || loop {
             if let Some(batch) = self.read(digest, 0).await.pop() {
+                self.context.network.reach(batch.era()).await;
                 return self.check(batch, trust).await;
             }
             // Its record is damaged. The same digest is the same batch, so it still fits.

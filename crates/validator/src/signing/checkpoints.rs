@@ -133,12 +133,16 @@ impl Certifier {
             saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()?
         };
         let block = self.context.host.within(CERTIFIED_WITHIN, block.find(Option::clone)).await?;
-        Some(Answer { block, place, outcome })
+        self.is_in_force(&block.1).then_some(Answer { block, place, outcome })
     }
 
     /// The newest certified checkpoint, once there is one.
     pub async fn newest(&self) -> Certified<Checkpoint> {
-        self.newest.find(Option::clone).await
+        self.newest.find(|newest| newest.clone().filter(|it| self.is_in_force(it))).await
+    }
+
+    fn is_in_force(&self, checkpoint: &Certified<Checkpoint>) -> bool {
+        checkpoint.era() >= self.context.network.era()
     }
 
     /// Whether this validator came to the same checkpoint.

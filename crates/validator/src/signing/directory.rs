@@ -33,6 +33,7 @@ const SAVED_BYTES_PER_S: f64 = (128 << 10) as f64;
 
 pub struct DirectoryService {
     context: Arc<Context>,
+    archive: Arc<Archive>,
     directory: Arc<RwLock<Directory>>,
     unsaved: Notify,
     /// The relays that have announced since the start, while this validator was not caught up. Its disk may be
@@ -58,6 +59,7 @@ impl DirectoryService {
             prefixes: Mutex::new(prefixes),
             heartbeats: Heartbeats::start(context.clone()),
             directory: Arc::new(RwLock::new(directory)),
+            archive,
             unsaved: Notify::new(),
             heard_anew: Mutex::default(),
             standings: Mutex::default(),
@@ -71,7 +73,7 @@ impl DirectoryService {
             unlocked.directory.write().await.unlock(&secret);
             secrets::save(&unlocked.context, secrets::DIRECTORY, &secret).await;
         });
-        this.context.spawn(this.clone().follow(archive));
+        this.context.spawn(this.clone().follow());
         this.context.spawn(this.clone().save());
         this
     }
@@ -260,11 +262,11 @@ impl DirectoryService {
     ) -> Result<Vec<Listing>, RpcError> {
         let picked = self.only_sure(self.pick(pick).await?);
         let settled = self.standings.lock().clone();
+        let summary = settled.as_ref().map(|settled| self.archive.show(&settled.summary));
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
-            let payout = settled
-                .as_ref()
-                .and_then(|settled| settled.payouts.prove(relay, &settled.summary).into_row());
+            let payout = (settled.as_ref().zip(summary.as_ref()))
+                .and_then(|(settled, summary)| settled.payouts.prove(relay, summary).into_row());
             Listing { descriptor, payout }
         };
         Ok(picked.into_iter().map(listing).collect())
@@ -289,10 +291,10 @@ impl DirectoryService {
         }
     }
 
-    async fn follow(self: Arc<Self>, archive: Arc<Archive>) {
+    async fn follow(self: Arc<Self>) {
         let mut next = Epoch(0);
         loop {
-            let settled = archive.newest_from(next).await;
+            let settled = self.archive.newest_from(next).await;
             next = settled.epoch().next();
             *self.standings.lock() = Some(settled.clone());
             let mut directory = self.directory.clone().write_owned().await;

@@ -2,11 +2,12 @@
 //!
 //! Deriving one takes a quorum, so they are saved, for a restart during a halt.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use tollgate_engine::Watch;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Certified, Epoch, Gateway, GatewayKey, GatewaySecret};
+use tollgate_protocol::{Certified, Epoch, EraNumber, Gateway, GatewayKey, GatewaySecret};
 
 use crate::context::Context;
 use crate::storage::secrets;
@@ -46,17 +47,23 @@ impl GatewayKeys {
 
     /// The key that users should seal to now.
     pub async fn current(&self) -> Certified<GatewayKey> {
-        let epoch = self.context.tip().epoch;
+        let (era, epoch) = self.context.progress.read(|now| (now.era, now.tip.epoch));
         let current = |[newest, _]: &[Option<KeyPair>; 2]| {
-            newest.as_ref().filter(|pair| pair.public.is_current(epoch))?.certificate.clone()
+            let is_due = |pair: &&KeyPair| pair.public.era >= era && pair.public.is_current(epoch);
+            newest.as_ref().filter(is_due)?.certificate.clone()
         };
         self.keys.find(current).await
     }
 
-    /// The key pair that begins in this epoch. It waits for one that is still being derived.
-    pub async fn get(&self, from: Epoch) -> Result<Arc<Gateway>, RpcError> {
+    /// An era's key pair that begins in this epoch. It waits for one that is still being derived.
+    pub async fn get(&self, era: EraNumber, from: Epoch) -> Result<Arc<Gateway>, RpcError> {
+        match era.cmp(&self.context.network.era()) {
+            Ordering::Less => return Err(RpcError::StaleKey),
+            Ordering::Greater => return Err(RpcError::CatchingUp),
+            Ordering::Equal => {}
+        }
         let look = |keys: &[Option<KeyPair>; 2]| {
-            let mut pairs = keys.iter().flatten();
+            let mut pairs = keys.iter().flatten().filter(|pair| pair.public.era == era);
             match pairs.clone().find(|pair| pair.public.from == from) {
                 Some(pair) => Some(Ok(pair.gateway.clone())),
                 None => {
@@ -73,7 +80,7 @@ impl GatewayKeys {
     }
 
     pub async fn endorses_key(&self, key: &GatewayKey) -> bool {
-        self.get(key.from).await.is_ok_and(|gateway| gateway.key() == *key)
+        self.get(key.era, key.from).await.is_ok_and(|gateway| gateway.key() == *key)
     }
 
     async fn rotate(self: Arc<Self>) {
@@ -81,14 +88,14 @@ impl GatewayKeys {
         loop {
             // Past periods' keys are of no use to a validator that is replaying the log.
             progress.until(|_| self.context.engine.status().caught_up).await;
-            let from = GatewayKey::period(self.context.tip().epoch);
+            let (era, from) = progress.read(|now| (now.era, GatewayKey::period(now.tip.epoch)));
             let derive = async {
                 self.derive(from).await;
                 std::future::pending().await
             };
             tokio::select! {
                 biased;
-                () = progress.until(|now| GatewayKey::period(now.tip.epoch) > from) => {}
+                () = progress.until(|now| now.era > era || GatewayKey::period(now.tip.epoch) > from) => {}
                 () = derive => {}
             }
         }

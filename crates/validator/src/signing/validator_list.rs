@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{Certified, ValidatorId, ValidatorList, codec};
-use tollgate_uplink::{Direct, Route};
+use tollgate_uplink::{Direct, Uplink};
 
 use crate::context::Context;
 use crate::storage::disk::LIST_FILE;
@@ -50,7 +50,8 @@ impl ListSigner {
 
     /// The last list that was certified. It waits for the first.
     pub async fn newest(&self) -> Certified<ValidatorList> {
-        self.newest.find(Option::clone).await
+        let is_in_force = |list: &Certified<_>| list.era() >= self.context.network.era();
+        self.newest.find(|newest| newest.clone().filter(is_in_force)).await
     }
 
     pub fn endorses(&self, list: &ValidatorList) -> bool {
@@ -60,6 +61,9 @@ impl ListSigner {
     /// Answers [`Request::ShowValidators`].
     pub fn see(&self, list: &Certified<ValidatorList>) -> Reply {
         let context = &self.context;
+        if list.era() > context.network.era() {
+            return Err(RpcError::LacksEras(context.network.era()));
+        }
         if list.unverified().height > context.tip().height {
             let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
             context.hearing.update(|hearing| hearing.shown = hearing.shown.max(list.height));
@@ -86,7 +90,11 @@ impl ListSigner {
         let new = list.unverified();
         let is_same =
             |old: &ValidatorList| old.members == new.members && old.endpoints == new.endpoints;
-        if !self.saved.get().is_some_and(|saved| is_same(saved.unverified())) {
+        if !self
+            .saved
+            .get()
+            .is_some_and(|saved| saved.era() == list.era() && is_same(saved.unverified()))
+        {
             let disk = self.context.disk.clone();
             let bytes = codec::encode(&list);
             self.context.host.compute(move || disk.write(LIST_FILE, &bytes)).await;
@@ -98,8 +106,8 @@ impl ListSigner {
         let Context { progress, engine, .. } = &*self.context;
         loop {
             progress.until(|_| engine.status().caught_up).await;
-            let list = progress.read(|now| now.list.clone());
-            let replaced = || progress.until(|now| now.list != list);
+            let (list, era) = progress.read(|now| (now.list.clone(), now.era));
+            let replaced = || progress.until(|now| now.list != list || now.era != era);
             let certified = tokio::select! {
                 biased;
                 () = replaced() => continue,
@@ -142,7 +150,8 @@ pub async fn show_to_absent(validator: Arc<Validator>) {
             let route = routes.entry(member.clone()).or_insert_with(dial).clone();
             let request = rpc::encode(&Request::ShowValidators(list.clone()));
             calls.push(async move {
-                context.host.within(SHOW_WITHIN, route.exchange(request.into())).await;
+                let uplink = Uplink::new(context.network.clone(), Vec::new());
+                context.host.within(SHOW_WITHIN, uplink.exchange(&*route, request.into())).await;
                 member.id
             });
         }

@@ -78,8 +78,8 @@ impl Folder {
     /// The same, but a restarted network keeps its log in a subfolder, and leaves the old one as it is.
     pub fn of(network: &Network, path: &Path) -> Self {
         let mut folder = Self::new(path);
-        if !network.genesis().predecessors.is_empty() {
-            folder.log.push(format!("restart-{:.12}", network.genesis_hash()));
+        if network.log() != network.id() {
+            folder.log.push(format!("restart-{:.12}", network.log()));
         }
         folder
     }
@@ -97,7 +97,7 @@ impl Folder {
                 }
             }
         }
-        let genesis = network.genesis_hash().to_string();
+        let genesis = network.log().to_string();
         if let Some(other) = folder.list(GENESIS_DIR).iter().find(|other| **other != genesis) {
             return Err(FileError::at(path)(Problem::Invalid(format!(
                 "this folder was written under the genesis {other}, and the network file's is {genesis}; \
@@ -109,7 +109,7 @@ impl Folder {
 
     /// Binds the folder to this genesis.
     pub(crate) fn claim(&self, network: &Network) {
-        self.append(&format!("{GENESIS_DIR}/{}", network.genesis_hash()), &[]);
+        self.append(&format!("{GENESIS_DIR}/{}", network.log()), &[]);
     }
 
     /// Where a directory or a file is.

@@ -20,6 +20,7 @@ use tollgate_protocol::{
 };
 
 use crate::storage::epoch::{Listed, Settled, Table, read_rows};
+use crate::storage::epoch_files::is_signed;
 
 const VERSION: u8 = 6;
 const FORMAT_1: u8 = 5;
@@ -118,7 +119,7 @@ pub fn root_of(head: &[u8]) -> Option<Digest> {
 
 fn read_head(network: &Network, epoch: Epoch, from: &mut &[u8]) -> Option<Head> {
     let head @ (_, VERSION | FORMAT_1, _) = Head::deserialize(from).ok()? else { return None };
-    (head.2.verify(network).ok()?.epoch == epoch).then_some(head)
+    (head.2.unverified().epoch == epoch && is_signed(network, &head.2)).then_some(head)
 }
 
 /// Reads a whole file as its bytes come, and checks each piece at once.

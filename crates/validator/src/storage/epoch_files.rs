@@ -17,6 +17,21 @@ const MARKER: [u8; 4] = *b"sum1";
 pub type Summary = Certified<EpochSummary>;
 type Record = ([u8; 4], Summary, [u8; 8]);
 
+/// The first epoch that the present log did not take over from an earlier one.
+pub fn inherited(network: &Network) -> Epoch {
+    let origin = network.origin();
+    let in_format_1 = network.genesis().predecessors.last().map(|earlier| earlier.unsettled);
+    if origin.restart.is_some() { origin.start.unsettled } else { in_format_1.unwrap_or_default() }
+}
+
+/// Whether an era that could have settled this epoch signed the summary. That era may be retired, so only the
+/// ledger's root makes it true.
+pub fn is_signed(network: &Network, summary: &Summary) -> bool {
+    let is_lost =
+        summary.era() < network.origin().number && summary.unverified().epoch >= inherited(network);
+    !is_lost && summary.verify_in_own_era(network).is_ok()
+}
+
 /// Every method blocks.
 #[derive(Clone, Copy)]
 pub struct EpochFiles<'a> {
@@ -50,10 +65,9 @@ impl<'a> EpochFiles<'a> {
             }
         }
         // The old committee may have gone on to settle the epoch at a restart exactly as the new one did.
-        if let Some(earlier) = self.network.genesis().predecessors.last() {
-            summaries.retain(|it| {
-                it.unverified().epoch != earlier.unsettled || it.verify(self.network).is_ok()
-            });
+        let first = inherited(self.network);
+        if self.network.log() != self.network.id() {
+            summaries.retain(|it| it.unverified().epoch != first || is_signed(self.network, it));
         }
         summaries
     }

@@ -6,6 +6,7 @@ pub mod disk;
 pub mod epoch;
 pub mod epoch_file;
 pub mod epoch_files;
+pub mod eras;
 pub mod idle;
 pub mod page;
 pub mod secrets;

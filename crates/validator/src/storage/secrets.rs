@@ -40,5 +40,5 @@ pub fn open<T: BorshDeserialize>(key: [u8; 32], bytes: &[u8]) -> Option<T> {
 }
 
 fn key(context: &Context, file: &str) -> [u8; 32] {
-    context.key.derive("tollgate/saved-secret/1", &(context.network.genesis_hash(), file))
+    context.key.derive("tollgate/saved-secret/1", &(context.network.log(), file))
 }

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::EngineState;
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{
-    Certified, Digest, DrawProof, Network, Statement, UnknownVersion, Version, codec,
+    Certified, Digest, DrawProof, EraNumber, Network, Statement, UnknownVersion, Version, codec,
 };
 
 use crate::head::appointment::HeadState;
@@ -85,11 +85,16 @@ impl Manifest {
         codec::encode(&(VERSION, self))
     }
 
-    /// The manifest in these bytes, if the network certified it.
+    /// The era that these bytes are said to be certified in.
+    pub fn era_of(bytes: &[u8]) -> Option<EraNumber> {
+        Some(Certified::<SnapshotDigest>::deserialize(&mut bytes.get(1..)?).ok()?.era())
+    }
+
+    /// The manifest in these bytes, if some era certified it.
     pub fn check(network: &Network, bytes: &[u8]) -> Option<Self> {
         let manifest: Self = borsh::from_slice(bytes.strip_prefix(&[VERSION])?).ok()?;
         let seal = SnapshotDigest::new(manifest.height(), manifest.version(), &manifest.chunks);
-        (manifest.seal.verify(network) == Ok(&seal)).then_some(manifest)
+        (manifest.seal.verify_in_own_era(network) == Ok(&seal)).then_some(manifest)
     }
 
     pub fn covers(&self, chunk: usize, bytes: &[u8]) -> bool {

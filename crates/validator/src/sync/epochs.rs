@@ -20,16 +20,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::Watch;
 use tollgate_ledger::Settlement;
+use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Digest, DrawChanges, DrawProof, Epoch, EpochSummary, Holdings, ValidatorId,
+    Boundary, Digest, DrawChanges, DrawProof, Epoch, EpochSummary, EraNumber, Holdings, ValidatorId,
 };
 
 use self::backfill::Age;
 use self::index::Index;
 use crate::context::Context;
 use crate::storage::epoch::{Settled, Table};
-use crate::storage::epoch_files::{EpochFiles, Summary};
+use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::sync::peers::Peers;
 use crate::timers;
 use crate::wire::message::{CHUNK_BYTES, Fetch};
@@ -74,6 +75,8 @@ pub struct Archive {
     last_read: Mutex<VecDeque<Arc<Settled>>>,
     /// Those that lead to the newest draw.
     draw_changes: tokio::sync::Mutex<Option<Arc<DrawChanges>>>,
+    /// The tree over the epochs that an era took over.
+    history: Mutex<Option<(EraNumber, Tree)>>,
 }
 
 impl Archive {
@@ -81,8 +84,10 @@ impl Archive {
         let index = Watch::new(Index::new(history));
         let older = Default::default();
         let last_read = Default::default();
+        let history = Default::default();
         let draw_changes = Default::default();
-        let archive = Arc::new(Self { context, peers, index, older, last_read, draw_changes });
+        let archive =
+            Arc::new(Self { context, peers, index, older, last_read, draw_changes, history });
         archive.context.spawn(archive.clone().backfill(Age::Recent));
         archive.context.spawn(archive.clone().backfill(Age::Old));
         archive.context.spawn(archive.clone().scrub());
@@ -138,7 +143,7 @@ impl Archive {
                 Some(stored) => stored,
                 None => tokio::select! {
                     biased;
-                    signed = context.sign(summary.clone()) => signed,
+                    signed = context.sign(summary.clone()) => this.earliest(signed).await,
                     fetched = this.fetch_certificate(&summary) => fetched,
                 },
             };
@@ -209,6 +214,25 @@ impl Archive {
         self.index.find(find).await
     }
 
+    /// A summary as nodes are shown it. One of a retired era needs its path to the newest era's root.
+    pub fn show(&self, summary: &Summary) -> Summary {
+        let era = self.context.network.newest_era();
+        if summary.era() == era.number {
+            return summary.clone();
+        }
+        let mut history = self.history.lock();
+        if history.as_ref().is_none_or(|(of, _)| *of != era.number) {
+            let tree =
+                |index: &Index| index.roots_before(era.start.unsettled).map(Boundary::epochs_tree);
+            *history = self.index.read(tree).map(|tree| (era.number, tree));
+        }
+        let place = summary.unverified().epoch.0 as usize;
+        match history.as_ref().and_then(|(_, tree)| tree.path(place)) {
+            Some(path) => summary.clone().included_in(era.number, path),
+            None => summary.clone(),
+        }
+    }
+
     /// Whether this validator settled the epoch the same way.
     pub async fn endorses(&self, summary: &EpochSummary) -> bool {
         self.index.find(|index| index.root(summary.epoch)).await == summary.root()
@@ -260,8 +284,7 @@ impl Archive {
     }
 
     fn is_inherited(&self, epoch: Epoch) -> bool {
-        let predecessor = self.context.network.genesis().predecessors.last();
-        predecessor.is_some_and(|earlier| epoch < earlier.unsettled)
+        epoch < epoch_files::inherited(&self.context.network)
     }
 
     /// The certificate from an earlier run, of an epoch that is being replayed.
@@ -274,7 +297,7 @@ impl Archive {
         let mut stored =
             self.index.read(|index| Vec::from_iter(index.all_summaries(epoch).cloned()));
         let check = move |files: EpochFiles| {
-            stored.retain(|stored| stored.verify(files.network).is_ok());
+            stored.retain(|stored| epoch_files::is_signed(files.network, stored));
             stored.extend(files.head(epoch));
             stored
         };
@@ -289,13 +312,29 @@ impl Archive {
     async fn fetch_certificate(&self, summary: &EpochSummary) -> Summary {
         loop {
             self.context.host.sleep(timers::EPOCH_CERTIFICATE).await;
-            for peer in self.peers.shuffled() {
-                let mut answer = self.ask_summaries(peer, summary.epoch, 1).await;
-                if let Some(fetched) = answer.pop_if(|fetched| fetched.unverified() == summary) {
-                    return fetched;
-                }
+            if let Some(fetched) = self.ask_certificate(summary).await {
+                return fetched;
             }
         }
+    }
+
+    /// An epoch that settles as its era ends can be certified in the next one too. All should show the same.
+    async fn earliest(&self, signed: Summary) -> Summary {
+        let era = self.context.network.era_at(signed.era()).filter(|era| era.restart.is_none());
+        if era.is_none_or(|era| signed.unverified().epoch >= era.start.unsettled) {
+            return signed;
+        }
+        self.ask_certificate(signed.unverified()).await.unwrap_or(signed)
+    }
+
+    async fn ask_certificate(&self, summary: &EpochSummary) -> Option<Summary> {
+        for peer in self.peers.shuffled() {
+            let mut answer = self.ask_summaries(peer, summary.epoch, 1).await;
+            if let Some(fetched) = answer.pop_if(|fetched| fetched.unverified() == summary) {
+                return Some(fetched);
+            }
+        }
+        None
     }
 
     /// A peer's certified summaries of these epochs, which may be a fork's.
@@ -305,8 +344,9 @@ impl Archive {
             answer.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default();
         let asked = first..first.plus(count.into());
         let network = self.context.network.clone();
-        let is_genuine =
-            move |it: &Summary| it.verify(&network).is_ok_and(|it| asked.contains(&it.epoch));
+        let is_genuine = move |it: &Summary| {
+            asked.contains(&it.unverified().epoch) && epoch_files::is_signed(&network, it)
+        };
         let check =
             move || summaries.into_iter().take(count.into()).take_while(is_genuine).collect();
         self.context.host.compute(check).await

@@ -3,6 +3,7 @@
 
 pub mod batches;
 pub mod epochs;
+pub mod eras;
 pub mod idle;
 pub mod nullifiers;
 pub mod peers;

@@ -26,6 +26,7 @@ use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::SYNC_BYTES;
 use crate::storage::snapshot::{self, Loaded, Manifest, Position, SnapshotDigest};
 use crate::sync::epochs::Archive;
+use crate::sync::eras;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::wire::message::{Fetch, PeerMessage};
@@ -185,8 +186,11 @@ impl Snapshots {
         let mut offers = BTreeMap::new();
         let ask = async |peer| {
             let offer = self.peers.ask(peer, Fetch::Manifest).await?;
+            eras::catch_up(context, &self.peers, Manifest::era_of(&offer)?).await;
             let manifest = Manifest::check(&context.network, &offer)?;
-            context.hearing.update(|hearing| hearing.see_height(manifest.height()));
+            if manifest.seal.era() == context.network.era() {
+                context.hearing.update(|hearing| hearing.see_height(manifest.height()));
+            }
             (manifest.height() > above).then_some((peer, manifest))
         };
         let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
@@ -201,6 +205,15 @@ impl Snapshots {
             }
         };
         context.host.within(LAST_OFFERS, rest).await;
+        // A retired key can seal anything, so such a snapshot needs an honest member behind it.
+        let era = context.network.newest_era();
+        let mut backers = offers.clone();
+        backers.retain(|peer, _| era.members.contains(peer));
+        offers.retain(|_, offer| {
+            let is_same = |other: &&Manifest| other.seal.unverified() == offer.seal.unverified();
+            offer.seal.era() == era.number
+                || backers.values().filter(is_same).count() > era.max_liars()
+        });
         offers
     }
 

@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
 use tollgate_engine::{MAX_PAYLOAD_BYTES, MAX_VALIDATORS};
-use tollgate_protocol::{Digest, Signed, Transaction, ValidatorId, Version, Witnesses, codec};
+use tollgate_protocol::{
+    Digest, EraNumber, Signed, Transaction, ValidatorId, Version, Witnesses, codec,
+};
 
 use super::grace::Drained;
 
@@ -102,6 +104,11 @@ impl Batch {
     /// How many transactions it holds, those that this program cannot read included.
     pub fn count(&self) -> usize {
         self.encoded().count()
+    }
+
+    /// The newest era that a validator must know to check it. Until it does, the batch is neither valid nor invalid.
+    pub fn era(&self) -> EraNumber {
+        self.encoded().map(Transaction::era_of_encoded).max().unwrap_or_default()
     }
 
     fn encoded(&self) -> impl Iterator<Item = &[u8]> {

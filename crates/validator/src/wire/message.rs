@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
-use tollgate_protocol::{Descriptor, Digest, Epoch, Question, Signed};
+use tollgate_protocol::{Descriptor, Digest, Epoch, EraNumber, Question, Signed};
 
 use super::grace::Word;
 
@@ -65,6 +65,8 @@ pub enum Fetch {
     Cosignatures,
     /// Its [attestation](tollgate_protocol::Attestation) of the relays that a pass reveals.
     Deal(Question),
+    /// The eras after this one, as many as fit in a message.
+    Eras(EraNumber),
 }
 
 /// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one generation.

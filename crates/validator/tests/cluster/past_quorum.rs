@@ -267,7 +267,7 @@ async fn with_no_witnesses_a_relay_that_has_restarted_too_shows_old_disks_its_he
     for (validator, handle) in handles.into_iter().enumerate() {
         let status = handle.validator().status();
         handle.stop().await;
-        let remembered = tollgate_validator::remembered_height(&rig.config(validator)).unwrap();
+        let (_, remembered) = tollgate_validator::remembered(&rig.config(validator)).unwrap();
         assert!(!status.voting && status.height < remembered);
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountTx, Action, BlindedNote, ByteCount, Checkpoint, Claims, Denomination, Epoch,
-    EpochSummary, Generation, Note, NoteRequest, Payout, Purpose, Query, Receipt, SecretKey,
+    AccountTx, Action, BadCertificate, BlindedNote, ByteCount, Checkpoint, Claims, Denomination,
+    Epoch, EpochSummary, Generation, Note, NoteRequest, Payout, Purpose, Query, Receipt, SecretKey,
     Signed, Spend, Transaction, TxResult,
 };
 
@@ -27,6 +27,11 @@ struct Channel {
     key: SecretKey,
     signed: u64,
     acknowledged: u64,
+}
+
+/// An answer that was on its way as its era ended is asked for again. Any other must be genuine.
+fn unless_retired<T>(verified: Result<T, BadCertificate>) -> Option<T> {
+    (!matches!(verified, Err(BadCertificate::Retired))).then(|| verified.unwrap())
 }
 
 impl<'a> Clients<'a> {
@@ -150,7 +155,7 @@ impl<'a> Clients<'a> {
         let Response::Payouts(summary, rows) = site.ask(Request::Payouts(epoch, 0)).await? else {
             return None;
         };
-        let shown = (summary.verify(&self.cluster.network).unwrap().clone(), rows.rows);
+        let shown = (unless_retired(summary.verify(&self.cluster.network))?.clone(), rows.rows);
         // A fast clock may be 0.9 s ahead, and is given half a second more.
         let now = self.cluster.simulation.host().now();
         assert!(shown.0.end_ms <= now.plus_ms(1_400), "{epoch:?} was closed early");
@@ -180,7 +185,7 @@ impl<'a> Clients<'a> {
         let digest = transaction.digest();
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };
-            let (outcome, checkpoint) = proof.verify(&self.cluster.network).unwrap();
+            let (outcome, checkpoint) = unless_retired(proof.verify(&self.cluster.network))?;
             assert_eq!(outcome.transaction, digest);
             Some((outcome.result.clone(), *checkpoint))
         };

@@ -19,7 +19,7 @@ use crate::{IN_CALM, soon};
 /// Longer than any wait after which validators would go on unheard.
 const WATCH: Duration = Duration::from_secs(100);
 
-fn four_validators(simulation: &Simulation, founding: Witnesses) -> Cluster {
+pub fn four_validators(simulation: &Simulation, founding: Witnesses) -> Cluster {
     let _ = tracing_subscriber::fmt::try_init();
     let mut cluster = Cluster::new(simulation, 4);
     cluster.witnesses = founding;
@@ -47,7 +47,7 @@ fn without_witnesses(story: impl AsyncFnOnce(&Cluster, &Clients)) {
     });
 }
 
-async fn customers(cluster: &Cluster) -> Clients<'_> {
+pub async fn customers(cluster: &Cluster) -> Clients<'_> {
     let clients = Clients::new(cluster);
     let stake = cluster.network.params().relay_stake;
     let bond = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
@@ -65,7 +65,7 @@ async fn back_up(cluster: &Cluster, clients: &Clients<'_>) -> Vec<Image> {
 }
 
 /// What the old disks have forgotten includes votes on blocks that were never certified.
-fn restore(cluster: &Cluster, images: impl IntoIterator<Item = Image>) {
+pub fn restore(cluster: &Cluster, images: impl IntoIterator<Item = Image>) {
     for (site, image) in cluster.hosts.iter().zip(images) {
         cluster.simulation.excuse(site.machine.id());
         site.machine.restore(image);
@@ -112,14 +112,14 @@ async fn log_a_large_block(cluster: &Cluster, clients: &Clients<'_>) {
     soon(&cluster.simulation, "large claims", clients.submit(claims)).await;
 }
 
-async fn newest_head(site: &Site) -> Certified<Head> {
+pub async fn newest_head(site: &Site) -> Certified<Head> {
     let Some(Response::Head(head, _)) = site.ask(Request::Head(None)).await else {
         panic!("no head")
     };
     *head
 }
 
-async fn testify(
+pub async fn testify(
     cluster: &Cluster,
     site: &Site,
     key: &SecretKey,

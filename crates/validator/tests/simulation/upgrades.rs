@@ -13,7 +13,7 @@ use tollgate_engine::{Application, Block, Subject};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, AddressTag, Amount, Epoch, Network, Query, Rate, Signed,
+    AccountId, AccountTx, Action, AddressTag, Amount, Epoch, Era, Network, Query, Rate, Signed,
     Transaction, TxResult, UnknownVersion, Urgency, Version, codec,
 };
 use tollgate_validator::Versions;
@@ -179,6 +179,10 @@ impl Application for Smuggler {
 
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {
         self.honest.endorse(subject, evidence).await
+    }
+
+    async fn complete_era(&self, draft: Era) -> Era {
+        self.honest.complete_era(draft).await
     }
 }
 

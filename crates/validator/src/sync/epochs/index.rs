@@ -47,6 +47,10 @@ impl Index {
         Epoch(self.roots.len() as u64)
     }
 
+    pub fn roots_before(&self, end: Epoch) -> Option<&[Digest]> {
+        self.roots.get(..usize::try_from(end.0).ok()?)
+    }
+
     pub fn root(&self, epoch: Epoch) -> Option<Digest> {
         self.roots.get(usize::try_from(epoch.0).ok()?).copied()
     }

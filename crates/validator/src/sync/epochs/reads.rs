@@ -21,7 +21,8 @@ impl Archive {
         epoch: Epoch,
         relay: RelayId,
     ) -> Result<RowAnswer<R>, RpcError> {
-        let in_memory = |settled: &Settled| R::of(settled).prove(relay, &settled.summary);
+        let in_memory =
+            |settled: &Settled| R::of(settled).prove(relay, &self.show(&settled.summary));
         self.read(epoch, in_memory, move |file| file.row(relay)).await
     }
 
@@ -32,7 +33,7 @@ impl Archive {
         number: u32,
     ) -> Result<(Summary, Piece<R>), RpcError> {
         let in_memory =
-            |settled: &Settled| Some((settled.summary.clone(), R::of(settled).piece(number)?));
+            |settled: &Settled| Some((self.show(&settled.summary), R::of(settled).piece(number)?));
         let in_file = move |file: EpochFile| {
             if number as usize >= file.count::<R>() {
                 return Some(None);
@@ -75,9 +76,13 @@ impl Archive {
         // Every relay waits in this function at an epoch's end, so the rare path is boxed.
         Box::pin(async {
             let guard = self.older.clone().lock_owned().await;
+            let summary = self.index.read(|index| index.summary(epoch).cloned());
+            let shown = summary.map(|summary| self.show(&summary));
             let read = move |files: EpochFiles| {
                 let _guard = guard;
-                files.open(epoch, root)?.map_or(Some(None), |file| in_file(file).map(Some))
+                let Some(mut file) = files.open(epoch, root)? else { return Some(None) };
+                file.summary = shown.unwrap_or(file.summary);
+                in_file(file).map(Some)
             };
             match self.on_disk(read).await.ok_or_else(|| self.damaged(epoch))? {
                 Some(part) => Ok(part),

@@ -9,7 +9,7 @@ use tollgate_protocol::{ValidatorId, codec};
 
 use super::Round;
 use super::dealer::Dealer;
-use super::round::{Acceptance, Offer};
+use super::round::{Acceptance, Dealing, Offer};
 use crate::net::Topic;
 use crate::shared::Shared;
 
@@ -21,10 +21,12 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) enum Message {
     Offer(Offer),
     Acceptance(Acceptance),
+    /// From a dealer that leads no block yet, for a sitting member to put in the log.
+    Dealing(Arc<Dealing>),
 }
 
 /// Runs for as long as the engine does.
-pub(crate) async fn reshare(shared: Arc<Shared>) {
+pub(crate) async fn deal(shared: Arc<Shared>) {
     loop {
         let round = shared.position.find(|at| at.round().cloned()).await;
         tokio::select! {
@@ -38,6 +40,7 @@ pub(crate) async fn reshare(shared: Arc<Shared>) {
 async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
     let host = &shared.host;
     let mut dealer = start_dealing(shared, round).await;
+    let mut unlogged = None;
     let started = host.uptime();
     let mut next_repeat = host.uptime();
     // When each dealer may next have an offer checked.
@@ -45,20 +48,31 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
         BTreeMap::from_iter(round.dealers().members().iter().map(|&dealer| (dealer, started)));
     loop {
         let now = host.uptime();
-        let may_miss = if now - started < TIMEOUT { 0 } else { round.players().max_faults() };
+        let at = shared.position.get();
+        let is_given_up = |player| now - started >= TIMEOUT || at.missed_last_round(player);
         let can_finish = |dealer: &mut Dealer| {
             let unaccepted = dealer.offers();
-            unaccepted.len() <= may_miss
+            unaccepted.len() <= round.players().max_faults()
+                && unaccepted.keys().copied().all(is_given_up)
                 && !round.newcomers().any(|newcomer| unaccepted.contains_key(&newcomer))
         };
         if let Some(done) = dealer.take_if(can_finish) {
-            let dealing = host.compute(|| codec::encode(&done.finish())).await;
-            *shared.dealing.lock() = Some((round.number(), dealing.into()));
+            let dealing = Arc::new(host.compute(|| done.finish()).await);
+            carry(shared, round, shared.me, &dealing);
+            unlogged = Some(dealing).filter(|_| !at.committee().contains(shared.me));
+            if unlogged.is_some() {
+                next_repeat = now;
+            }
         }
         if now >= next_repeat {
             next_repeat = now + REPEAT_EVERY;
             for (&player, offer) in dealer.iter().flat_map(Dealer::offers) {
                 send(shared, round, player, Message::Offer(offer.clone()));
+            }
+            unlogged = unlogged.filter(|_| at.awaits_dealing(round.number(), shared.me));
+            if let Some(dealing) = &unlogged {
+                let message = codec::encode(&(round.number(), Message::Dealing(dealing.clone())));
+                shared.mux.send(Topic::Dealing, at.committee().members(), message.into());
             }
         }
         let inbox = shared.mux.queue(Topic::Dealing);
@@ -81,18 +95,41 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
                 if let Some(acceptance) = answer.await {
                     send(shared, round, from, Message::Acceptance(acceptance));
                 }
-                // Offers are checked one at a time, so no dealer gets more than its share of that time.
-                let share = (host.uptime() - began) * next_check.len() as u32;
-                next_check.insert(from, began + share.clamp(REPEAT_EVERY / 2, TIMEOUT / 3));
+                next_check.insert(from, next_turn(began, host.uptime(), next_check.len()));
             }
             Some((number, Message::Acceptance(acceptance))) if number == round.number() => {
                 if let Some(dealer) = &mut dealer {
                     dealer.receive(from, acceptance);
                 }
             }
+            Some((number, Message::Dealing(dealing))) if number == round.number() => {
+                let began = host.uptime();
+                let is_carried = shared.dealings.lock().contains_key(&(number, from));
+                if is_carried || next_check.get(&from).is_none_or(|&next| began < next) {
+                    continue;
+                }
+                let terms = round.clone();
+                let admit = move || terms.admits(from, &dealing).then_some(dealing);
+                if let Some(dealing) = host.compute(admit).await {
+                    carry(shared, round, from, &dealing);
+                }
+                next_check.insert(from, next_turn(began, host.uptime(), next_check.len()));
+            }
             _ => {}
         }
     }
+}
+
+/// Messages are checked one at a time, so no dealer gets more than its share of that time.
+fn next_turn(began: Duration, ended: Duration, dealers: usize) -> Duration {
+    began + ((ended - began) * dealers as u32).clamp(REPEAT_EVERY / 2, TIMEOUT / 3)
+}
+
+/// Keeps a dealing for this validator's next block.
+fn carry(shared: &Shared, round: &Round, dealer: ValidatorId, dealing: &Dealing) {
+    let mut dealings = shared.dealings.lock();
+    dealings.retain(|(number, _), _| *number == round.number());
+    dealings.insert((round.number(), dealer), codec::encode(&(dealer, dealing)).into());
 }
 
 async fn start_dealing(shared: &Arc<Shared>, round: &Arc<Round>) -> Option<Dealer> {
@@ -104,7 +141,10 @@ async fn start_dealing(shared: &Arc<Shared>, round: &Arc<Round>) -> Option<Deale
     let identity = shared.identity.clone();
     let seed = shared.host.random();
     let deal = move || {
-        let shares = at.keys().open(&identity).shares?;
+        if round.is_fresh() {
+            return Dealer::new(&round, &identity, None, seed);
+        }
+        let shares = at.keys().lasting.open(&identity).shares?;
         Dealer::new(&round, &identity, Some(&shares), seed)
     };
     shared.host.compute(deal).await

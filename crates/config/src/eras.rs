@@ -1,0 +1,86 @@
+//! The files in which a node keeps the eras that it has followed, so that it never goes back to a retired key.
+
+use std::path::{Path, PathBuf};
+
+use tollgate_platform::files;
+use tollgate_protocol::{Digest, Network, SavedEras, codec};
+
+/// The name of a node's own copy, in its data folder.
+pub const FILE: &str = "eras";
+
+const FORMAT: u8 = 1;
+
+/// What a file holds. One that is missing or damaged holds nothing, and its eras are fetched again.
+pub fn read(path: &Path) -> SavedEras {
+    let bytes = std::fs::read(path).unwrap_or_default();
+    match codec::decode::<(u8, SavedEras, Digest)>(&bytes, bytes.len()) {
+        Ok((FORMAT, saved, sum)) if sum == checksum(&saved) => saved,
+        _ => SavedEras::default(),
+    }
+}
+
+/// Has the network follow the eras in these files, as far as they are proven, and keeps every file current from now
+/// on. Several processes may share one.
+pub fn keep(network: &Network, paths: Vec<PathBuf>) {
+    for path in &paths {
+        network.restore(&read(path));
+    }
+    let save = move |eras: &SavedEras| {
+        let failures = Vec::from_iter(paths.iter().filter_map(|path| write(path, eras).err()));
+        if let Some(error) = failures.first().filter(|_| failures.len() == paths.len()) {
+            tracing::warn!(%error, "the validators' new keys were not saved");
+        }
+    };
+    save(&network.saved_eras());
+    network.save_with(save);
+}
+
+fn write(path: &Path, eras: &SavedEras) -> Result<(), files::FileError> {
+    let old = read(path);
+    // Another process may be further on, and the file may have a restart that only a network file vouches for.
+    let is_ahead = old.proofs.len() > eras.proofs.len()
+        && old.proofs.iter().zip(&eras.proofs).all(|(theirs, ours)| theirs.era == ours.era);
+    if old == *eras || is_ahead {
+        return Ok(());
+    }
+    path.parent()
+        .filter(|folder| !folder.as_os_str().is_empty())
+        .map(files::create_folder)
+        .transpose()?;
+    files::write_public(path, &codec::encode(&(FORMAT, eras, checksum(eras))))
+}
+
+fn checksum(eras: &SavedEras) -> Digest {
+    Digest::of("tollgate/saved-eras/1", eras)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Boundary, EraNumber};
+
+    use super::*;
+
+    #[test]
+    fn a_node_starts_again_in_the_newest_era_that_any_of_its_files_has() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["shared", "own"].map(|name| folder.path().join(name));
+        let start = || {
+            let network = Authority::default().network().clone();
+            keep(&network, paths.to_vec());
+            network
+        };
+        let [slow, quick] = [start(), start()];
+        let validators = Authority::default();
+        validators.begin_era(Boundary::ORIGIN);
+        let first = validators.network().saved_eras();
+        validators.begin_era(Boundary::ORIGIN);
+        quick.restore(&validators.network().saved_eras());
+        slow.restore(&first);
+        assert_eq!(start().era(), EraNumber(2));
+        for path in &paths {
+            std::fs::write(path, "damaged").unwrap();
+            assert_eq!(start().era(), EraNumber(2));
+        }
+    }
+}

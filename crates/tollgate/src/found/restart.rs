@@ -1,0 +1,136 @@
+//! What a restart adds to the ceremony: the era that it begins, and the survivors' approvals of that.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use tollgate_engine::{Ceremony, Founded, Founding};
+use tollgate_platform::files::{self, FileError};
+use tollgate_protocol::{
+    self as protocol, Digest, Era, EraProof, Genesis, Loss, MissingApprovals, Network, Remembered,
+    SecretKey, Witnesses, codec,
+};
+use tollgate_validator::Handover;
+
+const DECLARATION_FORMAT: u32 = 1;
+
+#[derive(Clone)]
+pub struct Restart {
+    /// As it stopped.
+    network: Network,
+    handover: Digest,
+    /// With stand-ins for its keys and members.
+    draft: Era,
+}
+
+/// Notes beside a validator's key whether its operator accepts a loss with this export, and what shows that loss.
+pub fn note_declaration(
+    key: &Path,
+    handover: Digest,
+    shown: Option<Remembered>,
+) -> Result<(), FileError> {
+    files::save(&declaration_note(key), DECLARATION_FORMAT, &(handover, shown))
+}
+
+fn declaration_note(key: &Path) -> PathBuf {
+    key.with_added_extension("declared")
+}
+
+impl Restart {
+    /// Founders compare only a handover's head, so each checks that its validator could start from the rest.
+    pub fn read(file: &Path, witnesses: Witnesses) -> anyhow::Result<Self> {
+        let open = || {
+            let mut rest = BufReader::new(File::open(file)?);
+            anyhow::Ok((Handover::read(&mut rest)?, rest))
+        };
+        let (handover, rest) = open().with_context(|| format!("cannot read {}", file.display()))?;
+        let check = || {
+            let network = handover.network()?;
+            let draft = Era { witnesses, ..handover.successor(&network, rest)? };
+            anyhow::Ok(Self { network, handover: handover.digest(), draft })
+        };
+        check().with_context(|| {
+            format!("{} is damaged or false; copy it from another survivor", file.display())
+        })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        self.network.genesis()
+    }
+
+    pub fn handover(&self) -> Digest {
+        self.handover
+    }
+
+    pub fn draft(&self) -> &Era {
+        &self.draft
+    }
+
+    /// Has a survivor tell the others of any loss that it knows of, and approve the era if it accepts that of all.
+    pub fn join(
+        &self,
+        ceremony: Ceremony,
+        identity: SecretKey,
+        key: &Path,
+    ) -> anyhow::Result<Ceremony> {
+        if super::last_export(key)? != Some(self.handover) {
+            return Ok(ceremony);
+        }
+        let note: Option<(Digest, Option<Remembered>)> =
+            files::load(&declaration_note(key), DECLARATION_FORMAT)?;
+        let declared = note.filter(|(of, _)| *of == self.handover).and_then(|(_, shown)| shown);
+        let remark = declared.as_ref().map(codec::encode).unwrap_or_default();
+        let this = self.clone();
+        let approve = move |founding: &Founding, remarks: &[Vec<u8>]| {
+            let era = this.era(founding, remarks);
+            match era.restart.and_then(|restart| restart.lost) {
+                Some(lost) if declared.is_none() => Err(format!(
+                    "the handover ends at block {}, and the network has certified block {}; find a later disk, or, if \
+                     every one is lost, export again with --declare-loss",
+                    era.start.height, lost.height
+                )),
+                _ => Ok(Some(era.approve(this.network.id(), &identity))),
+            }
+        };
+        Ok(ceremony.approving(remark, Box::new(approve)))
+    }
+
+    /// The eras for the new network file, and what the founders must do for nodes to follow.
+    pub fn conclude(&self, founded: &Founded) -> (Vec<EraProof>, String) {
+        let era = self.era(&founded.founding, &founded.remarks);
+        let proof = EraProof { era, certificate: None, approvals: founded.approvals.clone() };
+        let mut advice = match proof.missing_approvals(self.network.id(), &self.network.newest_era()) {
+            MissingApprovals { members: 1.., .. } => {
+                "Too few of the last validators took part for nodes to follow by themselves, so give the first to every other node too.".to_owned()
+            }
+            MissingApprovals { witnesses: count @ 1.., .. } => format!(
+                "Give the first to the witnesses too. Once {count} of the last ones have started with it, other nodes follow by themselves."
+            ),
+            _ => "Other nodes follow by themselves.".to_owned(),
+        };
+        if let Some(lost) = proof.era.restart.and_then(|restart| restart.lost) {
+            advice += &format!("\n{}", lost.describe(&proof.era.start));
+        }
+        let mut eras = self.network.saved_eras().proofs;
+        eras.push(proof);
+        (eras, advice)
+    }
+
+    fn era(&self, founding: &Founding, remarks: &[Vec<u8>]) -> Era {
+        let shown = |remark: &Vec<u8>| {
+            let remembered: Remembered = codec::decode(remark, remark.len()).ok()?;
+            remembered.verify(&self.network).ok()?.as_loss()
+        };
+        let known = self.draft.restart.and_then(|restart| restart.lost);
+        let is_beyond = |lost: &Loss| lost.height > self.draft.start.height;
+        let lost = remarks.iter().filter_map(shown).chain(known).filter(is_beyond).max();
+        Era {
+            key: founding.key(),
+            mint: founding.mint(),
+            members: founding.validators(),
+            restart: Some(protocol::Restart { handover: self.handover, lost }),
+            ..self.draft.clone()
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! When an era ends, and what the next one says of the ledger.
+
+use tollgate_protocol::{Epoch, Era, EraNumber, Params, Witnesses};
+
+use crate::context::Context;
+use crate::timers;
+
+/// Whether a committee that has not changed needs new keys all the same, in this epoch.
+///
+/// An era names its witnesses, who must approve a restart. The genesis cannot, so the first appointment ends era 0.
+/// That waits for a day, so that a new network's first users do not all change their notes at once.
+pub fn is_over(params: &Params, era: &Era, epoch: Epoch, appointed: Option<&Witnesses>) -> bool {
+    let age = epoch.0.saturating_sub(era.start.epoch.0);
+    let has_other_witnesses = appointed.is_some_and(|appointed| *appointed != era.witnesses);
+    let is_new_network = era.number == EraNumber::GENESIS && age < params.channel_epochs;
+    age >= params.era_epochs() || (has_other_witnesses && !is_new_network)
+}
+
+/// Completes the engine's draft, once the old era's last block is cosigned.
+pub async fn complete(context: &Context, draft: Era) -> Era {
+    let height = draft.start.height;
+    context.reach(height).await;
+    let start = context.ledger.read().await.boundary();
+    let witnesses = context.chain.read(|chain| Some(chain.head(height)?.witnesses.clone()));
+    let Some(witnesses) = witnesses.filter(|_| start.height == height) else {
+        // The block that begins the era has come meanwhile.
+        return std::future::pending().await;
+    };
+    // Witnesses that are gone for good are replaced in blocks, and none can come before this certificate.
+    while context.host.within(timers::UNWITNESSED_AFTER, context.cosigned(height)).await.is_none()
+        && !context.chain.read(|chain| *chain.wanted() != witnesses)
+    {}
+    Era { witnesses, start, ..draft }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Boundary, WitnessId};
+
+    use super::*;
+
+    #[test]
+    fn an_era_lasts_thirteen_weeks_or_until_other_witnesses_are_appointed() {
+        const DAY: u64 = 144;
+        let params = Params::for_epoch_ms(600_000);
+        let genesis = Authority::default().network().newest_era();
+        let later =
+            Authority::default().next_era(Boundary { epoch: Epoch(5), ..Boundary::ORIGIN }).era;
+        let others = Witnesses::try_from(vec![WitnessId([1; 32])]).unwrap();
+        let end = |era, appointed| (5..).find(|&it| is_over(&params, era, Epoch(it), appointed));
+        assert_eq!(end(&later, None), Some(5 + 91 * DAY));
+        assert_eq!(end(&later, Some(&later.witnesses)), Some(5 + 91 * DAY));
+        assert_eq!(end(&later, Some(&others)), Some(5));
+        assert_eq!(end(&genesis, Some(&others)), Some(DAY));
+    }
+}

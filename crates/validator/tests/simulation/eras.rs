@@ -1,0 +1,250 @@
+//! Eras on real validators: what ends one, and what its keys are worth afterwards.
+
+use std::time::Duration;
+
+use tollgate_directory::DirectorySecret;
+use tollgate_engine::HandoverStep;
+use tollgate_engine::simulation::{Image, Simulation};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
+use tollgate_protocol::{
+    Action, BadCertificate, Checkpoint, Digest, Epoch, EpochSummary, EraNumber, Genesis, Network,
+    Params, Query, Role, RoutedPrefix, Transaction, Witnesses,
+};
+use tollgate_validator::Standing;
+
+use crate::clients::Clients;
+use crate::cluster::{Cluster, RELAY, Site, endpoint, key};
+use crate::restores::{customers, four_validators, newest_head, restore, testify};
+use crate::witnesses::{ids, witnessed, witnesses};
+use crate::{IN_CALM, soon};
+
+/// What a node that has only the genesis learns from one validator.
+async fn follower(cluster: &Cluster, site: &Site) -> Network {
+    let network = Network::new(cluster.network.genesis().clone()).unwrap();
+    let Some(Response::Eras(eras)) = site.ask(Request::Eras(EraNumber::GENESIS)).await else {
+        panic!("it shows no eras")
+    };
+    network.follow(&eras);
+    network
+}
+
+/// Four validators whose eras last 13 epochs, and whose witnesses get a say from epoch 2 on.
+fn short_eras(simulation: &Simulation, witnesses: Witnesses) -> Cluster {
+    let _ = tracing_subscriber::fmt::try_init();
+    let mut cluster = Cluster::new(simulation, 4);
+    let genesis = cluster.network.genesis().clone();
+    let params = Params { generation_epochs: 1, channel_epochs: 2, ..genesis.params };
+    cluster.network = Network::new(Genesis { params, ..genesis }).unwrap();
+    cluster.witnesses = witnesses;
+    (0..4).for_each(|number| cluster.add(number, false));
+    cluster
+}
+
+async fn reach(cluster: &Cluster, sites: &[Site], era: u64) {
+    let is_there = |site: &Site| site.status().era == EraNumber(era) && site.status().voting;
+    cluster.simulation.expect("the era", 2 * IN_CALM, || sites.iter().all(is_there)).await;
+}
+
+#[test]
+fn a_wholly_replaced_committee_certifies_nothing_that_a_following_node_accepts() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = four_validators(&simulation, Witnesses::default());
+        simulation.wait(Duration::from_secs(20)).await;
+        let ask = async |cluster: &Cluster, request| cluster.insist(request, Some).await;
+        let Response::Tip(tip) = ask(&cluster, Request::Tip).await else { panic!() };
+        let Response::Epoch(first) = ask(&cluster, Request::Epoch(Epoch(0))).await else {
+            panic!()
+        };
+        let Response::GatewayKey(gateway) = ask(&cluster, Request::GatewayKey).await else {
+            panic!()
+        };
+        // Whatever they sign now, they could as well sign after they have left.
+        let later = cluster.certify(Checkpoint { height: 1 << 40, ..*tip.unverified() }).await;
+        let other = EpochSummary { payouts: Digest::ZERO, ..first.unverified().clone() };
+        let other = cluster.certify(other).await;
+        let prefix = RoutedPrefix::of([192, 0, 2, 1].into());
+        let lasting = (cluster.certify(prefix).await, cluster.certify(DirectorySecret).await);
+
+        (4..8).for_each(|number| cluster.add(number, false));
+        let clients = soon(&simulation, "customers", customers(&cluster)).await;
+        let channel = clients.channel_key().id();
+        let query = Request::Submit(Transaction::query(Query::Channels(vec![channel])));
+        let Response::Proof(proof) = ask(&cluster, query).await else { panic!() };
+        let stake = cluster.network.params().validator_stake;
+        let replace = async {
+            for newcomer in (4..8).map(key) {
+                let endpoint = endpoint(newcomer.id());
+                clients.order(&newcomer, Action::Validator { stake, endpoint }).await;
+            }
+            for (founder, newcomer) in (0..4).zip(4..8) {
+                let sitting = cluster.hosts[founder].status().committee;
+                for member in (0..8).map(key).filter(|member| sitting.contains(&member.id())) {
+                    clients.order(&member, Action::Approve(key(newcomer).id())).await;
+                }
+                clients.order(&key(founder), Action::Unbond(Role::Validator)).await;
+                while cluster.hosts[newcomer].status().committee.contains(&key(founder).id())
+                    || !cluster.hosts[newcomer].status().voting
+                    || cluster.hosts[newcomer].status().handover.is_some()
+                {
+                    clients.pay().await;
+                }
+            }
+        };
+        simulation.host().within(4 * IN_CALM, replace).await.expect("a new committee");
+        cluster.hosts[..4].iter().for_each(|founder| founder.machine.kill());
+        // One comes back with nothing but the genesis, and is then needed.
+        let wiped = &cluster.hosts[7];
+        let committee = wiped.status().committee;
+        wiped.machine.restore(Image::default());
+        wiped.machine.boot();
+        let Response::Validators(list, _) = ask(&cluster, Request::Validators).await else {
+            panic!()
+        };
+        let show = Request::ShowValidators(*list);
+        let refusal = wiped.ask_together(vec![show.clone()]).await.unwrap().remove(0);
+        assert_eq!(refusal, Err(RpcError::LacksEras(EraNumber::GENESIS)));
+        wiped.ask(Request::ShowEras(cluster.network.eras_after(EraNumber::GENESIS))).await.unwrap();
+        wiped.ask(show).await.unwrap();
+        reach(&cluster, &cluster.hosts[4..], cluster.network.era().0).await;
+        cluster.hosts[4].machine.kill();
+        soon(&simulation, "a payment", clients.pay()).await;
+        soon(&simulation, "the channel", clients.check_channels()).await;
+
+        let network = follower(&cluster, wiped).await;
+        assert_eq!(network.newest_era().members, committee);
+        assert_eq!(later.verify(&network), Err(BadCertificate::Retired));
+        assert_eq!(gateway.verify(&network), Err(BadCertificate::Retired));
+        assert_eq!(other.verify(&network), Err(BadCertificate::Retired));
+        assert_eq!(proof.verify(&network).err(), Some(BadCertificate::Retired));
+        let (sealed, _) = gateway.unverified().seal(&[], 0).unwrap();
+        let opened = wiped.ask_together(vec![Request::Sealed(sealed)]).await.unwrap().remove(0);
+        assert_eq!(opened, Err(RpcError::StaleKey));
+
+        // What they certified in their time stands.
+        assert!(proof.verify_credential(&network).is_ok());
+        let Some(Response::Epoch(shown)) = wiped.ask(Request::Epoch(Epoch(0))).await else {
+            panic!()
+        };
+        assert_eq!(
+            (shown.verify(&network), shown.signature()),
+            (Ok(first.unverified()), first.signature())
+        );
+        let Some(Response::Draw(draw)) = wiped.ask(Request::Draw(Epoch(0), None)).await else {
+            panic!()
+        };
+        assert!(draw.verify(&network).is_ok());
+        drop(clients);
+        cluster.hosts.drain(..5);
+        assert_eq!(
+            (cluster.certify(prefix).await, cluster.certify(DirectorySecret).await),
+            lasting
+        );
+    });
+}
+
+#[test]
+fn a_committee_that_never_changes_gets_new_keys_in_time_and_every_epoch_keeps_one_certificate() {
+    Simulation::run(0, async |simulation| {
+        let cluster = short_eras(&simulation, Witnesses::default());
+        for era in 1..=2 {
+            reach(&cluster, &cluster.hosts, era).await;
+        }
+        let network = follower(&cluster, &cluster.hosts[0]).await;
+        let starts = [1, 2].map(|era| network.era_at(EraNumber(era)).unwrap().start.epoch.0);
+        assert!(
+            (13..17).contains(&starts[0]) && (13..17).contains(&(starts[1] - starts[0])),
+            "{starts:?}"
+        );
+        simulation.wait(Duration::from_secs(15)).await;
+        for epoch in (0..=starts[1]).map(Epoch) {
+            let mut certificates = Vec::new();
+            for site in &cluster.hosts {
+                let Some(Response::Epoch(shown)) = site.ask(Request::Epoch(epoch)).await else {
+                    panic!()
+                };
+                assert!(shown.verify(&network).is_ok(), "{epoch}");
+                certificates.push(shown.signature());
+            }
+            assert!(certificates.iter().all(|it| *it == certificates[0]), "{epoch}");
+            let Some(Response::Draw(draw)) = cluster.hosts[1].ask(Request::Draw(epoch, None)).await
+            else {
+                panic!("{epoch}")
+            };
+            assert!(draw.verify(&network).is_ok(), "{epoch}");
+        }
+    });
+}
+
+#[test]
+fn an_era_names_its_witnesses_and_is_not_certified_until_they_have_cosigned_the_last() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3, 4, 5, 6, 7]);
+        let cluster = short_eras(&simulation, ids(&all[..4]));
+        witnessed(&cluster, &all, async {
+            reach(&cluster, &cluster.hosts, 1).await;
+            assert_eq!(cluster.network.newest_era().witnesses, ids(&all[..4]));
+
+            // They die for good a few blocks before the next era's end.
+            let status = || cluster.hosts[0].status();
+            let is_ending =
+                || status().handover == Some(HandoverStep::Dealt) && status().height % 24 > 18;
+            simulation.expect("the era's end", 2 * IN_CALM, is_ending).await;
+            all[..4].iter().for_each(|witness| witness.is_down.set(true));
+            simulation.wait(Duration::from_secs(30)).await;
+            assert_eq!(
+                (status().handover, cluster.network.era()),
+                (Some(HandoverStep::Certifying), EraNumber(1))
+            );
+
+            cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(&all[4..])));
+            reach(&cluster, &cluster.hosts, 3).await;
+            assert_eq!(cluster.network.newest_era().witnesses, ids(&all[4..]));
+            soon(&simulation, "an answer", Clients::new(&cluster).query(Query::Accounts(vec![])))
+                .await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn disks_from_an_earlier_era_wait_once_they_are_shown_the_next_and_a_retired_key_holds_up_no_start()
+{
+    Simulation::run(0, async |simulation| {
+        let cluster = short_eras(&simulation, Witnesses::default());
+        let stake = cluster.network.params().relay_stake;
+        let bond = Action::Relay {
+            stake,
+            claim: Default::default(),
+            tag: tollgate_protocol::AddressTag([0; 16]),
+        };
+        soon(&simulation, "a bond", Clients::new(&cluster).order(&key(RELAY), bond)).await;
+        simulation.wait(Duration::from_secs(3)).await;
+        let images = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+        let mut far = newest_head(&cluster.hosts[0]).await.unverified().clone();
+        far.ancestry.height = 1 << 40;
+        let forged = cluster.certify(far).await;
+        reach(&cluster, &cluster.hosts, 1).await;
+
+        cluster.hosts.iter().for_each(|site| site.machine.cut_power());
+        cluster.hosts.iter().for_each(|site| site.machine.boot());
+        simulation.wait(Duration::from_secs(1)).await;
+        for site in &cluster.hosts {
+            testify(&cluster, site, &key(RELAY), &forged).await.ok();
+        }
+        soon(&simulation, "an answer", Clients::new(&cluster).query(Query::Accounts(vec![]))).await;
+        simulation.wait(Duration::from_secs(3)).await;
+
+        let head = newest_head(&cluster.hosts[0]).await;
+        restore(&cluster, images);
+        simulation.wait(Duration::from_millis(500)).await;
+        for site in &cluster.hosts {
+            let refusal = testify(&cluster, site, &key(RELAY), &head).await;
+            assert_eq!(refusal, Err(RpcError::LacksEras(EraNumber::GENESIS)));
+            site.ask(Request::ShowEras(cluster.network.eras_after(EraNumber::GENESIS)))
+                .await
+                .unwrap();
+        }
+        simulation.wait(Duration::from_secs(100)).await;
+        assert!(cluster.hosts.iter().all(|site| site.status().standing == Standing::RolledBack));
+    });
+}

@@ -1,0 +1,130 @@
+//! A witness's say in a restart. Its operator asks for that by giving it the restart's network file.
+
+use std::path::Path;
+
+use tollgate_platform::files::{self, FileError};
+use tollgate_protocol::{Digest, Era, EraNumber, EraProof, Network, NetworkId, SecretKey};
+
+use crate::StartError;
+use crate::journal::Journal;
+
+/// Has the digests of the last era that it helped to end, and of the restart that it approved.
+const FILE: &str = "approved";
+const FORMAT: u32 = 1;
+
+/// The restart that its network file names, with this witness's approval, if that is needed and deserved.
+///
+/// It approves one restart of an era, and then serves that era no more.
+pub fn approve(
+    data: &Path,
+    network: &Network,
+    key: &SecretKey,
+) -> Result<Option<EraProof>, StartError> {
+    let path = data.join(FILE);
+    let approved: Option<(Digest, Digest)> = files::load(&path, FORMAT)?;
+    let is_ended = |(ended, _): (Digest, Digest)| {
+        network.number_of(ended).is_some_and(|ended| ended >= network.origin().number)
+    };
+    if approved.is_some_and(is_ended) {
+        return Err(StartError::EndedLog);
+    }
+    let Some((last, mut proof)) = last_restart(network) else { return Ok(None) };
+    let missing = proof.missing_approvals(network.id(), &last);
+    if !last.witnesses.contains(key.id()) || missing.witnesses == 0 {
+        return Ok(None);
+    }
+    let restart = (proof.era.previous, proof.era.digest());
+    let objection = if missing.members > 0 {
+        "too few of the last validators have approved it"
+    } else if approved.is_some_and(|earlier| earlier.0 == restart.0 && earlier != restart) {
+        "it has approved another"
+    } else if hides_a_loss(data, network, &proof.era)? {
+        "it begins before this witness's head, and declares no loss"
+    } else {
+        files::save(&path, FORMAT, &restart)?;
+        proof.approvals.push(proof.era.approve(network.id(), key));
+        tracing::info!(era = %proof.era.number, "approving the restart");
+        return Ok(Some(proof));
+    };
+    tracing::error!(
+        "this witness does not approve the restart, since {objection}; nodes may need its network file"
+    );
+    Ok(None)
+}
+
+/// The era before the present log, and that log's first.
+fn last_restart(network: &Network) -> Option<(std::sync::Arc<Era>, EraProof)> {
+    let last = network.era_at(EraNumber(network.origin().number.0.checked_sub(1)?))?;
+    let proof = network.eras_after(last.number).into_iter().next()?;
+    Some((last, proof))
+}
+
+fn hides_a_loss(data: &Path, network: &Network, era: &Era) -> Result<bool, FileError> {
+    let earlier = (0..era.number.0).rev().filter_map(|number| network.era_at(EraNumber(number)));
+    let mut restarts = earlier.filter(|earlier| earlier.restart.is_some());
+    let log = restarts.next().map_or(network.genesis_hash(), |first| NetworkId(first.digest().0));
+    let (_, record) = Journal::open(data, log)?;
+    let is_short = record.head().is_some_and(|head| head.height() > era.start.height);
+    Ok(is_short && era.restart.is_none_or(|restart| restart.lost.is_none()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Ancestry, Boundary, Head, Loss, Restart, Timestamp};
+
+    use super::*;
+    use crate::record::Entry;
+
+    fn key(number: u8) -> SecretKey {
+        SecretKey::from_seed([number; 32])
+    }
+
+    /// Era 1 has one member and one witness, whose head is at block 100.
+    fn stopped(data: &Path) -> Network {
+        let validators = Authority::default();
+        let mut first = validators.next_era(Boundary::ORIGIN);
+        first.era.members = vec![key(1).id()];
+        first.era.witnesses = vec![key(2).id()].try_into().unwrap();
+        let ancestry = Ancestry { height: 100, chain: Digest::ZERO };
+        let head =
+            Head { ancestry, time: Timestamp(0), settled: None, witnesses: Default::default() };
+        let entry = Entry { head: validators.certify(head), copies: Vec::new() };
+        Journal::open(data, validators.network().log()).unwrap().0.append(&[entry]).unwrap();
+        Network::with_eras(validators.network().genesis().clone(), &[first]).unwrap()
+    }
+
+    /// Whether a node of the old network follows a restart from this height, once the witness has seen its file.
+    fn is_followed(data: &Path, old: &Network, height: u64, lost: Option<Loss>) -> bool {
+        let last = old.newest_era();
+        let era = Era {
+            number: last.number.next(),
+            previous: last.digest(),
+            start: Boundary { height, ..Boundary::ORIGIN },
+            restart: Some(Restart { handover: Digest::ZERO, lost }),
+            ..Era::clone(&last)
+        };
+        let approvals = vec![era.approve(old.id(), &key(1))];
+        let mut eras = old.saved_eras().proofs;
+        eras.push(EraProof { era, certificate: None, approvals });
+        let file = Network::with_eras(old.genesis().clone(), &eras).unwrap();
+        eras.extend(approve(data, &file, &key(2)).unwrap());
+        let node = old.detached();
+        node.follow(&eras);
+        node.log() == file.log()
+    }
+
+    #[test]
+    fn a_witness_approves_one_restart_that_hides_no_loss_and_then_refuses_the_old_log() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path();
+        let old = stopped(data);
+        assert!(!is_followed(data, &old, 99, None));
+        assert!(matches!(approve(data, &old, &key(2)), Ok(None)));
+        let lost = Some(Loss { height: 100, time: Timestamp(0), settled: None });
+        assert!(is_followed(data, &old, 99, lost));
+        assert!(is_followed(data, &old, 99, lost), "it must say so again after a crash");
+        assert!(!is_followed(data, &old, 100, None));
+        assert!(matches!(approve(data, &old, &key(2)), Err(StartError::EndedLog)));
+    }
+}

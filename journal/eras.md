@@ -1,0 +1,41 @@
+# Eras: new keys for each committee
+
+**The problem.** Resharing kept one secret for ever, so any past quorum could forge ([K13](bugs/bug-k13-past-keys.md)). A restart did change the keys, but nothing vouched for them: every user was stranded behind "the sealed request does not open" until someone sent her a file.
+Both need the same thing, a chain of keys that nodes follow. [The manual](../docs/eras.md) says how it works.
+
+## When the new keys take over
+
+| Option | Why not |
+| --- | --- |
+| Log the certificate once the keys are dealt, and switch at the term's end | Whoever sees it early retires the old key a term too soon. And if the handover is called off, the next one is a second successor. |
+| Switch at the block that carries the certificate | Simplex changes its voters only between terms |
+| Have both keys sign the link | The new key's word adds nothing: a forger makes its own |
+| **Seat the new members at the term's end, and make their first block carry the certificate** | Chosen. The old key signs one successor, when nothing can undo it. No block follows until any node can check it. |
+
+The price is that the old quorum must live for one more round trip after its last block. If it dies just then, the log waits for it, as it would have a block earlier.
+
+There are two rounds of dealing. The first reshares the lasting key, and keeps the old rule that a newcomer accepts only when it has caught up. In the second the nominees deal to each other, so no leaver sees any of the new secret.
+
+## Old summaries
+
+Signing them again on request needs a live quorum, and gives an epoch two certificates. So each era holds a Merkle root over all earlier epochs, and a summary comes with its path. That also carries summaries from before restarts and from format 1.
+
+## Restarts
+
+With no quorum the old key cannot sign. The rule is the one that already made a restart safe: over a third of the last members, so one honest. Alone that would let two of four fork the network for everyone, so a quorum of the era's witnesses must approve too. Each approves once, and then refuses the old log.
+That is why an era names its witnesses, and why a new list begins one.
+
+Heights begin again at a restart, and every store that is keyed by them is keyed by the log too. Moving a running relay or client from one log to the next touched every task, so the program starts its node again in the same process.
+
+An invitation names its writer's newest era, but that only decides between rivals. Trusting it outright would let any invitation's author take a newcomer's credit.
+
+## Traps
+
+- Any certificate from beyond its disk holds up a validator's cold start. With a retired key's, that would be a switch for stopping the network. So only the present key's counts, or a proven later era.
+- A batch of transactions can carry a certificate from an era that its receiver has not reached. It must wait, and not be called invalid.
+- If the first appointment of witnesses ended era 0, every new network would change its keys in its first seconds. It waits a day.
+
+## What is left
+
+[The limits](../docs/eras.md#limits). The first is inherent: the founders' keys and files can always run a second history for a reader who has only the genesis.
+The second would go if tags and the directory's secret had a key of their own from the founding on. Existing networks cannot have that without changing every tag.
