@@ -11,8 +11,10 @@ use crate::ledger;
 use crate::world::*;
 
 pub fn request(bytes: &[u8]) {
-    let Ok((request, proof)) = rpc::decode_with_proof(bytes) else { return };
+    let Ok((request, trailer)) = rpc::decode_with_trailer(bytes) else { return };
+    let rpc::Trailer { is_backup, proof } = trailer;
     let encoded = rpc::encode(&request);
+    let encoded = if is_backup { rpc::as_backup(&encoded) } else { encoded };
     assert_eq!(proof.map(|proof| rpc::with_proof(&encoded, proof)).unwrap_or(encoded), bytes);
     _ = (proof.map(|proof| proof.is_valid()), request.max_hashes());
     assert_eq!(rpc::is_claims(bytes), matches!(request, Request::Submit(Transaction::Claims(_))));

@@ -33,7 +33,7 @@ pub fn messages() -> Vec<Vec<u8>> {
     let messages = [
         PeerMessage::Batch { eager: true, bytes: batch.bytes.into() },
         PeerMessage::Grace(Word::Signed(drained)),
-        PeerMessage::Held(vec![Digest::ZERO]),
+        PeerMessage::held(vec![Digest::ZERO]),
         PeerMessage::Ask(1, Fetch::Snapshot { height: 2, chunk: 3 }),
     ];
     messages.iter().map(PeerMessage::encode).chain([payload]).map(Vec::from).collect()

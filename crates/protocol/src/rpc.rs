@@ -224,29 +224,52 @@ pub fn encode<T: BorshSerialize>(message: &T) -> Vec<u8> {
     codec::encode(&(VERSION, message))
 }
 
+/// Marks an encoded request as a [backup](Trailer::is_backup).
+pub fn as_backup(request: &[u8]) -> Vec<u8> {
+    [request, &[Trailer::BACKUP]].concat()
+}
+
 /// Appends a proof of work to an encoded request.
 pub fn with_proof(request: &[u8], proof: ProofOfWork) -> Vec<u8> {
     [request, &codec::encode(&proof)].concat()
 }
 
-/// Decodes a request, and drops any proof of work.
+/// Decodes a request, and drops what follows it.
 pub fn decode_request(bytes: &[u8]) -> Result<Request, DecodeError> {
-    decode_with_proof(bytes).map(|(request, _)| request)
+    decode_with_trailer(bytes).map(|(request, _)| request)
 }
 
 /// Decodes a request, and the proof of work after it if there is one.
 pub fn decode_with_proof(bytes: &[u8]) -> Result<(Request, Option<ProofOfWork>), DecodeError> {
-    decode(bytes, MAX_REQUEST_BYTES).map(|(request, Trailer(proof))| (request, proof))
+    decode_with_trailer(bytes).map(|(request, trailer)| (request, trailer.proof))
 }
 
-/// Whatever follows a request: nothing, or a proof.
-struct Trailer(Option<ProofOfWork>);
+/// Decodes a request, and all that follows it.
+pub fn decode_with_trailer(bytes: &[u8]) -> Result<(Request, Trailer), DecodeError> {
+    decode(bytes, MAX_REQUEST_BYTES)
+}
+
+/// What follows a request, in this order. Either part may be missing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Trailer {
+    /// Another validator was asked first, and has not answered yet. A busy validator leaves it time to.
+    pub is_backup: bool,
+    /// The work that was asked for.
+    pub proof: Option<ProofOfWork>,
+}
+
+impl Trailer {
+    const BACKUP: u8 = 1;
+}
 
 impl BorshDeserialize for Trailer {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let mut rest = Vec::new();
         reader.read_to_end(&mut rest)?;
-        Ok(Self(if rest.is_empty() { None } else { Some(borsh::from_slice(&rest)?) }))
+        // A proof's length is even.
+        let marked = rest.strip_prefix(&[Self::BACKUP]).filter(|proof| proof.len() % 2 == 0);
+        let proof = Some(marked.unwrap_or(&rest)).filter(|proof| !proof.is_empty());
+        Ok(Self { is_backup: marked.is_some(), proof: proof.map(borsh::from_slice).transpose()? })
     }
 }
 
@@ -273,5 +296,24 @@ fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, DecodeEr
     match bytes.first() {
         Some(&version) if version != VERSION => Err(DecodeError::Version(version)),
         _ => codec::decode::<(u8, T)>(bytes, limit).map(|(_, message)| message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backups_mark_is_told_from_a_proof_that_begins_with_the_same_byte() {
+        let plain = encode(&Request::Tip);
+        let proof = ProofOfWork { challenge: Challenge { seed: 1, hashes: 1 }, nonce: 1 };
+        for (is_backup, request) in [(false, plain.clone()), (true, as_backup(&plain))] {
+            for (proof, bytes) in [(Some(proof), with_proof(&request, proof)), (None, request)] {
+                let trailer = Trailer { is_backup, proof };
+                assert_eq!(decode_with_trailer(&bytes), Ok((Request::Tip, trailer)));
+            }
+        }
+        assert!(decode_request(&as_backup(&as_backup(&plain))).is_err());
+        assert!(decode_request(&[&plain[..], &[2]].concat()).is_err());
     }
 }

@@ -288,30 +288,13 @@ impl Transaction {
     /// state, so it can run ahead of the ledger and on any number of threads. The answer does not
     /// depend on how transactions are grouped.
     pub fn check_all(network: &Network, transactions: Vec<Self>) -> Vec<Verified<Checked>> {
-        Self::check(network, transactions, Receipts::Unchecked)
-    }
-
-    /// The same answer, for transactions in which a quorum has found no
-    /// forged receipt. Every other signature is checked.
-    pub fn check_all_but_receipts(
-        network: &Network,
-        transactions: Vec<Self>,
-    ) -> Vec<Verified<Checked>> {
-        Self::check(network, transactions, Receipts::Good)
-    }
-
-    fn check(
-        network: &Network,
-        transactions: Vec<Self>,
-        receipts: Receipts,
-    ) -> Vec<Verified<Checked>> {
         let mut batch = SignatureBatch::new(network.id());
         let mut notes = Vec::new();
         let mut shapes = Vec::with_capacity(transactions.len());
         for transaction in &transactions {
             let shape = transaction.check_shape();
             if shape.is_ok() {
-                transaction.gather(receipts, &mut batch, &mut notes);
+                transaction.gather(&mut batch, &mut notes);
             }
             shapes.push(shape);
         }
@@ -320,22 +303,25 @@ impl Transaction {
         let check = |(transaction, shape): (Self, Result<(), Refusal>)| {
             let digest = transaction.digest();
             let version = transaction.version();
-            let is_spared = receipts == Receipts::Good && matches!(transaction, Self::Claims(_));
-            let body = shape.and_then(|()| {
-                if is_spared {
-                    let sender = signatures.next() == Some(true);
-                    transaction.into_body(
-                        network,
-                        &mut once(sender).chain(repeat(true)),
-                        &mut notes,
-                    )
-                } else {
-                    transaction.into_body(network, &mut signatures, &mut notes)
-                }
-            });
+            let body =
+                shape.and_then(|()| transaction.into_body(network, &mut signatures, &mut notes));
             Verified(Checked { digest, version, body })
         };
         transactions.into_iter().zip(shapes).map(check).collect()
+    }
+
+    /// The same answer with no signature checked, for transactions in which a quorum has found no forgery at all.
+    pub fn check_vouched(network: &Network, transactions: Vec<Self>) -> Vec<Verified<Checked>> {
+        let check = |transaction: Self| {
+            let digest = transaction.digest();
+            let version = transaction.version();
+            let shape = transaction.check_shape();
+            let body = shape.and_then(|()| {
+                transaction.into_body(network, &mut repeat(true), &mut repeat(true))
+            });
+            Verified(Checked { digest, version, body })
+        };
+        transactions.into_iter().map(check).collect()
     }
 
     /// The same answer at a fraction of the cost, for transactions of which a quorum has found that
@@ -365,9 +351,8 @@ impl Transaction {
         if let Self::Claims(claims) = self { &claims.unverified().receipts } else { &[] }
     }
 
-    fn gather(&self, receipts: Receipts, batch: &mut SignatureBatch, notes: &mut Vec<Note>) {
+    fn gather(&self, batch: &mut SignatureBatch, notes: &mut Vec<Note>) {
         match self {
-            Self::Claims(claims) if receipts == Receipts::Good => claims.verify_in(batch),
             Self::Claims(claims) => {
                 claims.verify_in(batch);
                 for receipt in &claims.unverified().receipts {
@@ -443,13 +428,6 @@ impl Transaction {
         };
         if authentic { Ok(body) } else { Err(Refusal::BadSignature) }
     }
-}
-
-/// What is known of the receipts in some claims.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Receipts {
-    Unchecked,
-    Good,
 }
 
 fn all_of(verdicts: &mut impl Iterator<Item = bool>, count: usize) -> bool {
@@ -546,18 +524,15 @@ mod tests {
             .map(|check| format!("{:?}", check(authority.network(), sound.clone())));
         assert_eq!(all, vouched);
 
-        let in_anothers_name = Claims { receipts: vec![receipt; 2], close: Vec::new() };
-        let with_good_receipts = vec![
+        let without_forgeries = vec![
             claims(vec![receipt; 3]),
-            Transaction::Claims(Signed::new(NetworkId([0; 32]), &key, in_anothers_name)),
             claims(vec![receipt; Transaction::MAX_ITEMS + 1]),
-            Transaction::Spend(spend(Note { generation: Generation(1), ..note })),
             claims(Vec::new()),
-            Transaction::Spend(Spend { purpose: Purpose::Deposit(key.id()), ..spend(note) }),
+            Transaction::Spend(Spend { notes: Vec::new(), ..spend(note) }),
             Transaction::Spend(spend(note)),
         ];
-        let [all, spared] = [Transaction::check_all, Transaction::check_all_but_receipts]
-            .map(|check| format!("{:?}", check(authority.network(), with_good_receipts.clone())));
+        let [all, spared] = [Transaction::check_all, Transaction::check_vouched]
+            .map(|check| format!("{:?}", check(authority.network(), without_forgeries.clone())));
         assert_eq!(all, spared);
     }
 }

@@ -209,6 +209,7 @@ impl Uplink {
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
         let mut hedge_delay = self.hedge_delay;
+        let may_be_logged = matches!(request, Request::Submit(_) | Request::Sealed(_));
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut roll = self.inner.roll.subscribe();
@@ -219,9 +220,10 @@ impl Uplink {
             order.sort_by_key(|&index| pacing.is_behind(index));
         }
         let mut untried = VecDeque::from(order);
-        let ask = |index: usize| {
+        let ask = |index: usize, is_backup: bool| {
             let route = &*routes[index];
-            let request = request.clone();
+            let is_marked = is_backup && may_be_logged;
+            let request = if is_marked { rpc::as_backup(&request).into() } else { request.clone() };
             async move {
                 if let Some(pacing) = &self.pacing {
                     pacing.ready(index).await;
@@ -246,7 +248,8 @@ impl Uplink {
         loop {
             // Asking the next at once would spread one validator's overload to all.
             if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
-                asked.extend(untried.pop_front().map(ask));
+                let is_backup = !asked.is_empty();
+                asked.extend(untried.pop_front().map(|index| ask(index, is_backup)));
             }
             let (index, reply) = tokio::select! {
                 biased;
@@ -268,7 +271,7 @@ impl Uplink {
                 }
                 // One silent route must not decide how late the others' recovery is noticed.
                 () = tokio::time::sleep(Self::RETRY_DELAY), if untried.is_empty() && !unready.is_empty() => {
-                    asked_again.extend(unready.drain(..).map(ask));
+                    asked_again.extend(unready.drain(..).map(|index| ask(index, true)));
                     continue;
                 }
             };

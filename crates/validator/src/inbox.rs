@@ -11,6 +11,7 @@ use tollgate_protocol::{ValidatorId, codec};
 
 use crate::context::Context;
 use crate::head::chain::Chain;
+use crate::mempool::dissemination::Label;
 use crate::standing::{Service, Standing};
 use crate::sync::batches::ANSWER_BYTES;
 use crate::timers;
@@ -74,14 +75,21 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
     loop {
         let tollgate_engine::PeerMessage { from, body } = inbox.next().await;
         match PeerMessage::decode(&body) {
-            Ok(PeerMessage::Batch { .. } | PeerMessage::Offer(_) | PeerMessage::Needs(_))
-                if !context.is_admitted(from) => {}
+            Ok(
+                PeerMessage::Batch { .. }
+                | PeerMessage::Tainted(_)
+                | PeerMessage::Offer(_)
+                | PeerMessage::Needs(_),
+            ) if !context.is_admitted(from) => {}
+            Ok(PeerMessage::Batch { eager, bytes }) => {
+                let label = if eager { Label::Eager } else { Label::Plain };
+                mempool.receive(from, label, bytes.into());
+            }
+            Ok(PeerMessage::Tainted(bytes)) => mempool.receive(from, Label::Tainted, bytes.into()),
+            Ok(PeerMessage::Held { vouched, others }) => mempool.held(from, &vouched, &others),
             Ok(PeerMessage::Heartbeats(_) | PeerMessage::Ask(_, Fetch::Deal(_)))
                 if !context.is_admitted(from) => {}
             Ok(PeerMessage::Heartbeats(batch)) => validator.directory.hear(from, batch),
-            Ok(PeerMessage::Batch { eager, bytes }) => mempool.receive(from, eager, bytes.into()),
-            Ok(PeerMessage::Held(digests)) => mempool.held(from, &digests),
-            Ok(PeerMessage::Vouch(digest)) => mempool.vouched(from, digest),
             Ok(PeerMessage::Offer(digests)) => mempool.offered(from, digests),
             Ok(PeerMessage::Needs(height)) => {
                 snapshots.hear_need(from, height);

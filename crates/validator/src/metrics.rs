@@ -54,7 +54,7 @@ metrics! {
     receipts: Counter = "Receipts in those, of which some were logged twice",
     batches: Counter = "Batches executed",
     batch_bytes: Counter = "Their length",
-    vouched_batches: Counter = "Batches whose receipts were not checked here, since a quorum had",
+    vouched_batches: Counter = "Batches whose signatures were not checked here, since a quorum had",
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",
     forgeries: Counter = "Transactions that came with a forged signature",

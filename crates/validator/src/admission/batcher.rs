@@ -129,7 +129,11 @@ mod tests {
     };
 
     use super::*;
-    use crate::mempool::validity::check;
+    use crate::mempool::validity;
+
+    fn check(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
+        validity::check(network, &[(batch, false)]).remove(0)
+    }
 
     #[test]
     fn what_a_peer_has_sealed_meanwhile_is_left_out_but_only_once() {

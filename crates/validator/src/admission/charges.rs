@@ -60,6 +60,8 @@ pub enum Category {
 pub struct Requester {
     pub address: IpPrefix,
     pub proof: Option<ProofOfWork>,
+    /// Another validator was asked first.
+    pub is_backup: bool,
 }
 
 /// How a request was paid for.
@@ -243,6 +245,7 @@ mod tests {
         Requester {
             address: IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into()),
             proof: None,
+            is_backup: false,
         }
     }
 
@@ -276,7 +279,12 @@ mod tests {
             let address = IpPrefix::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
             let now = MINUTE * u32::from(*request) / 60_000;
             charges
-                .collect(Category::Feeless, Requester { address, proof: None }, 1_000, now)
+                .collect(
+                    Category::Feeless,
+                    Requester { address, proof: None, is_backup: false },
+                    1_000,
+                    now,
+                )
                 .is_ok()
         };
         let free_ms_per_s = (0..60_000).filter(is_free).count() / 60;

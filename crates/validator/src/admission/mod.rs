@@ -1,6 +1,7 @@
 //! Admission control: who pays for a transaction, where it queues, and how it gets into a batch.
 
 pub mod backlog;
+pub mod backups;
 pub mod batcher;
 pub mod bonded;
 pub mod charges;

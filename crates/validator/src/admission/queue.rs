@@ -12,11 +12,10 @@ use std::time::Duration;
 use tollgate_protocol::{Digest, IpPrefix, PublicKey, Transaction};
 
 use crate::admission::fair_queue::FairQueue;
+use crate::mempool::pace::{Pace, SHORTEST_LINGER};
 use crate::mempool::validity::{BATCH_COST_US, cost_us};
 use crate::wire::batch::Batch;
 
-/// The least time between batches that are not full. Each costs every validator a sync.
-const LINGER: Duration = Duration::from_millis(20);
 /// The memory that a waiting transaction takes besides its own bytes, its request's included.
 const OVERHEAD_BYTES: usize = 1024;
 
@@ -59,6 +58,7 @@ pub struct Waiting {
     pub unproven: bool,
     /// It has waited once for a peer's batch, which is all that a liar gets.
     pub was_parked: bool,
+    pub arrived: Duration,
 }
 
 pub struct Queue {
@@ -85,9 +85,14 @@ impl Class {
     pub fn rest(self, worked: Duration) -> Duration {
         match self {
             Self::Staked | Self::Open => Duration::ZERO,
-            Self::Reads => LINGER,
-            Self::Penalised => LINGER.max(4 * worked),
+            Self::Reads => SHORTEST_LINGER,
+            Self::Penalised => SHORTEST_LINGER.max(4 * worked),
         }
+    }
+
+    /// The least time between its batches that are not full.
+    pub fn linger(self, pace: Pace) -> Duration {
+        if self == Self::Staked { pace.claims } else { pace.linger }
     }
 
     fn capacity_bytes(self) -> usize {
@@ -119,7 +124,15 @@ impl Waiting {
         sender: Sender,
     ) -> Self {
         let cost_us = cost_us(transaction);
-        Self { encoded, digest, cost_us, sender, unproven: false, was_parked: false }
+        Self {
+            encoded,
+            digest,
+            cost_us,
+            sender,
+            unproven: false,
+            was_parked: false,
+            arrived: Duration::ZERO,
+        }
     }
 }
 
@@ -154,9 +167,10 @@ impl Queue {
     pub fn take(
         &mut self,
         now: Duration,
+        linger: Duration,
         mut sift: impl FnMut(Waiting) -> Option<Waiting>,
     ) -> Vec<Waiting> {
-        self.next_partial = now + LINGER;
+        self.next_partial = now + linger;
         let mut taken = Vec::new();
         let mut bytes = 0;
         let mut cost = 0;
@@ -194,7 +208,12 @@ mod tests {
                 let waiting = Waiting::new(&query, Vec::new(), digest, sender);
                 assert!(queue.push(Waiting { cost_us: BATCH_COST_US / 50, ..waiting }));
             }
-            Vec::from_iter(queue.take(Duration::ZERO, Some).iter().map(|waiting| waiting.digest))
+            Vec::from_iter(
+                queue
+                    .take(Duration::ZERO, Duration::ZERO, Some)
+                    .iter()
+                    .map(|waiting| waiting.digest),
+            )
         };
         let [one, other] = [1, 2].map(first_batch);
         let shared = one.iter().filter(|digest| other.contains(digest)).count();

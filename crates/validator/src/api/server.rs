@@ -41,7 +41,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
-use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::rpc::{self, Reply, Request, RpcError, Trailer};
 use tollgate_protocol::{Challenge, IpPrefix, ProofOfWork, codec};
 use tollgate_uplink::tls;
 use tollgate_web::Audience;
@@ -322,7 +322,7 @@ async fn exchange(
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
         let _waiting = api.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(timers::SLOW_CALLER, read(&api, from, body)).await;
-        let (request, proof) =
+        let (request, Trailer { is_backup, proof }) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
         if !matches!(
             request,
@@ -337,7 +337,7 @@ async fn exchange(
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }
-        api.validator.answer_from(request, Requester { address: from, proof }).await
+        api.validator.answer_from(request, Requester { address: from, proof, is_backup }).await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
@@ -366,7 +366,7 @@ async fn read(
     api: &ApiState,
     from: IpPrefix,
     mut body: Body,
-) -> Result<(Request, Option<ProofOfWork>), RpcError> {
+) -> Result<(Request, Trailer), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
     let mut bytes = Vec::new();
     let mut grant = api.memory.take(from, 0).ok_or(RpcError::Busy)?;
@@ -379,5 +379,5 @@ async fn read(
         }
         bytes.extend_from_slice(&data);
     }
-    rpc::decode_with_proof(&bytes).map_err(|error| malformed(&error))
+    rpc::decode_with_trailer(&bytes).map_err(|error| malformed(&error))
 }

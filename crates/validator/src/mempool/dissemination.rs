@@ -6,7 +6,8 @@
 //! a liar's forgeries never reach the log, where everyone would have to wait for them. And whoever meets
 //! a batch only in a final block, as in catching up, need not check again what a quorum has.
 //!
-//! While the log is busy, the checking of receipts is [shared out](super::vouching).
+//! Batches are [checked](super::checking), written and announced in rounds, at a [pace](super::pace) that follows the
+//! load. A block that waits for one ends the pause. While the log is busy, checking is [shared out](super::vouching).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -17,16 +18,17 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, Semaphore, oneshot};
+use tokio::sync::{Notify, OnceCell};
 use tollgate_engine::{Block, Watch};
 use tollgate_limit::rate::Limit;
-use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
+use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, codec};
 
 use crate::context::Context;
+use crate::mempool::checking::{Checker, Transactions, Trust, Valid};
+use crate::mempool::pace::{self, Pace};
 use crate::mempool::pool::{Pool, Step};
 use crate::mempool::unordered::Unordered;
 use crate::mempool::validity;
-use crate::mempool::vouching::{self, VOUCHED_WITHIN, Vouchers};
 use crate::storage::batches::BatchStore;
 use crate::sync::batches::{ANSWER_BYTES, BatchFetcher, MAX_WANTED};
 use crate::sync::nullifiers::NullifierStore;
@@ -36,16 +38,12 @@ use crate::wire::message::PeerMessage;
 
 /// How long a batch that a block names gets to arrive by itself.
 const ARRIVAL_WAIT: Duration = Duration::from_millis(50);
-/// How long an origin's batches are ignored after one that no honest validator would have made.
-const BAN_FOR: Duration = Duration::from_secs(60);
 /// The work that a lying leader can cause with one block, before the first invalid batch ends it.
 const UNSOLICITED_AT_ONCE: usize = 8;
 const MAX_UNSOLICITED: usize = 64;
 /// How much of a block may be batches that were executed before. A leader that has just started cannot
 /// know of all those, but a liar would have whole blocks executed, and snapshots taken, at no cost.
 const REPEATED_BYTES: usize = 1 << 20;
-/// 300 receipts, or a millisecond of checking.
-const LEAST_VOUCHED_BYTES: usize = 32 << 10;
 /// From one origin, and not yet executed: 3 minutes of a quarter of Driftway's receipts.
 const BUFFERED_BYTES: u32 = 256 << 20;
 /// Over twice what the pool holds from one origin.
@@ -53,16 +51,8 @@ const UNORDERED_BYTES: u32 = 128 << 20;
 /// From one origin: four times its window. An offer's answer goes to every validator.
 const OFFERED_PER_S: u32 = 2048;
 
-/// A batch's transactions, ready for the ledger.
-pub type Transactions = Arc<Vec<Verified<Checked>>>;
 /// Filled by whoever needs it first. `None` is an invalid batch.
 type Checks = Arc<OnceCell<Option<Valid>>>;
-
-#[derive(Clone)]
-struct Valid {
-    transactions: Transactions,
-    weight: usize,
-}
 
 pub struct Mempool {
     context: Arc<Context>,
@@ -70,14 +60,9 @@ pub struct Mempool {
     store: Arc<BatchStore>,
     nullifiers: Arc<NullifierStore>,
     pool: Mutex<Pool<Checks>>,
-    vouchers: Mutex<Vouchers>,
-    /// Batches that are being left to their checkers, and how to say that those have vouched.
-    awaited: Mutex<BTreeMap<Digest, oneshot::Sender<()>>>,
+    checker: Arc<Checker>,
     /// Batches that a block named before their origin's message came.
     unsolicited: Mutex<BTreeMap<Digest, Checks>>,
-    /// The engine admits only so many peers, so this is bounded.
-    origins: Mutex<BTreeMap<ValidatorId, Author>>,
-    threads_per_origin: usize,
     /// Apart from `unordered`, which an honest origin needs whole once this validator has caught up.
     buffered: Mutex<Unordered>,
     offers: Limit<ValidatorId>,
@@ -86,20 +71,20 @@ pub struct Mempool {
     room: Notify,
     /// Its watchers are also woken when a write is done.
     unwritten: Watch<Vec<Batch>>,
+    /// Woken when a block waits for a write.
+    write_now: Notify,
+    /// Batches that have become ready, and that peers have not been told of.
+    unannounced: Watch<Vec<Digest>>,
 }
 
-#[derive(Clone, Copy)]
-enum Trust {
-    Unverified,
-    /// A final block names it, so honest validators found it valid.
-    Final,
-}
-
-#[derive(Clone)]
-struct Author {
-    /// One origin's costly batches queue here, and not in front of everyone else's.
-    threads: Arc<Semaphore>,
-    banned_until: Duration,
+/// What an origin says of its batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Label {
+    Plain,
+    /// It may be ordered without waiting to hear who holds it.
+    Eager,
+    /// It has a forged receipt.
+    Tainted,
 }
 
 impl Mempool {
@@ -113,21 +98,35 @@ impl Mempool {
             fetcher: BatchFetcher::new(context.clone(), peers),
             store,
             pool: Mutex::new(Pool::new(context.me)),
-            vouchers: Mutex::default(),
-            awaited: Mutex::default(),
+            checker: Checker::start(context.clone()),
             unsolicited: Mutex::default(),
-            origins: Mutex::default(),
-            threads_per_origin: context.workers.available_permits().div_ceil(2),
             buffered: Mutex::new(Unordered::new(BUFFERED_BYTES)),
             offers: Limit::new(OFFERED_PER_S, u32::MAX),
             unordered: Mutex::new(Unordered::new(UNORDERED_BYTES)),
             room: Notify::new(),
             unwritten: Watch::default(),
+            write_now: Notify::new(),
+            unannounced: Watch::default(),
             context,
             nullifiers,
         });
         mempool.context.spawn(mempool.clone().write());
+        mempool.context.spawn(mempool.clone().announce());
         mempool
+    }
+
+    /// How long work should wait for company just now.
+    pub fn pace(&self) -> Pace {
+        let (members, is_epoch_ending) = (self.context.progress)
+            .read(|at| (at.committee.members().len(), pace::is_epoch_ending(&at.tip)));
+        Pace::new(self.pool.lock().transactions(), members, is_epoch_ending)
+    }
+
+    /// How long the oldest of this validator's batches has been waiting for a quorum to hold it.
+    pub fn unavailable_for(&self) -> Duration {
+        let committee = self.context.committee();
+        let oldest = self.pool.lock().oldest_unavailable(&committee);
+        oldest.map_or(Duration::ZERO, |sealed| self.context.now().saturating_sub(sealed))
     }
 
     /// Waits until this validator may seal another batch.
@@ -170,40 +169,37 @@ impl Mempool {
     /// Disseminates this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         self.nullifiers.read_ahead(&checked).await;
-        // First, so that peers have this word by the time that they have the batch.
-        self.vouch(&batch, &checked);
         let weight = validity::weight(&batch);
-        let valid = Valid { transactions: Arc::new(checked), weight };
+        let can_vouch = !validity::is_tainted(&checked);
+        let valid = Valid { transactions: Arc::new(checked), weight, can_vouch };
         let committee = self.context.committee();
         let now = self.context.now();
         let mut pool = self.pool.lock();
         if pool.companion(batch.digest).is_some() {
             return;
         }
-        let eager = pool.may_hurry(&batch, &committee);
+        let eager = can_vouch && pool.may_hurry(&batch, weight, &committee);
         pool.insert(&batch, eager, now, Arc::new(Some(valid).into()));
         pool.mark(batch.digest, Step::Checked(weight));
         drop(pool);
-        let message = PeerMessage::Batch { eager, bytes: batch.bytes.to_vec() };
-        self.context.send(&self.context.peers(), &message);
+        self.context.send(&self.context.peers(), &message(&batch, eager, !can_vouch));
         self.unwritten.update(|unwritten| unwritten.push(batch));
     }
 
     /// Takes a batch from its origin.
-    pub fn receive(self: &Arc<Self>, from: ValidatorId, eager: bool, bytes: Bytes) {
+    pub fn receive(self: &Arc<Self>, from: ValidatorId, label: Label, bytes: Bytes) {
         let height = self.context.tip().height;
         let now = self.context.now();
-        let Author { threads, banned_until } = self.origin(from, |origin| origin.clone());
+        if self.checker.is_banned(from) {
+            return;
+        }
         let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
         // An honest origin is a block ahead, and will offer it again.
         if batch.era() > self.context.network.era() {
             return;
         }
         let mut pool = self.pool.lock();
-        if now < banned_until
-            || pool.companion(batch.digest).is_some()
-            || self.is_executed(batch.digest)
-        {
+        if pool.companion(batch.digest).is_some() || self.is_executed(batch.digest) {
             return;
         }
         if !Batch::is_live(batch.expires, height + 1) || !pool.accepts(from) {
@@ -214,41 +210,38 @@ impl Mempool {
             return;
         }
         let checks = self.unsolicited.lock().remove(&batch.digest).unwrap_or_default();
-        pool.insert(&batch, eager, now, checks.clone());
-        let is_busy = pool.is_busy();
+        pool.insert(&batch, label == Label::Eager, now, checks.clone());
         drop(pool);
+        self.follow_load();
         self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
         let this = self.clone();
         let digest = batch.digest;
+        let verdict = self.checker.enqueue(batch, label == Label::Tainted);
         self.context.spawn(async move {
-            if is_busy {
-                this.await_checkers(from, digest).await;
-            }
-            let _thread = threads.acquire().await;
-            let banned = this.origin(from, |origin| this.context.now() < origin.banned_until);
-            if !banned
-                && let Some(Valid { transactions, weight }) =
-                    checks.get_or_init(|| this.check(batch, Trust::Unverified)).await
-            {
-                if validity::version_needed(transactions) > this.context.tip().version {
-                    // An honest origin has seen the switch a moment sooner, and will offer it again.
-                    this.pool.lock().remove(digest);
-                    return;
+            let check = async || match verdict.await {
+                Ok(verdict) => Ok(this.read_ahead(verdict).await),
+                Err(dropped) => Err(dropped),
+            };
+            match checks.get_or_try_init(check).await {
+                Ok(Some(Valid { transactions, weight, .. }))
+                    if validity::version_needed(transactions) <= this.context.tip().version =>
+                {
+                    this.advance(vec![digest], Step::Checked(*weight));
                 }
-                return this.advance(vec![digest], Step::Checked(*weight));
-            }
-            this.pool.lock().remove(digest);
-            if !banned {
-                tracing::warn!(validator = %from, "a validator sent a batch of forgeries");
-                this.origin(from, |origin| origin.banned_until = this.context.now() + BAN_FOR);
+                // An honest origin may have seen a switch of versions a moment sooner, and will offer it again.
+                _ => drop(this.pool.lock().remove(digest)),
             }
         });
     }
 
-    pub fn held(&self, from: ValidatorId, digests: &[Digest]) {
-        if self.context.committee().contains(from) {
+    /// A peer holds these batches, and has found no forgery in those that it has vouched for.
+    pub fn held(&self, from: ValidatorId, vouched: &[Digest], others: &[Digest]) {
+        if vouched.len() + others.len() <= Payload::MAX_BATCHES
+            && self.context.committee().contains(from)
+        {
+            self.checker.hear(from, vouched);
             let mut pool = self.pool.lock();
-            for digest in digests.iter().take(Payload::MAX_BATCHES) {
+            for digest in vouched.iter().chain(others) {
                 pool.mark_held(from, *digest);
             }
             drop(pool);
@@ -257,20 +250,9 @@ impl Mempool {
         }
     }
 
-    /// A peer says that it has checked a batch's receipts, and that none is forged.
-    pub fn vouched(&self, from: ValidatorId, digest: Digest) {
-        let committee = self.context.committee();
-        if committee.contains(from) {
-            let mut vouchers = self.vouchers.lock();
-            vouchers.hear(from, digest, self.context.now());
-            if vouchers.is_vouched(digest, &committee) {
-                self.awaited.lock().remove(&digest);
-            }
-        }
-    }
-
     /// Reminds peers of this validator's batches that are slow to be ordered.
     pub fn offer(&self) {
+        self.pool.lock().note_wait(self.context.now());
         let overdue = self.pool.lock().overdue(self.context.now());
         if !overdue.is_empty() {
             self.context.send(&self.context.peers(), &PeerMessage::Offer(overdue));
@@ -282,7 +264,7 @@ impl Mempool {
         if !self.offers.allows(from, digests.len(), self.context.now()) {
             return;
         }
-        self.held(from, &digests);
+        self.held(from, &[], &digests);
         let mut held = Vec::new();
         let mut missing = Vec::new();
         for digest in digests {
@@ -295,7 +277,7 @@ impl Mempool {
             }
         }
         if !held.is_empty() {
-            self.context.send(&self.context.peers(), &PeerMessage::Held(held));
+            self.context.send(&self.context.peers(), &PeerMessage::held(held));
         }
         // A validator that is catching up would only throw them away.
         if !missing.is_empty() && self.context.engine.status().caught_up {
@@ -308,14 +290,14 @@ impl Mempool {
     pub async fn resend(&self, to: ValidatorId, digests: Vec<Digest>) -> usize {
         let mut sent = 0;
         for digest in digests.into_iter().take(Payload::MAX_BATCHES) {
-            let pooled = self.pool.lock().companion(digest).is_some();
-            if pooled
+            let valid = self.pool.lock().companion(digest).and_then(|checks| checks.get().cloned());
+            if let Some(Some(Valid { transactions, .. })) = valid
                 && sent < 4 * Batch::TARGET_BYTES
                 && let Some(batch) = self.read(digest, 0).await.pop()
             {
                 sent += batch.bytes.len();
                 self.context
-                    .send(&[to], &PeerMessage::Batch { eager: true, bytes: batch.bytes.into() });
+                    .send(&[to], &message(&batch, true, validity::is_tainted(&transactions)));
             }
         }
         sent
@@ -362,7 +344,7 @@ impl Mempool {
         let mut repeated = 0;
         let mut needed = self.context.tip().version;
         while let Some((entry, valid)) = opened.next().await {
-            let Some(Valid { transactions, weight }) = valid else { return false };
+            let Some(Valid { transactions, weight, .. }) = valid else { return false };
             total += weight;
             if total > Payload::MAX_BYTES {
                 return false;
@@ -412,7 +394,8 @@ impl Mempool {
             self.context.metrics.pooled_bytes.set(pool.bytes() as i64);
             expired
         };
-        self.vouchers.lock().retain_peers(&committee);
+        self.checker.retain_peers();
+        self.follow_load();
         self.room.notify_waiters();
         contents(&expired)
     }
@@ -439,17 +422,47 @@ impl Mempool {
         self.context.host.compute(move || store.read(digest, limit)).await
     }
 
-    /// One task writes, so that all that arrives during a sync shares the next.
+    /// One task writes, so that all that arrives during a sync, or the pause after it, shares the next.
     async fn write(self: Arc<Self>) {
         loop {
             self.unwritten.until(|unwritten| !unwritten.is_empty()).await;
+            let began = self.context.now();
             let batches = self.unwritten.update(std::mem::take);
             let store = self.store.clone();
             let digests = batches.iter().map(|batch| batch.digest).collect();
             self.context.host.compute(move || store.put(&batches)).await;
             self.unwritten.update(|_| ());
             self.advance(digests, Step::Durable);
+            let pause = self.pace().gather.saturating_sub(self.context.now() - began);
+            if !pause.is_zero() {
+                self.context.host.within(pause, self.write_now.notified()).await;
+            }
         }
+    }
+
+    /// Tells peers which batches are ready here, in one message for each round.
+    async fn announce(self: Arc<Self>) {
+        loop {
+            self.unannounced.until(|digests| !digests.is_empty()).await;
+            let can_vouch = |digest: &Digest| {
+                let pool = self.pool.lock();
+                let valid = pool.companion(*digest).and_then(|checks| checks.get()?.as_ref());
+                valid.is_some_and(|valid| valid.can_vouch)
+            };
+            for digests in self.unannounced.update(std::mem::take).chunks(Payload::MAX_BATCHES) {
+                let (vouched, others) = digests.iter().copied().partition(can_vouch);
+                self.context.send(&self.context.peers(), &PeerMessage::Held { vouched, others });
+            }
+            let pause = self.pace().gather;
+            if !pause.is_zero() {
+                self.context.host.sleep(pause).await;
+            }
+        }
+    }
+
+    fn follow_load(&self) {
+        let is_busy = self.pool.lock().is_busy();
+        self.checker.set_load(self.pace(), is_busy);
     }
 
     /// Keeps a batch that is too far ahead for the pool, if this validator is behind. Otherwise it
@@ -474,15 +487,9 @@ impl Mempool {
     fn advance(&self, mut digests: Vec<Digest>, step: Step) {
         digests.retain(|digest| self.pool.lock().mark(*digest, step));
         if !digests.is_empty() {
-            self.context.send(&self.context.peers(), &PeerMessage::Held(digests));
+            self.unannounced.update(|unannounced| unannounced.extend(digests));
         }
         self.context.engine.wake();
-    }
-
-    fn origin<R>(&self, id: ValidatorId, with: impl FnOnce(&mut Author) -> R) -> R {
-        let threads = || Arc::new(Semaphore::new(self.threads_per_origin));
-        let new = || Author { threads: threads(), banned_until: Duration::ZERO };
-        with(self.origins.lock().entry(id).or_insert_with(new))
     }
 
     /// A batch that a block names, and that has been [obtained](Self::obtain), unless it is invalid.
@@ -499,64 +506,21 @@ impl Mempool {
         let check = async || loop {
             if let Some(batch) = self.read(digest, 0).await.pop() {
                 self.context.network.reach(batch.era()).await;
-                return self.check(batch, trust).await;
+                return self.read_ahead(self.checker.check_now(batch, trust).await).await;
             }
             // Its record is damaged. The same digest is the same batch, so it still fits.
             self.obtain(block, &[entry], Trust::Final).await;
         };
+        if !checks.initialized() {
+            self.checker.hurry(digest);
+        }
         checks.get_or_init(check).await.clone()
     }
 
-    /// Gives a batch's checkers a moment to vouch for it, unless that would be in vain.
-    async fn await_checkers(&self, origin: ValidatorId, digest: Digest) {
-        let Context { me, host, .. } = &*self.context;
-        let committee = self.context.committee();
-        let (on_vouched, vouched) = oneshot::channel();
-        {
-            let vouchers = self.vouchers.lock();
-            if vouchers.is_vouched(digest, &committee)
-                || !vouchers.is_worth_awaiting(*me, origin, digest, &committee, self.context.now())
-            {
-                return;
-            }
-            self.awaited.lock().insert(digest, on_vouched);
-        }
-        if host.within(VOUCHED_WITHIN, vouched).await.is_none() {
-            self.vouchers.lock().time_out(origin, digest, &committee, self.context.now());
-        }
-        self.awaited.lock().remove(&digest);
-    }
-
-    async fn check(&self, batch: Batch, trust: Trust) -> Option<Valid> {
-        let _worker = self.context.workers.acquire().await;
-        let committee = self.context.committee();
-        let is_vouched = self.vouchers.lock().is_vouched(batch.digest, &committee);
-        let network = self.context.network.clone();
-        let copy = batch.clone();
-        let check = move || {
-            let checked = match trust {
-                Trust::Unverified if is_vouched => validity::check_vouched(&network, &copy)?,
-                Trust::Unverified => validity::check(&network, &copy)?,
-                Trust::Final => Transaction::check_prevalidated(&network, copy.transactions()),
-            };
-            Some((checked, validity::weight(&copy)))
-        };
-        let (checked, weight) = self.context.host.compute(check).await?;
-        match trust {
-            Trust::Unverified if is_vouched => _ = self.context.metrics.vouched_batches.inc(),
-            Trust::Unverified => self.vouch(&batch, &checked),
-            Trust::Final => {}
-        }
-        self.nullifiers.read_ahead(&checked).await;
-        Some(Valid { transactions: Arc::new(checked), weight })
-    }
-
-    /// Vouches for a batch whose receipts were all checked here, if none was forged and they are enough
-    /// to be worth a message.
-    fn vouch(&self, batch: &Batch, checked: &[Verified<Checked>]) {
-        if batch.bytes.len() >= LEAST_VOUCHED_BYTES && vouching::deserves_vouching(checked) {
-            self.context.send(&self.context.peers(), &PeerMessage::Vouch(batch.digest));
-        }
+    /// A batch counts as checked only once its nullifiers have been read.
+    async fn read_ahead(&self, verdict: Option<Valid>) -> Option<Valid> {
+        self.nullifiers.read_ahead(&verdict.as_ref()?.transactions).await;
+        verdict
     }
 
     /// Waits until these batches of a block are durable, unless one turns out not to be what the block
@@ -569,7 +533,10 @@ impl Mempool {
         let verdict = |_: &Vec<Batch>| {
             let mut all_fit = true;
             for entry in entries {
-                let stored = self.store.get(entry.digest)?;
+                let Some(stored) = self.store.get(entry.digest) else {
+                    self.write_now.notify_one();
+                    return None;
+                };
                 all_fit &= fits(entry, stored.size, stored.expires);
             }
             Some(all_fit)
@@ -612,6 +579,11 @@ impl Mempool {
             Some(all_fit) = fetch => all_fit,
         }
     }
+}
+
+fn message(batch: &Batch, eager: bool, is_tainted: bool) -> PeerMessage {
+    let bytes = batch.bytes.to_vec();
+    if is_tainted { PeerMessage::Tainted(bytes) } else { PeerMessage::Batch { eager, bytes } }
 }
 
 /// The digests of these batches' transactions.

@@ -24,7 +24,7 @@ const WINDOW_BYTES: usize = 16 << 20;
 const WINDOW_BATCHES: usize = 512;
 /// How much of that a quorum may not have yet: 160 Mbit/s to each peer across 200 ms.
 const UNAVAILABLE_BYTES: usize = 4 << 20;
-/// With so much in the pool, a new transaction has to wait wherever it goes.
+/// With so much weight in the pool, a new transaction has to wait wherever it goes.
 const BUSY_BYTES: usize = 2 << 20;
 /// A few packets, so that it takes no longer to arrive than a block does.
 const EAGER_BYTES: usize = 32 << 10;
@@ -45,13 +45,18 @@ pub struct Pool<T> {
     me: ValidatorId,
     pending: BTreeMap<Digest, Pending<T>>,
     loads: BTreeMap<ValidatorId, Load>,
-    /// When each of this validator's own was sealed, by its `arrival`.
-    sealed: BTreeMap<u64, Duration>,
+    /// This validator's own, by their `arrival`.
+    sealed: BTreeMap<u64, Digest>,
     /// A peer's word can come before the batch does, so it is kept apart.
     holdings: BTreeMap<ValidatorId, RecentDigests>,
     /// For a transaction, the first waiting batch that holds it.
     carriers: BTreeMap<Digest, Digest>,
+    /// Of all that wait. A batch weighs its length until it is checked.
+    weight: usize,
+    transactions: usize,
     arrivals: u64,
+    /// The longest recent wait of this validator's own batches fades by 1 s a second, and is gone at this time.
+    delayed_until: Duration,
     /// The last block that was executed.
     height: u64,
     /// How much of a block each peer's batches may weigh.
@@ -73,6 +78,7 @@ pub enum Step {
 struct Pending<T> {
     origin: ValidatorId,
     size: u32,
+    transactions: usize,
     expires: u64,
     eager: bool,
     durable: bool,
@@ -113,7 +119,10 @@ impl<T> Pool<T> {
             sealed: BTreeMap::new(),
             holdings,
             carriers,
+            weight: 0,
+            transactions: 0,
             arrivals: 0,
+            delayed_until: Duration::ZERO,
             height: 0,
             share: Payload::MAX_BYTES,
             proposed: None,
@@ -131,8 +140,10 @@ impl<T> Pool<T> {
     }
 
     /// Whether this validator's own new batch may be named before a quorum has it.
-    pub fn may_hurry(&self, batch: &Batch, committee: &Committee) -> bool {
-        batch.bytes.len() <= EAGER_BYTES
+    ///
+    /// Everyone checks such a batch, so while the log is busy it must also be light.
+    pub fn may_hurry(&self, batch: &Batch, weight: usize, committee: &Committee) -> bool {
+        (if self.is_busy() { weight } else { batch.bytes.len() }) <= EAGER_BYTES
             && self.unavailable_bytes(committee) <= Batch::TARGET_BYTES / 2
     }
 
@@ -150,11 +161,14 @@ impl<T> Pool<T> {
         let load = self.loads.entry(origin).or_default();
         load.bytes += size as usize;
         load.batches += 1;
+        let transactions = batch.count();
+        self.transactions += transactions;
+        self.weight += size as usize;
         self.arrivals += 1;
         let eager = eager && size as usize <= EAGER_BYTES;
         let arrival = self.arrivals;
         if origin == self.me {
-            self.sealed.insert(arrival, now);
+            self.sealed.insert(arrival, batch.digest);
         }
         let contents = if origin == self.me { Vec::new() } else { batch.contents() };
         for transaction in &contents {
@@ -168,6 +182,7 @@ impl<T> Pool<T> {
         let pending = Pending {
             origin,
             size,
+            transactions,
             expires,
             eager,
             durable,
@@ -200,17 +215,22 @@ impl<T> Pool<T> {
     /// Nor is any relied on for longer than an honest origin's would wait, since a liar's may be far beyond its share.
     ///
     /// Those limits are for a log that keeps up. In overload every batch outlasts them, and each validator would
-    /// log its own copy of every transaction. So any batch may also wait twice as long as this validator's own do.
+    /// log its own copy of every transaction. So any batch may also wait twice as long as this validator's own lately have.
     pub fn is_reliable(&self, batch: Digest, committee: &Committee, now: Duration) -> bool {
-        let own_wait = self.sealed.values().next().map(|oldest| now.saturating_sub(*oldest));
+        let own_wait = self.own_wait(now);
         self.pending.get(&batch).is_some_and(|pending| {
             let due = pending.arrival_height + committee.members().len() as u64 + PIPELINE_BLOCKS;
             let is_on_course = self.height <= due
                 && ((pending.eager && pending.is_ready())
                     || self.is_available(pending, committee)
                     || (now < pending.arrived + AVAILABLE_WITHIN && self.is_busy()));
-            is_on_course || own_wait.is_some_and(|wait| now < pending.arrived + 2 * wait)
+            is_on_course || now < pending.arrived + 2 * own_wait
         })
+    }
+
+    /// Remembers how long this validator's own batches are waiting, for when they are through and its peers' are not.
+    pub fn note_wait(&mut self, now: Duration) {
+        self.delayed_until = now + self.own_wait(now);
     }
 
     pub fn companion(&self, digest: Digest) -> Option<&T> {
@@ -244,7 +264,10 @@ impl<T> Pool<T> {
         self.pending.get_mut(&digest).is_some_and(|pending| {
             match step {
                 Step::Durable => pending.durable = true,
-                Step::Checked(weight) => pending.weight = Some(weight),
+                Step::Checked(weight) => {
+                    self.weight += weight;
+                    self.weight -= pending.weight.replace(weight).unwrap_or(pending.size as usize);
+                }
             }
             pending.is_ready() && !pending.eager
         })
@@ -322,8 +345,10 @@ impl<T> Pool<T> {
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<T> {
-        let Pending { origin, size, arrival, contents, companion, .. } =
+        let Pending { origin, size, transactions, weight, arrival, contents, companion, .. } =
             self.pending.remove(&digest)?;
+        self.transactions -= transactions;
+        self.weight -= weight.unwrap_or(size as usize);
         self.sealed.remove(&arrival);
         for transaction in contents {
             if self.carriers.get(&transaction) == Some(&digest) {
@@ -364,11 +389,25 @@ impl<T> Pool<T> {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.bytes() >= BUSY_BYTES
+        self.weight >= BUSY_BYTES
+    }
+
+    pub fn transactions(&self) -> usize {
+        self.transactions
+    }
+
+    /// When the oldest of this validator's batches that a quorum still lacks was sealed.
+    pub fn oldest_unavailable(&self, committee: &Committee) -> Option<Duration> {
+        self.unavailable(committee).map(|pending| pending.arrived).min()
     }
 
     pub fn bytes(&self) -> usize {
         self.loads.values().map(|load| load.bytes).sum()
+    }
+
+    fn own_wait(&self, now: Duration) -> Duration {
+        let oldest = self.sealed.values().next().and_then(|oldest| self.arrived(*oldest));
+        now.saturating_sub(oldest.unwrap_or(now)).max(self.delayed_until.saturating_sub(now))
     }
 
     fn load(&self, origin: ValidatorId) -> Load {
@@ -376,16 +415,18 @@ impl<T> Pool<T> {
     }
 
     fn unavailable_bytes(&self, committee: &Committee) -> usize {
-        let own =
-            self.pending.values().filter(|pending| pending.origin == self.me && !pending.eager);
-        own.filter(|pending| !self.is_available(pending, committee))
-            .map(|pending| pending.size as usize)
-            .sum()
+        self.unavailable(committee).map(|pending| pending.size as usize).sum()
+    }
+
+    fn unavailable(&self, committee: &Committee) -> impl Iterator<Item = &Pending<T>> {
+        let own = self.sealed.values().map(|digest| &self.pending[digest]);
+        own.filter(|pending| !pending.eager && !self.is_available(pending, committee))
     }
 
     fn is_available(&self, pending: &Pending<T>, committee: &Committee) -> bool {
         let holds = |member: &&ValidatorId| **member == self.me || pending.holders.contains(member);
-        committee.members().iter().filter(holds).count() >= committee.quorum()
+        pending.holders.len() + 1 >= committee.quorum()
+            && committee.members().iter().filter(holds).count() >= committee.quorum()
     }
 }
 
@@ -518,6 +559,18 @@ mod tests {
         let newer = Batch::new(table.ids[0], 40, &[vec![0; 100]]);
         table.pool.insert(&newer, true, later - AVAILABLE_WITHIN, ());
         assert!(!table.pool.is_reliable(peers, &table.committee, later));
+    }
+
+    #[test]
+    fn a_validator_that_is_first_through_a_backlog_still_relies_on_its_peers_batches() {
+        let mut table = Table::new();
+        let own = table.add(0, 500_000, false, &[]);
+        let peers = table.add(1, 500_000, false, &[1]);
+        table.pool.note_wait(Duration::from_secs(30));
+        table.pool.remove(own);
+        let is_reliable_at =
+            |s| table.pool.is_reliable(peers, &table.committee, Duration::from_secs(s));
+        assert_eq!([39, 41].map(is_reliable_at), [true, false]);
     }
 
     #[test]

@@ -1,38 +1,49 @@
 //! Which batches are valid. Every validator must decide this alike.
 
-use tollgate_protocol::{Action, Checked, Network, Query, Transaction, Verified, Version};
+use tollgate_protocol::{Action, Body, Checked, Network, Query, Transaction, Verified, Version};
 
 use crate::wire::batch::{Batch, Payload};
 
 /// A batch of this cost takes about as long to check as a full one of receipts.
 pub const BATCH_COST_US: u64 = 18_000;
 
-/// Checks another validator's batch. It is valid if an honest validator could have made it: it is no
-/// more work than a queue gives at once, and has no transaction that would have been refused.
+/// Checks other validators' batches together. Each comes with whether a quorum has
+/// [vouched for](super::vouching) its signatures.
 ///
-/// Nor may it have one that cannot be read here. A later release might read that, and would take its
-/// signatures to have been checked.
-pub fn check(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
-    check_with(Transaction::check_all, network, batch)
-}
-
-/// The same, for a batch whose receipts are [vouched for](super::vouching).
-pub fn check_vouched(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
-    check_with(Transaction::check_all_but_receipts, network, batch)
-}
-
-fn check_with(
-    check: fn(&Network, Vec<Transaction>) -> Vec<Verified<Checked>>,
-    network: &Network,
-    batch: &Batch,
-) -> Option<Vec<Verified<Checked>>> {
-    let transactions = batch.transactions();
-    let before_last: u64 = transactions.iter().rev().skip(1).map(cost_us).sum();
-    if before_last >= BATCH_COST_US || transactions.len() != batch.count() {
-        return None;
+/// A batch is valid if an honest validator could have made it: it is no more work than a queue gives at once, and has
+/// no transaction that would have been refused. Nor may it have one that cannot be read here. A later release
+/// might read that, and would take its signatures to have been checked.
+pub fn check(network: &Network, batches: &[(&Batch, bool)]) -> Vec<Option<Vec<Verified<Checked>>>> {
+    let mut unchecked = Vec::new();
+    let mut vouched = Vec::new();
+    let mut counts = Vec::new();
+    for &(batch, is_vouched) in batches {
+        let transactions = batch.transactions();
+        let before_last: u64 = transactions.iter().rev().skip(1).map(cost_us).sum();
+        let is_sound = before_last < BATCH_COST_US && transactions.len() == batch.count();
+        counts.push(is_sound.then_some((transactions.len(), is_vouched)));
+        match (is_sound, is_vouched) {
+            (true, true) => vouched.extend(transactions),
+            (true, false) => unchecked.extend(transactions),
+            (false, _) => {}
+        }
     }
-    let checked = check(network, transactions);
-    checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
+    let mut checked = Transaction::check_all(network, unchecked).into_iter();
+    let mut vouched = Transaction::check_vouched(network, vouched).into_iter();
+    let judge = |count: Option<(usize, bool)>| {
+        let (count, is_vouched) = count?;
+        let source = if is_vouched { &mut vouched } else { &mut checked };
+        let own = Vec::from_iter(source.take(count));
+        own.iter().all(|checked| checked.body.is_ok()).then_some(own)
+    };
+    counts.into_iter().map(judge).collect()
+}
+
+/// Whether a valid batch has a forged receipt.
+pub fn is_tainted(transactions: &[Verified<Checked>]) -> bool {
+    transactions.iter().any(|checked| {
+        matches!(&checked.body, Ok(Body::Claims { receipts, .. }) if receipts.iter().any(Option::is_none))
+    })
 }
 
 /// How much of a block's [room](Payload::MAX_BYTES) a batch takes: its length, or that of as many
@@ -91,7 +102,9 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{ValidatorId, codec};
+    use tollgate_protocol::{
+        ByteCount, Claims, NetworkId, Receipt, SecretKey, Signed, ValidatorId, codec,
+    };
 
     use super::*;
 
@@ -100,7 +113,37 @@ mod tests {
         let authority = Authority::default();
         let known = codec::encode(&Transaction::query(Query::Accounts(Vec::new())));
         let batch = |contents: &[&[u8]]| Batch::new(ValidatorId([0; 32]), 0, contents);
-        assert!(check(authority.network(), &batch(&[&known])).is_some());
-        assert!(check(authority.network(), &batch(&[&known, &[u8::MAX]])).is_none());
+        let batches = [batch(&[&known]), batch(&[&known, &[u8::MAX]])];
+        for is_vouched in [false, true] {
+            let verdicts =
+                check(authority.network(), &batches.each_ref().map(|it| (it, is_vouched)));
+            assert!(verdicts[0].is_some() && verdicts[1].is_none());
+        }
+    }
+
+    #[test]
+    fn a_forgery_in_a_group_sinks_only_its_own_batch() {
+        let authority = Authority::default();
+        let network = authority.network();
+        let key = SecretKey::from_seed([1; 32]);
+        let good = *Receipt::sign(network.id(), &key, ByteCount(1));
+        let claims = |signed_for, receipts| {
+            Transaction::Claims(Signed::new(
+                signed_for,
+                &key,
+                Claims { receipts, close: Vec::new() },
+            ))
+        };
+        let honest = claims(network.id(), vec![good; 3]);
+        let tainted = claims(network.id(), vec![good, Receipt { total: ByteCount(2), ..good }]);
+        let forged = claims(NetworkId([0; 32]), vec![good]);
+        let contents = [vec![&honest], vec![&honest, &forged], vec![&tainted], vec![&honest; 2]];
+        let batches = contents.map(|contents| {
+            Batch::new(key.id(), 0, &Vec::from_iter(contents.into_iter().map(codec::encode)))
+        });
+        let group = Vec::from_iter(batches.iter().zip([true, false, false, false]));
+        let summary = |checked: Vec<_>| (checked.len(), is_tainted(&checked));
+        let verdicts = Vec::from_iter(check(network, &group).into_iter().map(|it| it.map(summary)));
+        assert_eq!(verdicts, [Some((1, false)), None, Some((1, true)), Some((2, false))]);
     }
 }

@@ -19,7 +19,7 @@ use crate::context::Context;
 const REMEMBERED: usize = 4096;
 const ACKNOWLEDGEMENTS_KEPT: Duration = Duration::from_secs(5);
 /// A certificate that takes longer than this may never come.
-const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
+const CERTIFIED_WITHIN: Duration = Duration::from_millis(rpc::WAIT_MS / 2);
 const HEARTBEAT_MS: u64 = 1000;
 
 /// Where a transaction's answer goes. Dropping it tells its senders to try again.

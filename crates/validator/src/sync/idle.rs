@@ -13,7 +13,7 @@ use tollgate_ledger::{IdleAnswers, IdleChannel, IdleLookups, Slot};
 use tollgate_protocol::{ChannelId, Epoch, Transaction};
 
 use crate::context::Context;
-use crate::mempool::dissemination::Transactions;
+use crate::mempool::checking::Transactions;
 use crate::storage::idle::{self, IdleFiles, PageId};
 use crate::storage::segment::Damaged;
 use crate::sync::nullifiers::NullifierStore;

@@ -8,7 +8,7 @@ use tollgate_protocol::{Descriptor, Digest, Epoch, EraNumber, Question, Signed};
 
 use super::grace::Word;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// Snapshots and epochs travel in pieces of this size, between which votes can pass.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -19,8 +19,9 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub enum PeerMessage {
     /// The sender's own batch. An eager one may be ordered without waiting to hear who holds it.
     Batch { eager: bool, bytes: Vec<u8> },
-    /// These batches are on the sender's disk.
-    Held(Vec<Digest>),
+    /// These batches are valid, and on the sender's disk. It has itself checked every signature in those that it
+    /// has vouched for, and none is forged.
+    Held { vouched: Vec<Digest>, others: Vec<Digest> },
     /// The sender's own batches that are still not ordered.
     Offer(Vec<Digest>),
     /// Those of an offer that the sender lacks.
@@ -31,8 +32,8 @@ pub enum PeerMessage {
     Ask(u64, Fetch),
     /// What was asked for, unless the sender does not have it.
     Answer(u64, Option<Vec<u8>>),
-    /// The sender has itself checked every receipt in this batch, and none is forged.
-    Vouch(Digest),
+    /// The sender's own batch, in which some claims have a forged receipt among their good ones.
+    Tainted(Vec<u8>),
     /// The sender is catching up from this height, so a snapshot at or before it should be kept.
     Needs(u64),
     /// Descriptors that relays have sent to the sender, as one of their homes.
@@ -80,6 +81,11 @@ pub struct Span {
 }
 
 impl PeerMessage {
+    /// Says that these batches are held, and vouches for none.
+    pub fn held(others: Vec<Digest>) -> Self {
+        Self::Held { vouched: Vec::new(), others }
+    }
+
     /// Its bytes on the wire.
     pub fn encode(&self) -> Bytes {
         codec::encode(&(VERSION, self)).into()

@@ -117,7 +117,7 @@ impl Schemer {
         let eager = self.coin();
         for _ in 0..self.simulation.roll(0..40) {
             let batch = self.make(status.height);
-            liar.send(&to, &PeerMessage::Held(vec![batch.digest]));
+            liar.send(&to, &PeerMessage::held(vec![batch.digest]));
             liar.send(&to, &PeerMessage::Batch { eager, bytes: batch.bytes.into() });
         }
     }
@@ -128,7 +128,7 @@ impl Schemer {
         let message = match self.simulation.roll(0..4) {
             0 => PeerMessage::Offer(digests),
             1 => PeerMessage::Missing(digests),
-            2 => PeerMessage::Held(digests),
+            2 => PeerMessage::held(digests),
             _ => PeerMessage::Needs(self.simulation.roll(0..=status.height)),
         };
         liar.send(&status.committee, &message);

@@ -47,12 +47,17 @@ impl FalseVoucher {
         if topic != Topic::Application || !self.liar.does(Lie::VouchFalsely) {
             return;
         }
-        let Ok(PeerMessage::Batch { bytes, .. }) = PeerMessage::decode(body) else { return };
+        let Ok(PeerMessage::Batch { bytes, .. } | PeerMessage::Tainted(bytes)) =
+            PeerMessage::decode(body)
+        else {
+            return;
+        };
         let Some(batch) = Batch::parse(bytes.into()) else { return };
         let Some(Peers { ids, wire }) = self.peers.lock().clone() else { return };
         // A peer that counted words, and not members, would take these for a quorum.
+        let word = PeerMessage::Held { vouched: vec![batch.digest], others: Vec::new() }.encode();
         for _ in &ids {
-            wire.send(Topic::Application, &ids, PeerMessage::Vouch(batch.digest).encode());
+            wire.send(Topic::Application, &ids, word.clone());
         }
         let liar = self.liar.clone();
         rayon::spawn(move || {
