@@ -6,15 +6,18 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use tokio::time::sleep;
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::home::Ownership;
 use tollgate_platform::{files, process};
+use tollgate_protocol::HostRule;
 use tollgate_uplink::Backoff;
 use tollgate_wallet::{Invitation, Wallet};
 
+use crate::device::Cover;
 use crate::folder::{FILE, Home};
 use crate::output::Output;
 use crate::owner::{self, Owner};
@@ -31,6 +34,7 @@ Examples:
   tollgate client                          Open the page, which takes an invitation
   tollgate client --invite tollgate:8Zq…   Join without the page, and take the link's credit
   tollgate client --hops two               Let no relay see both who you are and where you go
+  sudo tollgate client --tun --dir ~/.tollgate   Cover every program on this machine
   tollgate client run --config client.toml")]
 pub struct Arguments {
     /// An invitation, as for --invite. The word `run` is taken too, and changes nothing.
@@ -52,6 +56,12 @@ pub struct Arguments {
     /// How many relays each connection goes through. Each is paid.
     #[arg(long)]
     hops: Option<HopsFlag>,
+    /// Send all of this machine's traffic through Tollgate. It needs Linux, and root.
+    #[arg(long)]
+    tun: bool,
+    /// With --tun, a domain or a range of addresses to reach directly. It may be repeated.
+    #[arg(long, value_name = "DOMAIN|RANGE", value_delimiter = ',')]
+    bypass: Vec<HostRule>,
     /// Do not open the page in a browser.
     // Off by default, so that a newcomer is shown the page. Use it in a script or a service, where
     // nobody is there to look; it has no gain to measure. See journal/client-page.md.
@@ -75,11 +85,20 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let mut next = arguments.clone();
     let again = Arguments { no_browser: true, ..arguments };
-    restarts::run_across(runtime, async || serve(replace(&mut next, again.clone()), output).await)
+    // It outlives each run, so that nothing leaks between them.
+    let mut cover = None;
+    restarts::run_across(runtime, async || {
+        serve(replace(&mut next, again.clone()), &mut cover, output).await
+    })
 }
 
-async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<Ended> {
-    let Arguments { link, home, invite, socks, http, api, hops, no_browser } = arguments;
+async fn serve(
+    arguments: Arguments,
+    cover: &mut Option<Cover>,
+    output: Output,
+) -> anyhow::Result<Ended> {
+    let Arguments { link, home, invite, socks, http, api, hops, tun, bypass, no_browser } =
+        arguments;
     let mut stop = std::pin::pin!(process::stop_signal()?);
     let (folder, mut kept) = home.read()?;
     let is_attended = !no_browser && !output.json && home.config.is_none();
@@ -97,12 +116,18 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<Ended> {
     config.socks = socks.or(config.socks);
     config.http = http.or(config.http);
     config.api = api.or(config.api);
+    config.tun |= tun;
+    anyhow::ensure!(config.tun || bypass.is_empty(), "--bypass needs --tun");
+    config.bypass.extend(bypass);
     config.hops = match hops {
         Some(HopsFlag::Auto) => Hops::Auto,
         Some(HopsFlag::One) => Hops::One,
         Some(HopsFlag::Two) => Hops::Two,
         None => config.hops,
     };
+    if config.tun && cover.is_none() {
+        *cover = Some(Cover::prepare(&config)?);
+    }
     let ownership = &owner::take_over(&config.home()).await?;
     let owner = Owner::start(ownership);
     let listen = |address| Server::listen(address, &config, owner.service());
@@ -163,14 +188,19 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<Ended> {
         tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
     let Some(client) = client else { return Ok(Ended::ForGood) };
+    let mut carrying = cover.as_mut().map(|cover| cover.carry(client.clone())).transpose()?;
+    let announced = announce(&client, server.as_ref(), config.tun, output);
     let ended = tokio::select! {
-        _ = async { tokio::join!(announce(&client, server.as_ref(), output), watch(&client)) } => Ended::ForGood,
-        ended = restarts::until_ended(stop, client.wallet().network(), client.log()) => ended,
+        _ = async { tokio::join!(announced, watch(&client)) } => Ok(Ended::ForGood),
+        Some(lost) = async { carrying.as_mut()?.await.ok() } => {
+            lost.map(|()| Ended::ForGood).context("the device is no longer covered, since its interface failed")
+        }
+        ended = restarts::until_ended(stop, client.wallet().network(), client.log()) => Ok(ended),
     };
     drop((server, owner));
-    if ended == Ended::ByRestart {
+    if let Ok(Ended::ByRestart) = ended {
         client.stop().await?;
-        return Ok(ended);
+        return ended;
     }
     // A second signal does not wait for them.
     let second_stop = process::stop_signal()?;
@@ -181,7 +211,7 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<Ended> {
     }
     sweep_notes(client.wallet()).await;
     client.stop().await?;
-    Ok(ended)
+    ended
 }
 
 /// A newcomer is told at once that its invitation leads nowhere. A client that has joined before, and
@@ -293,7 +323,7 @@ fn open_in_browser(link: &str, data: &Path) {
 }
 
 /// Says how to use the client, once it can be used, and before that where its page is.
-async fn announce(client: &Client, server: Option<&Server>, output: Output) {
+async fn announce(client: &Client, server: Option<&Server>, is_covering: bool, output: Output) {
     let page = server.map(Server::link);
     // The log says what is wrong meanwhile. The cure may be a gift, which the page takes only by this link.
     let mut untold = page.as_ref().filter(|_| !output.json);
@@ -311,12 +341,16 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) {
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
     }];
+    lines.extend(
+        is_covering.then(|| "  Every program on this machine now goes through Tollgate.".into()),
+    );
     lines.extend(socks.map(|address| {
         format!("  SOCKS5 proxy  {address}   curl --socks5-hostname {address} https://example.org")
     }));
     lines.extend(http.map(|address| format!("  HTTP proxy    {address}")));
     lines.extend(page.as_ref().map(|link| format!("  Your page     {link}")));
-    let value = json!({ "socks": socks, "http": http, "api": api, "page": page });
+    let value =
+        json!({ "socks": socks, "http": http, "api": api, "page": page, "tun": is_covering });
     // A full disk under its log is no reason to stop a client that works.
     if let Err(error) = output.show(&value, lines.join("\n")) {
         tracing::warn!("{error:#}");

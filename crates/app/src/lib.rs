@@ -3,6 +3,7 @@
 //! They are part of the `tollgate` program, and all of the smaller `tollgate-client`.
 
 pub mod client;
+mod device;
 mod folder;
 pub mod output;
 pub mod owner;

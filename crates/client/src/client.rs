@@ -229,7 +229,8 @@ impl Client {
             wallet,
             tasks,
             is_optimistic,
-            udp_flows: proxy::flows::Flows::default(),
+            udp_flows: proxy::flow_limit::FlowLimit::default(),
+            is_serving: AtomicBool::new(socks.is_some() || http.is_some()),
             on_connected: hooks.connected,
         });
         if let Some(listener) = socks {
@@ -252,6 +253,18 @@ impl Client {
     pub async fn connect(&self, host: &str, port: u16) -> Result<Connection, ConnectError> {
         let target = tollgate_transport::Target::Host { host: host.into(), port };
         self.dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await
+    }
+
+    /// Takes an application's request for a connection, as the proxies do.
+    pub async fn accept(&self, host: &str, port: u16) -> Result<proxy::Accepted, ConnectError> {
+        self.dialer.is_serving.store(true, Relaxed);
+        let target = tollgate_transport::Target::Host { host: host.into(), port };
+        proxy::Accepted::new(&self.dialer, target).await
+    }
+
+    /// An empty table of UDP flows.
+    pub fn flows<Key: Ord>(&self) -> proxy::flows::Flows<Key> {
+        proxy::flows::Flows::new(self.dialer.clone())
     }
 
     /// Waits until there is a path, for as long as a connection would.
@@ -338,7 +351,7 @@ impl Client {
             return;
         }
         let drain = tasks.draining.clone().drop_guard();
-        if self.addresses.socks.or(self.addresses.http).is_some() {
+        if self.dialer.is_serving.load(Relaxed) {
             tokio::time::sleep(crate::timers::UNREAD_UPLOAD).await;
         }
         drop(drain);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::home::Home;
-use tollgate_protocol::{ByteCount, RelayId};
+use tollgate_protocol::{ByteCount, HostRule, RelayId};
 use tollgate_session::paths::Hops;
 use tollgate_transport::{ReceiptObserver, Target};
 use tollgate_uplink::Route;
@@ -32,6 +32,14 @@ pub struct Config {
     pub http: Option<SocketAddr>,
     /// Where the `tollgate` program serves the page, metrics and JSON. The library serves none.
     pub api: Option<SocketAddr>,
+    /// Whether the `tollgate` program sends all of this machine's traffic through the client.
+    // Off by default, since it needs root and every byte is paid for. Turn it on for programs that take no
+    // proxy, and for calls. See journal/whole-device.md.
+    pub tun: bool,
+    /// With `tun`, the domains and ranges that are reached directly.
+    pub bypass: Vec<HostRule>,
+    /// With `tun`, who is asked through an exit for DNS records other than addresses.
+    pub resolver: IpAddr,
     /// The address to connect from, on a machine that has several.
     pub source: Option<IpAddr>,
     /// How many paths a busy client spreads its connections over. With one, a second stands by.
@@ -58,6 +66,9 @@ impl Default for Config {
             socks: None,
             http: None,
             api: None,
+            tun: false,
+            bypass: Vec::new(),
+            resolver: [9, 9, 9, 9].into(),
             source: None,
             relays_at_once: 3,
             hops: Hops::Auto,

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
@@ -15,7 +16,7 @@ use tracing::{Instrument, debug, debug_span};
 use crate::connection::Connection;
 use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
-use crate::proxy::flows::Flows;
+use crate::proxy::flow_limit::FlowLimit;
 use crate::proxy::framing;
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
@@ -78,7 +79,9 @@ pub(crate) struct Dialer {
     pub tasks: Tasks,
     /// See [`Config::optimistic`](crate::Config::optimistic).
     pub is_optimistic: bool,
-    pub udp_flows: Flows,
+    pub udp_flows: FlowLimit,
+    /// Applications have been served, whose sockets may hold uploads.
+    pub is_serving: AtomicBool,
     pub on_connected: Option<crate::ConnectionHook>,
 }
 

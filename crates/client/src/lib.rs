@@ -41,6 +41,8 @@ pub use connection::Connection;
 pub use error::{ConnectError, StartError};
 pub use path::Route;
 pub use path::budget::TopUpPolicy;
+pub use proxy::Accepted;
+pub use proxy::flows::{Flow, Flows};
 pub use relays::FailureReason;
 pub use relays::access::Access;
 pub use relays::membership::hears_of_restart;

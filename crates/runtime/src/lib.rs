@@ -9,6 +9,7 @@
 
 pub mod host;
 pub mod net;
+pub mod protect;
 mod socket_options;
 mod tcp_info;
 

@@ -1,86 +1,120 @@
-//! Shares a client's UDP flows out among its applications.
+//! UDP through exits.
+//!
+//! The datagrams between one of an application's ports and one destination are a *flow*. Each flow
+//! is a metered stream to an exit, so it is routed, paid for and resumed like a TCP connection.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::io;
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
-use tollgate_transport::wire;
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::sleep_until;
+use tollgate_transport::{Target, wire};
 
-/// Half of the streams that one relay allows, so that flows cannot crowd out connections.
-const MAX_FLOWS: usize = wire::MAX_STREAMS as usize / 2;
+use super::flow_limit::Place;
+use crate::dial::{Dialer, EarlyData};
+use crate::timers;
 
-/// The open flows of all associations.
-#[derive(Default)]
-pub(crate) struct Flows(Mutex<Vec<Weak<Place>>>);
+/// Datagrams that may wait for a flow's stream. More are dropped.
+const QUEUE: usize = 128;
+const DNS_PORT: u16 = 53;
 
-/// One flow's place, until it is dropped or evicted.
-pub(super) struct Place {
-    /// The port of its association.
-    association: u16,
-    active: Mutex<Instant>,
-    pub evicted: CancellationToken,
+/// Some flows, each under a key. Dropping it ends them.
+pub struct Flows<Key> {
+    dialer: Arc<Dialer>,
+    queues: BTreeMap<Key, mpsc::Sender<Bytes>>,
+    tasks: JoinSet<Option<()>>,
 }
 
-impl Flows {
-    /// If there is no room, the flow with the greatest `idle time * its association's flows` gives way. So a
-    /// program that sprays new flows evicts its own, and not a call or a query that awaits its answer.
-    pub(super) fn enter(&self, association: u16) -> Arc<Place> {
-        let now = Instant::now();
-        let mut flows = self.0.lock();
-        let mut open: Vec<_> = flows.iter().filter_map(Weak::upgrade).collect();
-        if open.len() >= MAX_FLOWS {
-            let mut counts = BTreeMap::<u16, u32>::new();
-            for place in &open {
-                *counts.entry(place.association).or_default() += 1;
-            }
-            open.sort_by_cached_key(|place| {
-                let count = counts[&place.association];
-                ((now - place.active()) * count, count)
-            });
-            if let Some(place) = open.pop() {
-                place.evicted.cancel();
-            }
+/// The two ends of a flow.
+pub struct Flow<Deliver> {
+    /// A name, which the exit resolves, or an address.
+    pub host: String,
+    /// The destination's port.
+    pub port: u16,
+    /// Flows with the same number belong to one program, and are the first to give way to each other.
+    pub association: u16,
+    /// Takes each answer.
+    pub deliver: Deliver,
+}
+
+impl<Key: Ord> Flows<Key> {
+    pub(crate) fn new(dialer: Arc<Dialer>) -> Self {
+        Self { dialer, queues: BTreeMap::new(), tasks: JoinSet::new() }
+    }
+
+    /// Sends a datagram, or drops it as UDP may. If its key has no flow, or that has ended, `open` says
+    /// where a new one goes, perhaps by another exit.
+    ///
+    /// # Panics
+    /// If the payload is longer than UDP allows.
+    pub fn send<Deliver: Fn(&[u8]) + Send + Sync + 'static>(
+        &mut self,
+        key: Key,
+        payload: &[u8],
+        open: impl FnOnce() -> Flow<Deliver>,
+    ) {
+        let frame = wire::datagram(payload);
+        if let Some(queue) = self.queues.get(&key).filter(|queue| !queue.is_closed()) {
+            let _ = queue.try_send(frame);
+            return;
         }
-        let evicted = CancellationToken::new();
-        let place = Arc::new(Place { association, active: Mutex::new(now), evicted });
-        *flows = open.iter().chain([&place]).map(Arc::downgrade).collect();
-        place
+        while self.tasks.try_join_next().is_some() {}
+        self.queues.retain(|_, queue| !queue.is_closed());
+        let flow = open();
+        let place = self.dialer.udp_flows.enter(flow.association);
+        let (queue, frames) = mpsc::channel(QUEUE);
+        let evicted = place.evicted.clone();
+        let carried = flow.carry(self.dialer.clone(), place, frame, frames);
+        self.tasks.spawn(evicted.run_until_cancelled_owned(carried));
+        self.queues.insert(key, queue);
     }
 }
 
-impl Place {
-    pub fn handle_datagram(&self) {
-        *self.active.lock() = Instant::now();
-    }
-
-    /// When it last carried a datagram.
-    pub fn active(&self) -> Instant {
-        *self.active.lock()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_spray_of_flows_evicts_its_own_and_neither_a_call_nor_a_query() {
-        let flows = Flows::default();
-        let query = flows.enter(1);
-        let call = flows.enter(2);
-        let mut spray = Vec::new();
-        for _ in 0..2000 {
-            tokio::time::advance(Duration::from_millis(1)).await;
-            spray.push(flows.enter(2));
-            call.handle_datagram();
+impl<Deliver: Fn(&[u8])> Flow<Deliver> {
+    async fn carry(
+        self,
+        dialer: Arc<Dialer>,
+        place: Arc<Place>,
+        first: Bytes,
+        mut frames: mpsc::Receiver<Bytes>,
+    ) {
+        let Self { host, port, deliver, .. } = self;
+        let mut first = EarlyData::repeatable(first.into());
+        let target = Target::Datagrams { host, port };
+        let Ok(connection) = dialer.dial(&target, &mut first).await else { return };
+        let (mut from_exit, mut to_exit) = tokio::io::split(connection);
+        place.handle_datagram();
+        let upload = async {
+            while let Some(frame) = frames.recv().await {
+                to_exit.write_all(&frame).await?;
+                place.handle_datagram();
+            }
+            io::Result::Ok(())
+        };
+        let download = async {
+            while let Ok(size) = from_exit.read_u16().await {
+                let mut datagram = vec![0; size.into()];
+                from_exit.read_exact(&mut datagram).await?;
+                deliver(&datagram);
+                place.handle_datagram();
+            }
+            io::Result::Ok(())
+        };
+        let idle = async {
+            let timeout = if port == DNS_PORT { timers::DNS_IDLE } else { timers::UDP_IDLE };
+            while place.active().elapsed() < timeout {
+                sleep_until(place.active() + timeout).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = download => {}
+            _ = upload => {}
+            () = idle => {}
         }
-        assert!(!query.evicted.is_cancelled() && !call.evicted.is_cancelled());
-        let (old, new) = spray.split_at(spray.len() - (MAX_FLOWS - 2));
-        assert!(old.iter().all(|place| place.evicted.is_cancelled()));
-        assert!(new.iter().all(|place| !place.evicted.is_cancelled()));
     }
 }

@@ -1,7 +1,9 @@
 //! The local proxies. They pass names on unresolved, and never log a destination.
 
+mod accepted;
 mod address;
 mod deadlock;
+pub(crate) mod flow_limit;
 pub(crate) mod flows;
 pub(crate) mod framing;
 pub(crate) mod http;
@@ -15,18 +17,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
-use tollgate_transport::Target;
 
-use self::upload::Opening;
-use crate::connection::Connection;
-use crate::dial::{Dialer, EarlyData};
-use crate::error::ConnectError;
+pub use self::accepted::Accepted;
+use crate::dial::Dialer;
 use crate::timers;
 
 /// For each of the two proxies.
@@ -77,67 +75,5 @@ fn watch_if_remote(application: &TcpStream) {
         && peer.ip() != local.ip()
     {
         application.probe_when_idle(timers::DEVICE_PROBE, timers::SILENT_DEVICE);
-    }
-}
-
-/// A request whose application is about to be told of success.
-struct Accepted {
-    stage: Stage,
-    opening: Opening,
-}
-
-/// What has been done about it by then.
-enum Stage {
-    Connected(Box<Connection>),
-    Optimistic(Box<Target>),
-}
-
-impl Accepted {
-    /// Even an optimistic reply waits for there to be a path, so an empty wallet still gets its error.
-    async fn new(dialer: &Dialer, target: Target) -> Result<Self, ConnectError> {
-        let stage = if dialer.is_optimistic {
-            dialer.ready().await?;
-            Stage::Optimistic(Box::new(target))
-        } else {
-            let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
-            Stage::Connected(Box::new(connection))
-        };
-        Ok(Self { stage, opening: Opening::new(&dialer.tasks)? })
-    }
-
-    /// Carries the connection to its end. `early` was read from the application along with its
-    /// request, and `reply` is what it has yet to be told. Any failure, stop or kill resets it, so
-    /// that a cut download cannot pass for a whole one.
-    async fn carry(
-        self,
-        dialer: &Dialer,
-        mut application: TcpStream,
-        early: &[u8],
-        reply: &[u8],
-    ) -> io::Result<()> {
-        application.reset_unless_shut_down()?;
-        let (reader, mut writer) = application.split();
-        let mut early_data = EarlyData::new(early.chain(reader));
-        let dialled = async {
-            match self.stage {
-                Stage::Connected(connection) => Ok(*connection),
-                Stage::Optimistic(target) => dialer.dial(&target, &mut early_data).await,
-            }
-        };
-        // The request to the relay has much further to go, so it leaves first.
-        let replied = async {
-            yield_now().await;
-            writer.write_all(reply).await
-        };
-        let (connection, replied) = tokio::join!(dialled, replied);
-        let mut connection = replied.and(connection.map_err(io::Error::other))?;
-        let (reader, already_sent) = early_data.into_parts();
-        let (unsent, _) = reader.into_inner();
-        let upload = connection.linger(&dialer.tasks);
-        upload.handle_write(already_sent.len());
-        drop(self.opening);
-        let on_late_upload = || upload.handle_early_answer();
-        let taken = deadlock::taken_by;
-        pipe::carry(application, taken, on_late_upload, connection, &already_sent, unsent).await
     }
 }

@@ -62,7 +62,7 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
     };
     let granted: &[u8] = if is_socks4 { &socks4::GRANTED } else { &Reply::Succeeded.encode() };
     let early = application.buffer().to_vec();
-    accepted.carry(&dialer, application.into_inner(), &early, granted).await
+    accepted.reply_and_carry(application.into_inner(), &early, granted).await
 }
 
 /// Where a SOCKS request wants to go, if it is one that the proxy would act on.

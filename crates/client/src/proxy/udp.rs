@@ -1,31 +1,16 @@
 //! SOCKS5 `UDP ASSOCIATE` (RFC 1928, section 7).
-//!
-//! The datagrams between one of the application's ports and one destination are a *flow*. Each flow
-//! is a metered stream to an exit, so it is routed, paid for and resumed like a TCP connection.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio::time::sleep_until;
 use tollgate_runtime::net::TcpStream;
-use tollgate_transport::{Target, wire};
+use tollgate_transport::wire;
 
 use super::address::read_address;
-use super::flows::Place;
-use crate::dial::{Dialer, EarlyData};
-use crate::timers;
-
-/// Datagrams that may wait for a flow's stream. More are dropped.
-const QUEUE: usize = 128;
-const DNS_PORT: u16 = 53;
+use super::flows::{Flow, Flows};
+use crate::dial::Dialer;
 
 /// A datagram from the application.
 #[derive(Debug, PartialEq)]
@@ -38,15 +23,6 @@ pub struct Datagram<'a> {
     pub port: u16,
     /// What it says.
     pub payload: &'a [u8],
-}
-
-struct Flow {
-    socket: Arc<UdpSocket>,
-    application: SocketAddr,
-    header: Vec<u8>,
-    target: Target,
-    idle_timeout: Duration,
-    place: Arc<Place>,
 }
 
 impl<'a> Datagram<'a> {
@@ -67,17 +43,12 @@ pub(super) async fn associate(
     let owner = control.peer_addr()?.ip();
     let association = socket.local_addr()?.port();
     let socket = Arc::new(socket);
-    let mut queues = BTreeMap::<(SocketAddr, Vec<u8>), mpsc::Sender<Bytes>>::new();
-    let mut flows = JoinSet::new();
+    let mut flows = Flows::new(dialer);
     let mut buffer = vec![0; wire::MAX_DATAGRAM_BYTES];
     loop {
         let received = tokio::select! {
             biased;
             _ = control.read_u8() => return Ok(()),
-            Some(_) = flows.join_next() => {
-                queues.retain(|_, queue| !queue.is_closed());
-                continue;
-            }
             received = socket.recv_from(&mut buffer) => received,
         };
         // Windows reports an earlier datagram's ICMP error here.
@@ -89,66 +60,14 @@ pub(super) async fn associate(
         else {
             continue;
         };
-        let frame = wire::datagram(payload);
-        let key = (application, header.to_vec());
-        if let Some(queue) = queues.get(&key) {
-            let _ = queue.try_send(frame);
-        } else {
-            let (queue, frames) = mpsc::channel(QUEUE);
-            let flow = Flow {
-                socket: socket.clone(),
-                application,
-                header: header.to_vec(),
-                target: Target::Datagrams { host, port },
-                idle_timeout: if port == DNS_PORT { timers::DNS_IDLE } else { timers::UDP_IDLE },
-                place: dialer.udp_flows.enter(association),
+        flows.send((application, header.to_vec()), payload, || {
+            let socket = socket.clone();
+            let header = header.to_vec();
+            let deliver = move |answer: &[u8]| {
+                let _ = socket.try_send_to(&[&header, answer].concat(), application);
             };
-            let evicted = flow.place.evicted.clone();
-            flows.spawn(evicted.run_until_cancelled_owned(flow.carry(
-                dialer.clone(),
-                frame,
-                frames,
-            )));
-            queues.insert(key, queue);
-        }
-    }
-}
-
-impl Flow {
-    /// When it ends, the next datagram starts another, perhaps at another exit.
-    async fn carry(self, dialer: Arc<Dialer>, first: Bytes, mut frames: mpsc::Receiver<Bytes>) {
-        let mut first = EarlyData::repeatable(first.into());
-        let Ok(connection) = dialer.dial(&self.target, &mut first).await else { return };
-        let (mut from_exit, mut to_exit) = tokio::io::split(connection);
-        self.place.handle_datagram();
-        let upload = async {
-            while let Some(frame) = frames.recv().await {
-                to_exit.write_all(&frame).await?;
-                self.place.handle_datagram();
-            }
-            io::Result::Ok(())
-        };
-        let download = async {
-            while let Ok(size) = from_exit.read_u16().await {
-                let mut datagram = self.header.clone();
-                datagram.resize(self.header.len() + usize::from(size), 0);
-                from_exit.read_exact(&mut datagram[self.header.len()..]).await?;
-                let _ = self.socket.send_to(&datagram, self.application).await;
-                self.place.handle_datagram();
-            }
-            io::Result::Ok(())
-        };
-        let idle = async {
-            while self.place.active().elapsed() < self.idle_timeout {
-                sleep_until(self.place.active() + self.idle_timeout).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = download => {}
-            _ = upload => {}
-            () = idle => {}
-        }
+            Flow { host, port, association, deliver }
+        });
     }
 }
 

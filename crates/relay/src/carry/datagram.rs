@@ -45,6 +45,7 @@ impl UdpFlow {
     pub async fn open(to: SocketAddr, source: Option<IpAddr>) -> io::Result<Self> {
         let any: IpAddr =
             if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let source = source.filter(|source| source.is_ipv4() == to.is_ipv4());
         let socket = net::bind_udp((source.unwrap_or(any), 0).into()).await?;
         socket.connect(to).await?;
         // Until the runtime has seen it writable, a first datagram would be dropped.

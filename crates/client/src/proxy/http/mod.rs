@@ -34,7 +34,7 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
         Ok((Asked::Tunnel(target), early)) => match Accepted::new(&dialer, target).await {
             Ok(accepted) => {
                 let granted = b"HTTP/1.1 200 OK\r\n\r\n";
-                return accepted.carry(&dialer, application, &early, granted).await;
+                return accepted.reply_and_carry(application, &early, granted).await;
             }
             Err(error) => Err(error.into()),
         },

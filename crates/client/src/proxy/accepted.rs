@@ -1,0 +1,96 @@
+//! A connection between its request and its first byte.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::task::yield_now;
+use tollgate_runtime::net::TcpStream;
+use tollgate_transport::Target;
+
+use super::upload::Opening;
+use super::{deadlock, pipe};
+use crate::connection::Connection;
+use crate::dial::{Dialer, EarlyData};
+use crate::error::ConnectError;
+
+/// A request whose application is about to be told of success.
+pub struct Accepted {
+    dialer: Arc<Dialer>,
+    stage: Stage,
+    opening: Opening,
+}
+
+/// What has been done about it by then.
+enum Stage {
+    Connected(Box<Connection>),
+    Optimistic(Box<Target>),
+}
+
+impl Accepted {
+    /// Even an optimistic reply waits for there to be a path, so an empty wallet still gets its error.
+    pub(crate) async fn new(dialer: &Arc<Dialer>, target: Target) -> Result<Self, ConnectError> {
+        let stage = if dialer.is_optimistic {
+            dialer.ready().await?;
+            Stage::Optimistic(Box::new(target))
+        } else {
+            let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
+            Stage::Connected(Box::new(connection))
+        };
+        Ok(Self { dialer: dialer.clone(), stage, opening: Opening::new(&dialer.tasks)? })
+    }
+
+    /// Carries the connection until it ends, or the client stops. A stop first waits for its upload.
+    ///
+    /// The application's socket is shut down only at the end of a whole download. After an error, reset it.
+    pub async fn carry(self, application: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let stopping = self.dialer.tasks.stopping.clone();
+        let carried =
+            stopping.run_until_cancelled(self.pipe(application, |_| None, &[], &[])).await;
+        carried.unwrap_or_else(|| Err(io::Error::other(ConnectError::Stopped)))
+    }
+
+    /// The same for a proxy. `early` was read from the application along with its request, and `reply`
+    /// is what it has yet to be told. Any failure, stop or kill resets it, so that a cut download cannot
+    /// pass for a whole one.
+    pub(super) async fn reply_and_carry(
+        self,
+        mut application: TcpStream,
+        early: &[u8],
+        reply: &[u8],
+    ) -> io::Result<()> {
+        application.reset_unless_shut_down()?;
+        self.pipe(application, deadlock::taken_by, early, reply).await
+    }
+
+    async fn pipe<A: AsyncRead + AsyncWrite + Unpin>(
+        self,
+        mut application: A,
+        taken: impl Fn(&A) -> Option<u64>,
+        early: &[u8],
+        reply: &[u8],
+    ) -> io::Result<()> {
+        let (reader, mut writer) = tokio::io::split(&mut application);
+        let mut early_data = EarlyData::new(early.chain(reader));
+        let dialled = async {
+            match self.stage {
+                Stage::Connected(connection) => Ok(*connection),
+                Stage::Optimistic(target) => self.dialer.dial(&target, &mut early_data).await,
+            }
+        };
+        // The request to the relay has much further to go, so it leaves first.
+        let replied = async {
+            yield_now().await;
+            writer.write_all(reply).await
+        };
+        let (connection, replied) = tokio::join!(dialled, replied);
+        let mut connection = replied.and(connection.map_err(io::Error::other))?;
+        let (reader, already_sent) = early_data.into_parts();
+        let (unsent, _) = reader.into_inner();
+        let upload = connection.linger(&self.dialer.tasks);
+        upload.handle_write(already_sent.len());
+        drop(self.opening);
+        let on_late_upload = || upload.handle_early_answer();
+        pipe::carry(application, taken, on_late_upload, connection, &already_sent, unsent).await
+    }
+}

@@ -1,0 +1,20 @@
+//! Carries a whole device's TCP, UDP and DNS through a Tollgate client.
+//!
+//! [`carry`] takes IP packets from any TUN descriptor, such as one that Android's `VpnService` gives. On Linux,
+//! [`Interface`] also makes one, and routes the machine's traffic into it. `docs/device.md` tells how it behaves.
+
+#![cfg(any(target_os = "linux", target_os = "android"))]
+
+mod device;
+mod direct;
+#[cfg(target_os = "linux")]
+mod linux;
+mod names;
+mod tcp;
+mod tun;
+
+pub use device::{Settings, carry};
+#[cfg(target_os = "linux")]
+pub use linux::{Interface, SetupError};
+pub use names::{OWN_ADDRESS, RESOLVER_ADDRESS};
+pub use tun::MTU;

@@ -1,0 +1,142 @@
+//! IP packets to and from a TUN descriptor.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use smoltcp::phy::ChecksumCapabilities;
+use smoltcp::wire::{
+    IpAddress, IpProtocol, IpRepr, Ipv4Packet, Ipv6Packet, TcpPacket, UdpPacket, UdpRepr,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// The largest that IPv4 allows, so that no datagram is fragmented and a download takes few packets.
+pub const MTU: usize = u16::MAX as usize;
+
+/// Clones share the descriptor.
+#[derive(Clone)]
+pub(crate) struct Tun(Arc<AsyncFd<File>>);
+
+/// The two ends of a connection or a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Ends {
+    pub application: SocketAddr,
+    pub destination: SocketAddr,
+}
+
+/// What an application has sent.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Packet<'a> {
+    Tcp { ends: Ends, is_first: bool },
+    Udp { ends: Ends, payload: &'a [u8] },
+}
+
+impl Tun {
+    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
+        rustix::io::ioctl_fionbio(&descriptor, true)?;
+        // SAFETY: a `File` owns its descriptor, and this one is never replaced.
+        #[allow(unsafe_code, reason = "Tokio has no safe way to watch a device")]
+        let file =
+            unsafe { AsyncFd::register_with_interest(descriptor.into(), Interest::READABLE) }?;
+        Ok(Self(Arc::new(file)))
+    }
+
+    pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        match self.0.async_io(Interest::READABLE, |mut file| file.read(buffer)).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            size => Ok(&buffer[..size]),
+        }
+    }
+
+    /// A packet that the system does not take at once is lost, as on any link.
+    pub fn send(&self, packet: &[u8]) {
+        let _ = self.0.get_ref().write(packet);
+    }
+
+    /// Sends an application a datagram from its destination.
+    pub fn answer(&self, ends: Ends, payload: &[u8]) {
+        if let Some(packet) = answer_packet(ends, payload) {
+            self.send(&packet);
+        }
+    }
+}
+
+impl<'a> Packet<'a> {
+    /// Fragments, multicast and other protocols have no way to an exit.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (from, to, protocol, payload): (IpAddress, IpAddress, _, _) =
+            if bytes.first()? >> 4 == 4 {
+                let ip = Ipv4Packet::new_checked(bytes).ok()?;
+                if ip.more_frags() || ip.frag_offset() > 0 {
+                    return None;
+                }
+                (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.payload())
+            } else {
+                let ip = Ipv6Packet::new_checked(bytes).ok()?;
+                (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.payload())
+            };
+        let ends = |from_port, to_port| {
+            let is_unicast = from.is_unicast() && to.is_unicast() && from_port != 0 && to_port != 0;
+            is_unicast.then_some(Ends {
+                application: SocketAddr::new(from.into(), from_port),
+                destination: SocketAddr::new(to.into(), to_port),
+            })
+        };
+        match protocol {
+            IpProtocol::Tcp => {
+                let tcp = TcpPacket::new_checked(payload).ok()?;
+                let is_first = tcp.syn() && !tcp.ack();
+                Some(Self::Tcp { ends: ends(tcp.src_port(), tcp.dst_port())?, is_first })
+            }
+            IpProtocol::Udp => {
+                let udp = UdpPacket::new_checked(payload).ok()?;
+                Some(Self::Udp {
+                    ends: ends(udp.src_port(), udp.dst_port())?,
+                    payload: udp.payload(),
+                })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// An exit may send more than one packet can hold.
+fn answer_packet(ends: Ends, payload: &[u8]) -> Option<Vec<u8>> {
+    const HOP_LIMIT: u8 = 64;
+    let from = ends.destination.ip().into();
+    let to = ends.application.ip().into();
+    let udp = UdpRepr { src_port: ends.destination.port(), dst_port: ends.application.port() };
+    let ip = IpRepr::new(from, to, IpProtocol::Udp, udp.header_len() + payload.len(), HOP_LIMIT);
+    let mut packet = vec![0; Some(ip.buffer_len()).filter(|&size| size <= MTU)?];
+    let checksums = ChecksumCapabilities::default();
+    ip.emit(&mut packet, &checksums);
+    let mut datagram = UdpPacket::new_unchecked(&mut packet[ip.header_len()..]);
+    let fill = |space: &mut [u8]| space.copy_from_slice(payload);
+    udp.emit(&mut datagram, &from, &to, payload.len(), fill, &checksums);
+    Some(packet)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_reads_back_and_no_part_of_it_does() {
+        for (one, other) in [("192.0.2.1:5", "192.0.2.2:6"), ("[2001:db8::1]:5", "[2001:db8::2]:6")]
+        {
+            let [one, other] = [one, other].map(|address| address.parse().unwrap());
+            let ends = Ends { application: one, destination: other };
+            let packet = answer_packet(ends, b"hello").unwrap();
+            let reversed = Ends { application: other, destination: one };
+            assert_eq!(
+                Packet::parse(&packet),
+                Some(Packet::Udp { ends: reversed, payload: b"hello" })
+            );
+            assert!((0..packet.len()).all(|cut| Packet::parse(&packet[..cut]).is_none()));
+            assert_eq!(answer_packet(ends, &[0; MTU]), None);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+"""The sites, resolvers and applications of whole_device.sh. The first argument names a function here."""
+
+import hashlib
+import random
+import socket
+import struct
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+PORT = 8080
+CONTENT = random.Random(1).randbytes(20_000_000)
+PAGE = b'<script>document.write("Past the " + "firewall")</script>'
+
+
+def in_background(function, *arguments):
+    threading.Thread(target=function, args=arguments).start()
+
+
+def read_all(stream):
+    return b"".join(iter(lambda: stream.recv(1 << 20), b""))
+
+
+def serve(*addresses):
+    def answer(stream, peer):
+        with stream:
+            match stream.recv(1):
+                case b"a":
+                    stream.sendall(peer[0].encode())
+                case b"t":
+                    stream.sendall(hashlib.sha256(read_all(stream)).digest() + CONTENT)
+                case b"d":
+                    stream.sendall(CONTENT)
+                case b"c":
+                    stream.sendall(CONTENT[:100_000])
+                    stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                case b"G":
+                    stream.recv(1 << 16)
+                    stream.sendall(b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n" + PAGE)
+
+    def accept(listener):
+        while True:
+            in_background(answer, *listener.accept())
+
+    def echo(datagrams):
+        while True:
+            datagrams.sendto(*datagrams.recvfrom(1 << 16))
+
+    for own in addresses:
+        family = socket.AF_INET6 if ":" in own else socket.AF_INET
+        in_background(accept, socket.create_server((own, PORT), family=family, backlog=1000))
+        datagrams = socket.socket(family, socket.SOCK_DGRAM)
+        datagrams.bind((own, PORT))
+        in_background(echo, datagrams)
+
+
+def resolve(own, answer):
+    """Logs each name, and gives the same address for all."""
+    server = socket.socket(type=socket.SOCK_DGRAM)
+    server.bind((own, 53))
+    while True:
+        query, peer = server.recvfrom(512)
+        name = query[12 : query.index(0, 12)]
+        print(bytes(byte if byte > 32 else ord(".") for byte in name).decode(), flush=True)
+        header = query[:2] + struct.pack(">5H", 0x8180, 1, 1, 0, 0)
+        record = struct.pack(">3HIH", 0xC00C, 1, 1, 5, 4) + socket.inet_aton(answer)
+        server.sendto(header + query[12 : 17 + len(name)] + record, peer)
+
+
+def connect(host, request):
+    stream = socket.create_connection((host, PORT), timeout=90)
+    stream.sendall(request)
+    return stream
+
+
+def address(host):
+    """Prints where the site sees the connection come from."""
+    print(read_all(connect(host, b"a")).decode())
+
+
+def transfer(host):
+    stream = connect(host, b"t" + CONTENT[::-1])
+    stream.shutdown(socket.SHUT_WR)
+    assert read_all(stream) == hashlib.sha256(CONTENT[::-1]).digest() + CONTENT
+
+
+def cut(host):
+    try:
+        read_all(connect(host, b"c"))
+    except ConnectionResetError:
+        return
+    raise AssertionError("a cut download passed for a whole one")
+
+
+def crowd(host):
+    with ThreadPoolExecutor(20) as pool:
+        assert all(pool.map(lambda _: read_all(connect(host, b"a")), range(200)))
+
+
+def pause(host):
+    stream = connect(host, b"d")
+    first = stream.recv(1)
+    print("begun", flush=True)
+    time.sleep(15)
+    assert first + read_all(stream) == CONTENT
+
+
+def call(host):
+    family, _, _, _, site = socket.getaddrinfo(host, PORT)[0]
+    datagrams = socket.socket(family, socket.SOCK_DGRAM)
+    datagrams.settimeout(30)
+    datagrams.connect(site)
+    for size in [160] * 50 + [0, 1200, 60_000]:
+        datagrams.send(CONTENT[:size])
+        assert datagrams.recv(1 << 16) == CONTENT[:size]
+
+
+def mail(resolver, name):
+    labels = b"".join(bytes([len(label)]) + label.encode() for label in name.split("."))
+    datagrams = socket.socket(type=socket.SOCK_DGRAM)
+    datagrams.settimeout(30)
+    datagrams.connect((resolver, 53))
+    datagrams.send(struct.pack(">6H", 7, 0x100, 1, 0, 0, 0) + labels + struct.pack(">BHH", 0, 15, 1))
+    assert datagrams.recv(512)[:4] == struct.pack(">HH", 7, 0x8180)
+
+
+def escape(site, own):
+    """Tries to go round the tunnel, as WebRTC does, by naming the network's address or its interface."""
+    for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+        for by_address in True, False:
+            attempt = socket.socket(type=kind)
+            attempt.settimeout(2)
+            if by_address:
+                attempt.bind((own, 0))
+            else:
+                attempt.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth")
+            try:
+                attempt.connect((site, PORT))
+                attempt.send(b"a")
+            except OSError:
+                continue
+            raise AssertionError(f"{kind!r} got out")
+
+
+globals()[sys.argv[1]](*sys.argv[2:])
