@@ -20,14 +20,15 @@ the flight window exists only behind a first hop, and frames pass 64 KiB only ab
 
 On a quiet machine the same constant had won all of the loss back. Here it did not, and the load may be why.
 
-**2. The flight window keeps its peak for 3 s.** Two hops, medians of three runs:
+**2. The flight window keeps its peak for 3 s: built, and removed.** Two hops, medians of three runs:
 
 | Link | Page, s | Bulk, Mbps | First byte beside a download, ms |
 | --- | --- | --- | --- |
 | 200 ms, 1% loss, 20 Mbps | 3.71 → 2.61 | 15.4 → 17.5 | 824 → **1,014** |
 | 300 ms, 5% loss, 10 Mbps | 11.1 → 9.5 | 5.6 → 7.9 | 1,650 → **1,925** |
 
-It is kept, since pages and downloads are most of what users wait for. But the last column is the price, and one ordered stream cannot avoid it: a window that fills the way also queues in it.
+The last column is one price, and one ordered stream cannot avoid it: a window that fills the way also queues in it. The simulation showed a worse one. When a first hop lost most of its link, a user got nothing for 30 s in 1 draw of 8,
+and behind a crawling first hop two connections were cut off. So it was removed; it is the commit "session: keep the flight window through pauses of a few seconds".
 A first version restarted the 3 s when the peak expired, and so kept a part of it for 6 s. The test of a way that slows while idle caught that.
 
 ## Not done in the old session

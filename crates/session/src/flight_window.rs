@@ -10,8 +10,8 @@
 //! horizon = least round trip + time for a receipt to fall due
 //! ```
 //!
-//! It about doubles in each round trip until the way is full. It keeps its peak through a page's pauses,
-//! and then falls back, as in RFC 7661, since the way may have slowed meanwhile.
+//! It about doubles in each round trip until the way is full. It falls back whenever the session is
+//! idle, as in RFC 7661, since the way may have slowed meanwhile.
 
 use std::time::Duration;
 
@@ -29,8 +29,6 @@ pub struct FlightWindow {
     /// The bytes acknowledged, each weighted by `exp(-age / horizon)` as of `updated`.
     recent: f64,
     updated: Instant,
-    /// The most that `recent` has lately been, and when.
-    peak: (f64, Instant),
     /// The place in the stream whose acknowledgement is being timed, and when it was written.
     timed: Option<(u64, Instant)>,
     least_round_trip: Duration,
@@ -42,8 +40,6 @@ impl FlightWindow {
     /// Less room than this would only make small frames.
     const LEAST_ROOM: u64 = 1 << 10;
     const GAIN: f64 = 2.0;
-    /// A page's next connections take a few of the longest round trips to ask for more.
-    const PEAK_LASTS: Duration = Self::LONGEST_ROUND_TRIP.saturating_mul(3);
     /// A client pays, and so acknowledges, when its traffic has paused for about 40 ms.
     const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(100);
     /// That of any path worth serving.
@@ -56,7 +52,6 @@ impl FlightWindow {
             carried: 0,
             recent: 0.0,
             updated: now,
-            peak: (0.0, now),
             timed: None,
             least_round_trip: Self::LONGEST_ROUND_TRIP,
         }
@@ -78,12 +73,6 @@ impl FlightWindow {
         let age = now.saturating_duration_since(std::mem::replace(&mut self.updated, now));
         let acknowledged = flight.acknowledged.saturating_sub(self.flight.acknowledged);
         self.recent = self.recent * (-age.div_duration_f64(horizon)).exp() + acknowledged as f64;
-        let (peak, reached) = self.peak;
-        if self.recent >= peak {
-            self.peak = (self.recent, now);
-        } else if now > reached + Self::PEAK_LASTS {
-            self.peak = (self.recent, reached);
-        }
         self.flight = flight;
         self.carried = 0;
         self.room() > room
@@ -96,7 +85,7 @@ impl FlightWindow {
 
     /// How much may be on its way.
     pub fn size(&self) -> ByteCount {
-        ByteCount(Self::LEAST + (Self::GAIN * self.peak.0) as u64)
+        ByteCount(Self::LEAST + (Self::GAIN * self.recent) as u64)
     }
 
     /// How much more payload may be sent now.
@@ -165,15 +154,6 @@ mod tests {
             assert_eq!(way.run(20, rate, true), 20 * rate);
             assert!(way.queue() < FlightWindow::LEAST + rate, "{} at {rate}", way.queue());
         }
-    }
-
-    #[test]
-    fn a_short_pause_does_not_shrink_the_window() {
-        let mut way = Way::new();
-        way.run(1, 1_000_000, true);
-        let before = way.window.size();
-        way.run(2, 1_000_000, false);
-        assert!(way.window.size() >= before && before.0 > 4 * FlightWindow::LEAST);
     }
 
     #[test]
