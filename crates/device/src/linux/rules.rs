@@ -48,8 +48,9 @@ impl Ranges {
     pub fn routes(&self, family: Family) -> String {
         let own = if family == Family::V4 { OWN_ADDRESS.to_string() } else { OWN_IPV6.to_string() };
         let mut text = format!("address add {own} dev {NAME}\n");
+        // With the scope of a link, a new network's gateway would be taken to be behind this interface.
         for table in [ALL, MOST] {
-            let _ = writeln!(text, "route replace default dev {NAME} table {table}");
+            let _ = writeln!(text, "route replace default dev {NAME} scope global table {table}");
         }
         for range in self.of(family) {
             let _ = writeln!(text, "route replace throw {range} table {MOST}");
