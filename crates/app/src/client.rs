@@ -15,8 +15,9 @@ use tollgate_platform::home::Ownership;
 use tollgate_platform::{files, process};
 use tollgate_protocol::HostRule;
 use tollgate_uplink::Backoff;
-use tollgate_wallet::{Invitation, Wallet};
+use tollgate_wallet::Invitation;
 
+use crate::actions;
 use crate::device::Cover;
 use crate::folder::{FILE, Home};
 use crate::output::Output;
@@ -25,7 +26,6 @@ use crate::restarts::{self, Ended};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
 use crate::sweep::sweep_notes;
-use crate::wallet;
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
 #[derive(Args, Clone)]
@@ -125,6 +125,12 @@ async fn serve(
         Some(HopsFlag::Two) => Hops::Two,
         None => config.hops,
     };
+    let is_shared = [config.socks, config.http].iter().flatten().any(|it| !it.ip().is_loopback());
+    if is_shared && config.proxy_password.is_none() {
+        tracing::warn!(
+            "whoever can reach a proxy spends your credit; set proxy_password in {FILE}"
+        );
+    }
     if config.tun && cover.is_none() {
         *cover = Some(Cover::prepare(&config)?);
     }
@@ -283,18 +289,8 @@ async fn join_by_page(
                 return (client, invitation);
             }
         };
-        let attempt = async {
-            let config = Config { invite: Some(invitation.clone()), ..config.clone() };
-            if let Some(key) = &key {
-                if files::read_key(&config.key).is_ok_and(|old| old.public() != key.public()) {
-                    Client::set_unused_key_aside(ownership, &config).await?;
-                }
-                wallet::install_key(key, &config.key)?;
-                Wallet::restore_later(&config.data)?;
-            }
-            anyhow::Ok(Arc::new(Client::start_as(ownership, config).await?))
-        };
-        match attempt.await {
+        let config = Config { invite: Some(invitation.clone()), ..config.clone() };
+        match actions::start(ownership, config, key.as_ref()).await.map(Arc::new) {
             Ok(client) => {
                 server.show(client.clone());
                 outcome.send(Ok(())).ok();

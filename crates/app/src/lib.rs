@@ -2,8 +2,10 @@
 //!
 //! They are part of the `tollgate` program, and all of the smaller `tollgate-client`.
 
+mod actions;
 pub mod client;
 mod device;
+mod embedded;
 mod folder;
 pub mod output;
 pub mod owner;
@@ -17,6 +19,8 @@ use std::process::ExitCode;
 
 use tollgate_platform::process;
 
+pub use crate::actions::Cause;
+pub use crate::embedded::Embedded;
 use crate::output::Output;
 
 /// Starts logging, runs a command, and prints its error if it fails.

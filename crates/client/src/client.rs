@@ -229,6 +229,7 @@ impl Client {
             wallet,
             tasks,
             is_optimistic,
+            password: config.proxy_password.clone(),
             udp_flows: proxy::flow_limit::FlowLimit::default(),
             is_serving: AtomicBool::new(socks.is_some() || http.is_some()),
             on_connected: hooks.connected,

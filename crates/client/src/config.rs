@@ -12,6 +12,7 @@ use tollgate_transport::{ReceiptObserver, Target};
 use tollgate_uplink::Route;
 use tollgate_wallet::{ChannelSize, Invitation};
 
+use crate::proxy::password::ProxyPassword;
 use crate::relays::FailureReason;
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
@@ -26,10 +27,12 @@ pub struct Config {
     pub network: Option<PathBuf>,
     /// The way in for a client that can reach only relays.
     pub invite: Option<Invitation>,
-    /// Where the SOCKS5 proxy listens. Whoever can reach it spends this wallet's credit.
+    /// Where the SOCKS5 proxy listens. Whoever can use it spends this wallet's credit.
     pub socks: Option<SocketAddr>,
     /// Where the HTTP proxy listens, likewise.
     pub http: Option<SocketAddr>,
+    /// What both proxies ask of every application, if anything.
+    pub proxy_password: Option<ProxyPassword>,
     /// Where the `tollgate` program serves the page, metrics and JSON. The library serves none.
     pub api: Option<SocketAddr>,
     /// Whether the `tollgate` program sends all of this machine's traffic through the client.
@@ -65,6 +68,7 @@ impl Default for Config {
             invite: None,
             socks: None,
             http: None,
+            proxy_password: None,
             api: None,
             tun: false,
             bypass: Vec::new(),

@@ -18,6 +18,7 @@ use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
 use crate::proxy::flow_limit::FlowLimit;
 use crate::proxy::framing;
+use crate::proxy::password::ProxyPassword;
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
 use crate::timers;
@@ -79,6 +80,7 @@ pub(crate) struct Dialer {
     pub tasks: Tasks,
     /// See [`Config::optimistic`](crate::Config::optimistic).
     pub is_optimistic: bool,
+    pub password: Option<ProxyPassword>,
     pub udp_flows: FlowLimit,
     /// Applications have been served, whose sockets may hold uploads.
     pub is_serving: AtomicBool,

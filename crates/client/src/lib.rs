@@ -43,6 +43,7 @@ pub use path::Route;
 pub use path::budget::TopUpPolicy;
 pub use proxy::Accepted;
 pub use proxy::flows::{Flow, Flows};
+pub use proxy::password::ProxyPassword;
 pub use relays::FailureReason;
 pub use relays::access::Access;
 pub use relays::membership::hears_of_restart;

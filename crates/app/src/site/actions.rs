@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use axum::Form;
 use axum::extract::State;
 use axum::response::{Html, Redirect};
@@ -13,16 +13,14 @@ use serde::Deserialize;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tollgate_client::Client;
-use tollgate_platform::files;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{Balance, Invitation, RequestId, WalletError, key_of, phrase_of};
+use tollgate_wallet::{Balance, Invitation, RequestId, WalletError, key_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
 use super::state::{Join, Running, Site};
 use super::visitor::{Owner, Visitor};
-use crate::owner::{Reply, Request};
-use crate::wallet;
+use crate::{actions, wallet};
 
 type Page = Html<String>;
 
@@ -67,31 +65,32 @@ pub async fn join(
     Owner(visitor): Owner,
     Form(fields): Form<Fields>,
 ) -> Result<Redirect, Page> {
-    let attempt = async {
-        let invitation = fields.link.parse()?;
-        let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
-        let key = phrase.map(key_of).transpose()?;
-        let (outcome, answer) = oneshot::channel();
-        let account: Option<AccountId> = key.as_ref().map(SecretKey::id);
-        let _ = site.joins.send(Join { invitation, key, outcome }).await;
-        if let Ok(outcome) = answer.await {
-            return outcome;
-        }
-        // The client has started already, by an earlier request or by an invitation that it remembered.
-        let client = site.client.get().context("the client is stopping")?;
-        let is_same_wallet = account.is_none_or(|account| account == client.wallet().account());
-        ensure!(is_same_wallet, wallet::OtherWallet(site.wallet_key.clone()));
-        // A restore needs only the invitation's relays, and its gift has usually been taken long ago.
-        let is_empty_gift =
-            |error: &anyhow::Error| error.downcast_ref().is_some_and(WalletError::is_empty_gift);
-        match finish(take(site.clone(), fields.link.clone())).await {
-            Err(error) if account.is_some() && is_empty_gift(&error) => Ok(()),
-            taken => taken,
-        }
-    };
-    match attempt.await {
+    match try_to_join(&site, &fields.link, Some(&fields.phrase)).await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
         Err(error) => Err(join_page(&visitor, &fields.link, Some(&error))),
+    }
+}
+
+pub async fn try_to_join(site: &Arc<Site>, link: &str, phrase: Option<&str>) -> anyhow::Result<()> {
+    let invitation = link.parse()?;
+    let phrase = phrase.map(str::trim).filter(|phrase| !phrase.is_empty());
+    let key = phrase.map(key_of).transpose()?;
+    let (outcome, answer) = oneshot::channel();
+    let account: Option<AccountId> = key.as_ref().map(SecretKey::id);
+    let _ = site.joins.send(Join { invitation, key, outcome }).await;
+    if let Ok(outcome) = answer.await {
+        return outcome;
+    }
+    // The client has started already, by an earlier request or by an invitation that it remembered.
+    let client = site.client.get().context("the client is stopping")?;
+    let is_same_wallet = account.is_none_or(|account| account == client.wallet().account());
+    ensure!(is_same_wallet, wallet::OtherWallet(site.wallet_key.clone()));
+    // A restore needs only the invitation's relays, and its gift has usually been taken long ago.
+    let is_empty_gift =
+        |error: &anyhow::Error| error.downcast_ref().is_some_and(WalletError::is_empty_gift);
+    match finish(take(site.clone(), link.to_owned())).await {
+        Err(error) if account.is_some() && is_empty_gift(&error) => Ok(()),
+        taken => taken,
     }
 }
 
@@ -156,26 +155,26 @@ pub async fn backup(
     Owner(visitor): Owner,
     Running(client): Running,
 ) -> Page {
-    let body = match files::read_key(&site.wallet_key) {
-        Ok(key) => html! {
+    let body = match actions::seed_phrase(&site.wallet_key) {
+        Ok(phrase) => html! {
             ol #phrase dir="ltr" lang="en" translate="no" {
-                @for word in phrase_of(&key).split(' ') { li { (word) } }
+                @for word in phrase.split(' ') { li { (word) } }
             }
         },
-        Err(error) => failure::notice(&visitor, &error.into()),
+        Err(error) => failure::notice(&visitor, &error),
     };
     backup_page(&visitor, &client, body)
 }
 
 /// Runs work that moves money to its end, even if the browser goes away.
-async fn finish(
-    work: impl Future<Output = anyhow::Result<()>> + Send + 'static,
-) -> anyhow::Result<()> {
+pub async fn finish<T: Send + 'static>(
+    work: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+) -> anyhow::Result<T> {
     tokio::spawn(work).await?
 }
 
 async fn take(site: Arc<Site>, link: String) -> anyhow::Result<()> {
-    site.service.handle(Request::Redeem { link }).await.map(drop)
+    actions::redeem(&site.service, link).await
 }
 
 async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::Result<()> {
@@ -191,17 +190,14 @@ async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::R
     if is_repeat && !nonce.is_empty() {
         return Ok(());
     }
-    let mut invitation = client.invitation().context("no relay is known yet")?;
+    let mut gift = None;
     if !typed.trim().is_empty() {
         let amount = gigabytes(&typed)?;
         client.wallet().refresh().await?;
         ensure!(amount <= most_to_give(&client, client.wallet().balance()), BadAmount::TooMuch);
-        let request = Request::Give { request: RequestId::random(), amount };
-        let Reply::Gift { link, .. } = site.service.handle(request).await? else {
-            bail!(Reply::WRONG)
-        };
-        invitation.gift = Some(link.parse()?);
+        gift = Some((RequestId::random(), amount));
     }
+    let invitation = actions::invite(&site.service, &client, gift).await?;
     *site.invitation.lock() = Some(invitation);
     *last_form = Some(((nonce, typed), Instant::now()));
     Ok(())

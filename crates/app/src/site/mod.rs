@@ -4,6 +4,7 @@ mod actions;
 mod api;
 mod failure;
 mod home;
+mod json_actions;
 mod language;
 mod state;
 mod visitor;
@@ -109,6 +110,7 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/backup", get(actions::backup_form).post(actions::backup))
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
+        .merge(json_actions::routes(site.clone()))
 }
 
 /// Listens at one of about 2^38 loopback addresses and ports.

@@ -7,6 +7,7 @@ pub(crate) mod flow_limit;
 pub(crate) mod flows;
 pub(crate) mod framing;
 pub(crate) mod http;
+pub(crate) mod password;
 mod pipe;
 pub(crate) mod socks;
 mod socks4;

@@ -1,4 +1,4 @@
-//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with any password or none. The same port takes [SOCKS4](socks4).
+//! SOCKS5 (RFC 1928): `CONNECT` and `UDP ASSOCIATE`, with the configured password, or else with any or none. The same port takes [SOCKS4](socks4).
 
 use std::io;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::address::{encode_address, read_address, read_counted};
+use super::password::ProxyPassword;
 use super::{Accepted, socks4, udp};
 use crate::dial::Dialer;
 use crate::error::ConnectError;
@@ -48,7 +49,9 @@ enum Reply {
 pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
     let (target, is_socks4) =
-        match timeout(timers::REQUEST, read_request(&mut application)).await?? {
+        match timeout(timers::REQUEST, read_request(&mut application, dialer.password.as_ref()))
+            .await??
+        {
             Ok(Request::Associate) => return associate(application.into_inner(), dialer).await,
             Ok(Request::Connect(target)) => (target, false),
             Ok(Request::Socks4(Some(target))) => (target, true),
@@ -67,7 +70,7 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
 
 /// Where a SOCKS request wants to go, if it is one that the proxy would act on.
 pub async fn socks_target(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Target> {
-    match read_request(stream).await.ok()?.ok()? {
+    match read_request(stream, None).await.ok()?.ok()? {
         Request::Connect(target) => Some(target),
         Request::Socks4(target) => target,
         Request::Associate => None,
@@ -76,13 +79,18 @@ pub async fn socks_target(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) ->
 
 async fn read_request(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    password: Option<&ProxyPassword>,
 ) -> io::Result<Result<Request, Reply>> {
     match stream.read_u8().await? {
         VERSION => {}
-        socks4::VERSION => return Ok(Ok(Request::Socks4(socks4::read_request(stream).await?))),
+        socks4::VERSION => {
+            // It has no way to give a password.
+            let target = socks4::read_request(stream).await?.filter(|_| password.is_none());
+            return Ok(Ok(Request::Socks4(target)));
+        }
         _ => return Err(io::ErrorKind::InvalidData.into()),
     }
-    negotiate(stream).await?;
+    negotiate(stream, password).await?;
 
     let mut head = [0; 3];
     stream.read_exact(&mut head).await?;
@@ -97,10 +105,14 @@ async fn read_request(
     })
 }
 
-/// Some applications offer only a password (RFC 1929) once they have been given one. Any will do.
-async fn negotiate(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
+/// Some applications offer only a password (RFC 1929) once they have been given one, so unless one is
+/// required, any will do.
+async fn negotiate(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    password: Option<&ProxyPassword>,
+) -> io::Result<()> {
     let methods = read_counted(stream).await?;
-    if methods.contains(&NO_AUTHENTICATION) {
+    if password.is_none() && methods.contains(&NO_AUTHENTICATION) {
         return stream.write_all(&[VERSION, NO_AUTHENTICATION]).await;
     }
     if !methods.contains(&PASSWORD) {
@@ -112,7 +124,11 @@ async fn negotiate(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Re
         return Err(io::ErrorKind::InvalidData.into());
     }
     let _name = read_counted(stream).await?;
-    let _password = read_counted(stream).await?;
+    let given = read_counted(stream).await?;
+    if password.is_some_and(|password| !password.matches(&given)) {
+        stream.write_all(&[PASSWORD_VERSION, Reply::Failure as u8]).await?;
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
     stream.write_all(&[PASSWORD_VERSION, Reply::Succeeded as u8]).await
 }
 
@@ -154,7 +170,7 @@ mod tests {
     use super::*;
 
     async fn request(bytes: &[u8]) -> io::Result<Result<Request, Reply>> {
-        read_request(&mut tokio::io::join([5, 2, 2, 0].chain(bytes), tokio::io::sink())).await
+        read_request(&mut tokio::io::join([5, 2, 2, 0].chain(bytes), tokio::io::sink()), None).await
     }
 
     #[tokio::test]
@@ -176,7 +192,7 @@ mod tests {
     async fn an_application_that_offers_only_a_password_gets_through() {
         let sent = b"\x05\x01\x02\x01\x04user\x04word\x05\x03\x00\x01\0\0\0\0\0\0";
         let mut replies = Vec::new();
-        let request = read_request(&mut tokio::io::join(&sent[..], &mut replies)).await;
+        let request = read_request(&mut tokio::io::join(&sent[..], &mut replies), None).await;
         assert_eq!((request.unwrap(), replies), (Ok(Request::Associate), vec![5, 2, 1, 0]));
     }
 

@@ -95,6 +95,44 @@ async fn a_plain_request_reaches_its_site_without_the_proxys_headers_and_none_fo
 }
 
 #[simulated]
+async fn proxies_with_a_password_serve_nobody_who_lacks_it() {
+    let world = World::new(&[true]).await;
+    let proxy_password = Some("a:ü".to_owned().try_into().unwrap());
+    let client = world.client(Config { proxy_password, ..world.config() }, 1).await;
+    let addresses = client.addresses();
+    let port = world.origin.port().to_be_bytes();
+    let size = 1u64.to_be_bytes();
+    let by_socks = async |greeting: &[u8]| {
+        exchange(
+            addresses.socks,
+            &[greeting, b"\x05\x01\x00\x03\x09localhost", &port, &size].concat(),
+        )
+        .await
+    };
+    let by_http = async |header: &str| {
+        let head = format!("CONNECT {} HTTP/1.1\r\n{header}\r\n", world.origin);
+        exchange(addresses.http, &[head.as_bytes(), &size].concat()).await
+    };
+    assert_eq!(by_socks(b"\x05\x01\x00").await, [5, 0xff]);
+    assert_eq!(by_socks(b"\x05\x02\x00\x02\x01\x01u\x02a:").await, [5, 2, 1, 1]);
+    let socks4 = [&[4, 1][..], &port, b"\x7f\0\0\x01\0"].concat();
+    assert_eq!(exchange(addresses.socks, &socks4).await[1], 91);
+    for wrong in
+        ["", "Proxy-Authorization: Basic dTph\r\n", "Proxy-Authorization: Other dTphOsO8\r\n"]
+    {
+        assert!(by_http(wrong).await.starts_with(
+            b"HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: Basic"
+        ));
+    }
+    assert_eq!(*world.relays[0].conduct.targets.lock(), []);
+
+    let right = by_socks("\x05\x02\x00\x02\x01\x01u\x04a:ü".as_bytes()).await;
+    assert!(right.starts_with(&[5, 2, 1, 0, 5, 0]) && right.ends_with(&content(1)));
+    let right = by_http("Proxy-Authorization: basic dTphOsO8\r\n").await;
+    assert_eq!(right, [b"HTTP/1.1 200 OK\r\n\r\n", &content(1)[..]].concat());
+}
+
+#[simulated]
 async fn interim_answers_are_the_sites_own() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;

@@ -351,6 +351,67 @@ fn request(client: &Node, method: &str, path: &str, body: &str) -> String {
 }
 
 #[test]
+fn a_program_joins_redeems_invites_and_backs_up_by_json_and_gets_true_statuses() {
+    use serde_json::json;
+
+    let net = Devnet::without_validators(1);
+    let friend = friend(&net);
+    let [first, second, spent] = ["1GB", "2GB", "1GB"]
+        .map(|amount| text(&wallet(&friend, &["gift", amount, "--invite"])["link"]));
+    wallet(&friend, &["redeem", &spent]);
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &[]);
+    let page = text(&user.next_line()["page"]);
+    let post_to = |address: String, body: Value| {
+        let mut curl = Command::new("curl");
+        curl.args([
+            "-s",
+            "--noproxy",
+            "*",
+            "-w",
+            "%{http_code}",
+            "--json",
+            &body.to_string(),
+            &address,
+        ]);
+        let mut answer = String::from_utf8(curl.output().unwrap().stdout).unwrap();
+        let status: u16 = answer.split_off(answer.len() - 3).parse().unwrap();
+        (status, serde_json::from_str::<Value>(&answer).unwrap())
+    };
+    let post = |action: &str, body| post_to(page.replace("/?", &format!("/v1/{action}?")), body);
+    let refusal = |action, body| {
+        let (status, answer) = post(action, body);
+        assert!(answer["message"].is_string(), "{answer}");
+        format!("{status} {}", text(&answer["error"]))
+    };
+    let success = |action, body| {
+        let (status, answer) = post(action, body);
+        assert_eq!(status, 200, "{answer}");
+        answer
+    };
+
+    assert_eq!(post_to(page.replace("/?key=", "/v1/join?key=0"), json!({ "link": first })).0, 403);
+    assert_eq!(refusal("backup", json!({})), "409 not_joined");
+    assert_eq!(refusal("join", json!({ "link": "tollgate:x" })), "400 bad_input");
+    assert_eq!(refusal("join", json!({ "lnk": first })), "422 bad_input");
+    let account = success("join", json!({ "link": first }))["account"].clone();
+    assert_eq!(success("join", json!({ "link": first }))["account"], account);
+    let other = wallet(&friend, &["backup"])["phrase"].clone();
+    assert_eq!(refusal("join", json!({ "link": first, "phrase": other })), "409 conflict");
+    assert_eq!(refusal("redeem", json!({ "link": spent })), "410 spent_gift");
+    success("redeem", json!({ "link": second }));
+
+    let gift = |id, amount: u64| json!({ "gift": { "id": id, "amount": amount } });
+    assert_eq!(refusal("invite", gift("much", u64::MAX / 2)), "402 too_little_credit");
+    let links = [(); 2].map(|()| text(&success("invite", gift("sister", 100_000_000))["link"]));
+    assert_eq!(refusal("invite", gift("sister", 200_000_000)), "409 conflict");
+    wallet(&friend, &["redeem", &links[0]]);
+    assert_eq!(refusal("redeem", json!({ "link": links[1] })), "410 spent_gift");
+    assert!(success("invite", json!({}))["link"].is_string());
+    assert_eq!(success("backup", json!({}))["phrase"], wallet(&phone, &["backup"])["phrase"]);
+}
+
+#[test]
 fn a_join_form_that_is_sent_after_the_client_has_joined_is_not_ignored() {
     let net = Devnet::without_validators(1);
     let friend = friend(&net);

@@ -106,12 +106,12 @@ def pause(host):
     assert first + read_all(stream) == CONTENT
 
 
-def call(host):
+def call(host, largest=60_000):
     family, _, _, _, site = socket.getaddrinfo(host, PORT)[0]
     datagrams = socket.socket(family, socket.SOCK_DGRAM)
     datagrams.settimeout(30)
     datagrams.connect(site)
-    for size in [160] * 50 + [0, 1200, 60_000]:
+    for size in [160] * 50 + [0, 1200, int(largest)]:
         datagrams.send(CONTENT[:size])
         assert datagrams.recv(1 << 16) == CONTENT[:size]
 

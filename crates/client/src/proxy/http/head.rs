@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use http::Uri;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http::{StatusCode, Uri};
 use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
 use tollgate_transport::Target;
 
 use super::Refusal;
 use super::content::Content;
+use crate::proxy::password::ProxyPassword;
 
 const LENGTH: &str = "content-length";
 const CODINGS: &str = "transfer-encoding";
@@ -91,7 +93,7 @@ pub(super) enum Next {
 }
 
 impl Asked {
-    pub fn parse(head: &[u8]) -> Result<Self, Refusal> {
+    pub fn parse(head: &[u8], password: Option<&ProxyPassword>) -> Result<Self, Refusal> {
         let mut room = room_for_headers(head);
         let mut request = httparse::Request::new(&mut room);
         let parsed = request.parse(head);
@@ -102,6 +104,15 @@ impl Asked {
             return Err(Refusal::bad_request("not HTTP"));
         };
         let headers = Headers(request.headers);
+        if password.is_some_and(|password| {
+            headers.password().is_none_or(|given| !password.matches(&given))
+        }) {
+            let status = StatusCode::PROXY_AUTHENTICATION_REQUIRED;
+            return Err(Refusal(
+                status,
+                "this proxy needs its password, with any user name".into(),
+            ));
+        }
         let content =
             headers.content(Content::ENDED).filter(|content| *content != Content::UntilClose);
         let content =
@@ -185,6 +196,15 @@ impl Headers<'_> {
         self.list(name).next().is_some()
     }
 
+    /// The password of the Basic scheme (RFC 7617).
+    fn password(&self) -> Option<Vec<u8>> {
+        let (scheme, encoded) =
+            self.list("proxy-authorization").next()?.split_at_checked("basic".len())?;
+        let given = BASE64_STANDARD.decode(encoded.trim_ascii()).ok()?;
+        let password = given.splitn(2, |&byte| byte == b':').nth(1)?;
+        scheme.eq_ignore_ascii_case(b"basic").then(|| password.to_vec())
+    }
+
     fn is_listed(&self, name: &str) -> bool {
         self.list("connection").any(|item| item.eq_ignore_ascii_case(name.as_bytes()))
     }
@@ -258,7 +278,7 @@ mod tests {
     use super::*;
 
     fn rewritten(head: &str) -> Result<String, u16> {
-        match Asked::parse(head.as_bytes()) {
+        match Asked::parse(head.as_bytes(), None) {
             Ok(Asked::Plain(_, request)) => Ok(String::from_utf8(request.head).unwrap()),
             Ok(Asked::Tunnel(_)) => Ok("a tunnel".into()),
             Err(Refusal(status, _)) => Err(status.as_u16()),

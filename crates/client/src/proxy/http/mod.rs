@@ -18,6 +18,7 @@ use tollgate_transport::{Denial, Target, TunnelError};
 
 use self::head::{Asked, HeadBuffer, Request};
 use self::plain::Exchange;
+use super::password::ProxyPassword;
 use super::upload::Opening;
 use super::{Accepted, deadlock, pipe};
 use crate::dial::{Dialer, EarlyData};
@@ -29,7 +30,9 @@ use crate::timers;
 struct Refusal(StatusCode, String);
 
 pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
-    let request = timeout(timers::REQUEST, read_request(&mut application)).await??;
+    let request =
+        timeout(timers::REQUEST, read_request(&mut application, dialer.password.as_ref()))
+            .await??;
     let outcome = match request {
         Ok((Asked::Tunnel(target), early)) => match Accepted::new(&dialer, target).await {
             Ok(accepted) => {
@@ -56,6 +59,7 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
 /// What an application asks for, and the bytes that came behind that.
 async fn read_request(
     application: &mut TcpStream,
+    password: Option<&ProxyPassword>,
 ) -> io::Result<Result<(Asked, Vec<u8>), Refusal>> {
     let mut head = HeadBuffer::default();
     let mut chunk = Vec::with_capacity(4 << 10);
@@ -66,7 +70,9 @@ async fn read_request(
         }
         let taken = head.push(&chunk);
         if head.is_whole() || !head.may_be_a_request() {
-            return Ok(Asked::parse(head.bytes()).map(|asked| (asked, chunk.split_off(taken))));
+            return Ok(
+                Asked::parse(head.bytes(), password).map(|asked| (asked, chunk.split_off(taken)))
+            );
         }
     }
     let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
@@ -113,8 +119,14 @@ impl Refusal {
         let Self(status, reason) = self;
         let text = format!("Tollgate: {reason}\n");
         let length = text.len();
+        let challenge = match *status {
+            StatusCode::PROXY_AUTHENTICATION_REQUIRED => {
+                "Proxy-Authenticate: Basic realm=\"Tollgate\", charset=\"UTF-8\"\r\n"
+            }
+            _ => "",
+        };
         format!(
-            "HTTP/1.1 {status}\r\nContent-Type: text/plain\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{text}"
+            "HTTP/1.1 {status}\r\n{challenge}Content-Type: text/plain\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{text}"
         )
     }
 }

@@ -1,0 +1,112 @@
+//! What the page, its JSON and an app that embeds the client all do, and how each can fail.
+
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use tollgate_client::{Client, Config, ConnectError, StartError};
+use tollgate_platform::files;
+use tollgate_platform::home::Ownership;
+use tollgate_protocol::{Amount, SecretKey};
+use tollgate_wallet::{
+    BadLink, BadPhrase, Invitation, PaymentError, RequestId, Wallet, WalletError, phrase_of,
+};
+
+use crate::owner::{Reply, Request, Service};
+use crate::wallet::{self, OtherWallet};
+
+/// Why an action failed, for a program to act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A link, a phrase or an amount cannot be read, or is for another network.
+    BadInput,
+    /// The wallet has too little.
+    TooLittleCredit,
+    /// The gift has been taken.
+    SpentGift,
+    /// The folder has another wallet, or the id was used for another payment.
+    Conflict,
+    /// No relay or validator answered. The action may still take effect, and is safe to repeat.
+    Unreachable,
+    /// Anything else, such as a full disk.
+    Other,
+}
+
+impl Cause {
+    /// That of an error from an action.
+    pub fn of(error: &anyhow::Error) -> Self {
+        let of_wallet = |error: &WalletError| match error {
+            WalletError::Empty { .. } => Self::TooLittleCredit,
+            WalletError::ForeignFolder => Self::Conflict,
+            _ if error.is_empty_gift() => Self::SpentGift,
+            _ if error.is_unanswered() => Self::Unreachable,
+            _ => Self::Other,
+        };
+        match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {
+            (Some(error), ..)
+            | (_, Some(StartError::Wallet(error)), _)
+            | (.., Some(PaymentError::Unsent(error))) => of_wallet(error),
+            (_, Some(StartError::Unanswered(_)), _) | (.., Some(PaymentError::Unconfirmed(_))) => {
+                Self::Unreachable
+            }
+            (
+                _,
+                Some(
+                    StartError::ForeignInvitation { .. }
+                    | StartError::ForeignRelays
+                    | StartError::NoNetwork,
+                ),
+                _,
+            ) => Self::BadInput,
+            (.., Some(PaymentError::Short(_))) => Self::TooLittleCredit,
+            (.., Some(PaymentError::ReusedId)) => Self::Conflict,
+            _ if error.is::<BadLink>() || error.is::<BadPhrase>() => Self::BadInput,
+            _ if error.is::<OtherWallet>() => Self::Conflict,
+            _ if error.is::<ConnectError>() => Self::Unreachable,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// Starts a client, with the wallet of a seed phrase if its `key` is given.
+pub(crate) async fn start(
+    ownership: &Ownership,
+    config: Config,
+    key: Option<&SecretKey>,
+) -> anyhow::Result<Client> {
+    if let Some(key) = key {
+        if files::read_key(&config.key).is_ok_and(|old| old.public() != key.public()) {
+            Client::set_unused_key_aside(ownership, &config).await?;
+        }
+        wallet::install_key(key, &config.key)?;
+        Wallet::restore_later(&config.data)?;
+    }
+    Ok(Client::start_as(ownership, config).await?)
+}
+
+/// Takes a link's gift, and learns of its relays.
+pub(crate) async fn redeem(service: &Service, link: String) -> anyhow::Result<()> {
+    service.handle(Request::Redeem { link }).await.map(drop)
+}
+
+/// An invitation, with a gift if an amount is given. The same request gives the same gift.
+pub(crate) async fn invite(
+    service: &Service,
+    client: &Client,
+    gift: Option<(RequestId, Amount)>,
+) -> anyhow::Result<Invitation> {
+    let mut invitation =
+        client.invitation().ok_or(ConnectError::NoRelay).context("no relay is known yet")?;
+    if let Some((request, amount)) = gift {
+        let Reply::Gift { link, .. } = service.handle(Request::Give { request, amount }).await?
+        else {
+            bail!(Reply::WRONG)
+        };
+        invitation.gift = Some(link.parse()?);
+    }
+    Ok(invitation)
+}
+
+pub(crate) fn seed_phrase(key: &Path) -> anyhow::Result<String> {
+    Ok(phrase_of(&files::read_key(key)?))
+}

@@ -1,0 +1,138 @@
+//! The page's actions, for programs: JSON both ways, and a true status code.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tollgate_client::Client;
+use tollgate_protocol::Amount;
+use tollgate_wallet::RequestId;
+
+use super::actions::{finish, try_to_join};
+use super::state::Site;
+use super::visitor::Visitor;
+use crate::actions::{self, Cause};
+
+type Outcome = Result<Json<Value>, Failure>;
+
+/// A status, a word for programs, and a sentence for people.
+struct Failure(StatusCode, Value, String);
+
+type Body<T> = Result<Json<T>, JsonRejection>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Join {
+    link: String,
+    phrase: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Redeem {
+    link: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Invite {
+    gift: Option<Gift>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Gift {
+    id: String,
+    amount: std::num::NonZeroU64,
+}
+
+pub fn routes(site: Arc<Site>) -> Router {
+    Router::new()
+        .route("/v1/join", post(join))
+        .route("/v1/redeem", post(redeem))
+        .route("/v1/invite", post(invite))
+        .route("/v1/backup", post(backup))
+        .route_layer(from_fn_with_state(site.clone(), require_key))
+        .with_state(site)
+}
+
+async fn require_key(visitor: Visitor, request: Request, next: Next) -> Response {
+    if visitor.is_owner() {
+        return next.run(request).await;
+    }
+    let advice = "add ?key= and the content of data/page.key, which is new at each start";
+    Failure(StatusCode::FORBIDDEN, json!("no_key"), advice.into()).into_response()
+}
+
+async fn join(State(site): State<Arc<Site>>, body: Body<Join>) -> Outcome {
+    let Json(join) = body?;
+    try_to_join(&site, &join.link, join.phrase.as_deref()).await?;
+    Ok(Json(json!({ "account": running(&site)?.wallet().account() })))
+}
+
+async fn redeem(State(site): State<Arc<Site>>, body: Body<Redeem>) -> Outcome {
+    let Json(Redeem { link }) = body?;
+    running(&site)?;
+    finish(async move { actions::redeem(&site.service, link).await }).await?;
+    Ok(Json(json!({})))
+}
+
+async fn invite(State(site): State<Arc<Site>>, body: Body<Invite>) -> Outcome {
+    let Json(Invite { gift }) = body?;
+    let client = running(&site)?;
+    let gift = gift.map(|gift| (RequestId::named(&gift.id), Amount(gift.amount.get())));
+    let invitation =
+        finish(async move { actions::invite(&site.service, &client, gift).await }).await?;
+    Ok(Json(json!({ "link": invitation.to_string() })))
+}
+
+async fn backup(State(site): State<Arc<Site>>) -> Outcome {
+    running(&site)?;
+    Ok(Json(json!({ "phrase": actions::seed_phrase(&site.wallet_key)? })))
+}
+
+fn running(site: &Site) -> Result<Arc<Client>, Failure> {
+    let unjoined = || {
+        Failure(
+            StatusCode::CONFLICT,
+            json!("not_joined"),
+            "post an invitation to /v1/join first".into(),
+        )
+    };
+    site.client.get().cloned().ok_or_else(unjoined)
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        let cause = Cause::of(&error);
+        let status = match cause {
+            Cause::BadInput => StatusCode::BAD_REQUEST,
+            Cause::TooLittleCredit => StatusCode::PAYMENT_REQUIRED,
+            Cause::SpentGift => StatusCode::GONE,
+            Cause::Conflict => StatusCode::CONFLICT,
+            Cause::Unreachable => StatusCode::SERVICE_UNAVAILABLE,
+            Cause::Other => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self(status, json!(cause), format!("{error:#}"))
+    }
+}
+
+impl From<JsonRejection> for Failure {
+    fn from(rejection: JsonRejection) -> Self {
+        Self(rejection.status(), json!(Cause::BadInput), rejection.body_text())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let Self(status, cause, message) = self;
+        (status, Json(json!({ "error": cause, "message": message }))).into_response()
+    }
+}
