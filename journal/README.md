@@ -102,6 +102,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [cheap-steps](cheap-steps.md) | How much do two constants give the old session? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
+| [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |

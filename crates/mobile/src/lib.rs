@@ -11,6 +11,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Runtime;
 use tokio_util::task::AbortOnDropHandle;
@@ -131,6 +132,13 @@ impl Tollgate {
     /// Whether it has a TUN, which has not failed.
     pub fn is_carrying(&self) -> bool {
         self.tun.lock().as_ref().is_some_and(|task| !task.is_finished())
+    }
+
+    /// Whether the network has moved to a new log. If so, stop this client and make another.
+    pub fn needs_restart(&self) -> Result<bool, TollgateError> {
+        let running = self.running()?;
+        let client = running.client();
+        Ok(client.wallet().network().leave(client.log()).now_or_never().is_some())
     }
 
     /// Where the SOCKS5 proxy listens, if there is one.
