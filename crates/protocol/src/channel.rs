@@ -3,14 +3,14 @@
 use crate::{ByteCount, ChannelId, Epoch, RelayId};
 
 document! {
-    /// What a channel is. Terms never change, so a proof of them never goes stale.
+    /// What a channel is. Only its deposit changes, and only upwards, so an old proof of its terms is still safe.
     #[derive(Copy)]
     pub struct ChannelTerms {
-        /// The [purchase key](crate::Note::purchase_key) of its first note. It is never reused.
+        /// The [key](crate::Pay::public_key) of the payment that opened it. It is never reused.
         pub id: ChannelId,
         /// The only relay that it can pay.
         pub relay: RelayId,
-        /// The most that it can ever pay for: its notes, less the opening fee.
+        /// The most that it can pay for. A [renewal](crate::Purchase::Renewal) raises it.
         pub deposit: ByteCount,
         /// The first epoch in which the relay no longer serves it. Claims are taken for longer.
         pub expires: Epoch,
@@ -19,11 +19,11 @@ document! {
     /// A channel as the ledger has it at one moment.
     #[derive(Copy)]
     pub struct ChannelState {
-        /// What never changes.
+        /// What it is.
         pub terms: ChannelTerms,
         /// The highest total that the log has acknowledged.
         pub saved: ByteCount,
-        /// Whether it takes no more receipts, and its change has gone to the account of its key.
+        /// Whether it takes no more receipts, and its change has gone back to its purse.
         pub closed: bool,
     }
 }

@@ -146,12 +146,15 @@ fn may_be_forwarded(request: &Request) -> bool {
     match request.transaction() {
         Some(transaction) => matches!(
             transaction,
-            Transaction::Spend(_) | Transaction::Account(_) | Transaction::Query { .. }
+            Transaction::Pay(_)
+                | Transaction::Reclaim(_)
+                | Transaction::Account(_)
+                | Transaction::Query { .. }
         ),
         None => matches!(
             request,
             Request::Tip
-                | Request::Mint(_)
+                | Request::Mint(..)
                 | Request::Epoch(_)
                 | Request::Payout(..)
                 | Request::Measurement(..)

@@ -18,7 +18,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Sha512, VerifyingKey};
 
-use crate::{Digest, Generation, NetworkId, codec};
+use crate::{Digest, NetworkId, codec};
 
 byte_string! {
     /// An Ed25519 public key. It may not be a curve point, and then nothing verifies under it.
@@ -74,10 +74,20 @@ pub struct SecretKey(Arc<Secret>);
 
 struct Secret {
     seed: [u8; 32],
-    /// Set if the key came from [`SecretKey::bind`].
-    generation: Option<Generation>,
+    form: Form,
     expanded: ExpandedSecretKey,
     public: VerifyingKey,
+}
+
+/// How a key follows from its 32 bytes.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Form {
+    /// As in RFC 8032.
+    Seed,
+    /// That key, [bound](SecretKey::bind) to a generation.
+    Bound(u64),
+    /// They are the scalar itself.
+    Scalar,
 }
 
 impl SecretKey {
@@ -88,34 +98,45 @@ impl SecretKey {
 
     /// The key that these bytes stand for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self::new(seed, None, ExpandedSecretKey::from(&seed))
+        Self::new(seed, Form::Seed, ExpandedSecretKey::from(&seed))
     }
 
-    /// The secret half of [`PublicKey::bind`]: the key of whatever a note with this key buys.
-    pub fn bind(&self, generation: Generation) -> Self {
+    /// The key of the channel or pass that a note with this key bought in format 1.
+    pub fn bind(&self, generation: u64) -> Self {
+        let tweak = Digest::of("tollgate/bound-key/1", &(self.public(), generation));
         let expanded = ExpandedSecretKey {
-            scalar: self.0.expanded.scalar + self.public().tweak(generation),
+            scalar: self.0.expanded.scalar + Scalar::from_bytes_mod_order(tweak.0),
             // Two related keys that shared a nonce would give both away.
             hash_prefix: self.derive("tollgate/bound-nonce/1", &generation),
         };
-        Self::new(self.seed(), Some(generation), expanded)
+        Self::new(self.seed(), Form::Bound(generation), expanded)
+    }
+
+    /// The secret half of [`PublicKey::tweaked`].
+    pub(crate) fn tweaked(&self, tweak: Digest) -> Self {
+        Self::from_scalar(self.0.expanded.scalar + Scalar::from_bytes_mod_order(tweak.0))
+    }
+
+    fn from_scalar(scalar: Scalar) -> Self {
+        let hash_prefix = Digest::of("tollgate/scalar-nonce/1", scalar.as_bytes()).0;
+        Self::new(scalar.to_bytes(), Form::Scalar, ExpandedSecretKey { scalar, hash_prefix })
     }
 
     /// The same key, with signatures of its own: no other copy signs a statement to the same bytes. The nonce
     /// prefix is hashed with noise, as in hedged EdDSA, so it is as safe as before whatever the noise is.
     pub fn hedged(&self, noise: [u8; 32]) -> Self {
-        let hash_prefix = self.derive("tollgate/hedged-nonce/1", &(self.0.generation, noise));
+        let hash_prefix = self.derive("tollgate/hedged-nonce/1", &(self.0.form, noise));
         let expanded = ExpandedSecretKey { scalar: self.0.expanded.scalar, hash_prefix };
-        Self::new(self.0.seed, self.0.generation, expanded)
+        Self::new(self.0.seed, self.0.form, expanded)
     }
 
     /// The bytes to keep secret.
     ///
     /// # Panics
     ///
-    /// If the key is [bound](Self::bind). Such a key has no seed; store its Borsh encoding.
+    /// If it is a channel's or a pass's. Such a key has no seed; store its Borsh encoding.
     pub fn seed(&self) -> [u8; 32] {
-        assert!(self.0.generation.is_none(), "a bound key has no seed of its own");
+        assert!(self.0.form == Form::Seed, "a tweaked key has no seed of its own");
         self.0.seed
     }
 
@@ -140,24 +161,25 @@ impl SecretKey {
         Signature(raw_sign::<Sha512>(&self.0.expanded, &message, &self.0.public).to_bytes())
     }
 
-    fn new(seed: [u8; 32], generation: Option<Generation>, expanded: ExpandedSecretKey) -> Self {
+    fn new(seed: [u8; 32], form: Form, expanded: ExpandedSecretKey) -> Self {
         let public = VerifyingKey::from(&expanded);
-        Self(Arc::new(Secret { seed, generation, expanded, public }))
+        Self(Arc::new(Secret { seed, form, expanded, public }))
     }
 }
 
 impl BorshSerialize for SecretKey {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.0.seed, self.0.generation).serialize(writer)
+        (self.0.seed, self.0.form).serialize(writer)
     }
 }
 
 impl BorshDeserialize for SecretKey {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let key = Self::from_seed(BorshDeserialize::deserialize_reader(reader)?);
-        Ok(match BorshDeserialize::deserialize_reader(reader)? {
-            Some(generation) => key.bind(generation),
-            None => key,
+        let (bytes, form) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(match form {
+            Form::Seed => Self::from_seed(bytes),
+            Form::Bound(generation) => Self::from_seed(bytes).bind(generation),
+            Form::Scalar => Self::from_scalar(Scalar::from_bytes_mod_order(bytes)),
         })
     }
 }
@@ -185,17 +207,13 @@ pub trait Statement: BorshSerialize {
 }
 
 impl PublicKey {
-    /// A key that commits to this one and a generation: `A + H(A, generation) * B`, as in
-    /// pay-to-contract (Gerhardt and Hanke, 2012). No other pair can be found that gives the same.
+    /// `A + tweak * B`. If the tweak is a hash of `A` and a message, the result commits to both, as in
+    /// pay-to-contract (Gerhardt and Hanke, 2012): no other pair can be found that gives the same.
     ///
     /// Bytes that are not a curve point stay as they are. Nothing verifies under them.
-    pub fn bind(self, generation: Generation) -> Self {
+    pub(crate) fn tweaked(self, tweak: Digest) -> Self {
         let Some(point) = CompressedEdwardsY(self.0).decompress() else { return self };
-        Self((point + EdwardsPoint::mul_base(&self.tweak(generation))).compress().0)
-    }
-
-    fn tweak(self, generation: Generation) -> Scalar {
-        Scalar::from_bytes_mod_order(Digest::of("tollgate/bound-key/1", &(self, generation)).0)
+        Self((point + EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(tweak.0))).compress().0)
     }
 
     /// Checks that this key signed the statement.
@@ -375,16 +393,16 @@ mod tests {
     }
 
     #[test]
-    fn a_bound_key_signs_for_the_public_key_that_anyone_can_derive_and_for_no_other() {
+    fn a_bound_key_is_stored_as_in_format_1_and_signs_for_no_other() {
         let network = NetworkId([1; 32]);
         let key = SecretKey::generate();
-        let bound = key.bind(Generation(7));
-        assert_eq!(bound.public(), key.public().bind(Generation(7)));
+        let bound = key.bind(7);
+        assert_eq!(codec::encode(&bound), codec::encode(&(key.seed(), Some(7u64))));
         let restored: SecretKey = codec::decode(&codec::encode(&bound), 64).expect("it decodes");
         let receipt = *Receipt::sign(network, &restored, ByteCount(1));
         assert_eq!(receipt.channel, bound.id());
         assert!(receipt.verify(network).is_ok());
-        for other in [key.public(), key.public().bind(Generation(8))] {
+        for other in [key.public(), key.bind(8).public()] {
             let moved = Receipt { channel: other.into(), ..receipt };
             assert_eq!(moved.verify(network), Err(BadSignature));
         }

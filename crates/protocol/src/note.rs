@@ -4,39 +4,62 @@
 //! validators sign the product with the mint key of its denomination, the wallet divides the secret
 //! out, and what is left is a plain BLS signature that they have never seen (Boldyreva, 2003).
 //!
-//! The signed message names a [`Generation`], and a note can be spent in that one and the next.
-//! For much longer it can still be paid into an account. After that the ledger forgets a generation's
-//! spent notes for good, and so the mint's keys never have to change.
+//! The signed message names an era, and a note can be spent only while that era lasts. Then the mint's keys are
+//! retired, and its signatures are worth nothing. An unspent note still comes back, at any time, by proof of its
+//! purchase: a [`Reclaim`] reveals the secret, and so shows which paid-for point was this note's.
 
 use std::io;
 
 use borsh::BorshDeserialize;
-use commonware_cryptography::bls12381::primitives::group::{G1, Scalar, SmallScalar};
+use commonware_codec::{Copying, Decode, EncodeFixed};
+use commonware_cryptography::bls12381::primitives::group::{
+    G1, G2, Scalar, ScalarReadCfg, SmallScalar,
+};
 use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
 use commonware_math::algebra::{Field, Space};
 use commonware_parallel::Sequential;
 
 use crate::{
-    Amount, BadCertificate, Network, NetworkId, Params, PublicKey, SecretKey, Statement,
-    ThresholdSignature,
+    AccountId, Amount, BadCertificate, Consent, EraNumber, Network, NetworkId, PublicKey,
+    SecretKey, Signature, ThresholdSignature, codec,
 };
 
-integer! {
-    /// A span of epochs whose notes expire together.
-    #[derive(serde::Deserialize)]
-    Generation(u64)
+message! {
+    /// The notes that were bought in one period. A note's serial is its keyset and its key.
+    #[derive(Copy, PartialOrd, Ord, Hash)]
+    pub enum Keyset {
+        /// Format 1 counted in generations of [`Params::generation_epochs`](crate::Params::generation_epochs).
+        /// Such a note can only be reclaimed.
+        Generation(u64),
+        /// The notes that this era's mint signs.
+        Era(EraNumber),
+    }
 }
 
-impl Generation {
-    /// Whether a note of this generation can be spent while `current` lasts.
-    pub fn is_live_in(self, current: Generation) -> bool {
-        current.0.checked_sub(self.0).is_some_and(|age| age <= 1)
+impl Keyset {
+    /// What the mint's signature on a note is over.
+    fn serial(self, network: NetworkId, key: PublicKey) -> G1 {
+        let (domain, number) = match self {
+            Self::Generation(generation) => (b"tollgate/note/1", generation),
+            Self::Era(era) => (b"tollgate/note/2", era.0),
+        };
+        let message = codec::encode(&(network, key, number));
+        ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, &message)
     }
 
-    /// Whether one can still be paid into an account. After that it is void.
-    pub fn is_redeemable_in(self, current: Generation, params: &Params) -> bool {
-        current.0.checked_sub(self.0).is_some_and(|age| age <= params.redeem_generations)
+    fn blinding_factor(self, key: &SecretKey) -> Scalar {
+        let secret = match self {
+            Self::Generation(generation) => key.derive("blinding", &generation),
+            Self::Era(era) => key.derive("tollgate/blinding/2", &era),
+        };
+        Scalar::map(b"tollgate/blinding/1", &secret)
+    }
+}
+
+impl From<EraNumber> for Keyset {
+    fn from(era: EraNumber) -> Self {
+        Self::Era(era)
     }
 }
 
@@ -97,7 +120,51 @@ impl BlindedMessage {
     }
 }
 
+byte_string! {
+    /// What a wallet keeps in its account, to be restored from its phrase. The wallet encrypts it.
+    Memo, 64
+}
+
 message! {
+    /// Pays for notes from an account.
+    pub struct Withdrawal {
+        /// The era that the notes are blinded for. It is refused in any other.
+        pub era: EraNumber,
+        /// At most [`Note::MAX_AT_ONCE`].
+        pub notes: Vec<NoteRequest>,
+        /// Replaces the account's memo. An account that has one is never forgotten.
+        pub memo: Option<Memo>,
+        /// Another account, with its [`Consent`] to be emptied into this one first. So a newcomer's first request
+        /// takes her gift and buys her notes.
+        pub gift: Option<(AccountId, Signature)>,
+    }
+
+    /// Pays unspent notes into an account, with no need of the mint's signatures. It has no deadline.
+    ///
+    /// A note that is spent, or was never paid for, is passed over. So afterwards none of them is worth anything.
+    pub struct Reclaim {
+        /// Who gets their worth. If the ledger does not know that account, it pays a transfer's fee, unless all
+        /// the notes are from format 1.
+        pub to: AccountId,
+        /// From 1 to [`Note::MAX_AT_ONCE`].
+        pub notes: Vec<Opening>,
+    }
+
+    /// Shows which blinded note was a serial's. That links the note to its buyer, so never open one that is spent.
+    #[derive(Copy)]
+    pub struct Opening {
+        /// When it was bought.
+        pub keyset: Keyset,
+        /// Its key.
+        pub key: PublicKey,
+        /// What was paid for.
+        pub blinded: BlindedMessage,
+        /// The scalar that takes the serial's point to `blinded`.
+        pub factor: [u8; 32],
+        /// The key's [`Consent`].
+        pub consent: Signature,
+    }
+
     /// What a withdrawal asks the mint to sign.
     #[derive(Copy)]
     pub struct NoteRequest {
@@ -122,28 +189,40 @@ message! {
         /// Its serial number, and the key that says what it is spent on.
         pub key: PublicKey,
         /// When it can be spent.
-        pub generation: Generation,
+        pub era: EraNumber,
         /// Its size.
         pub denomination: Denomination,
-        /// The mint's signature over the key and the generation.
+        /// The mint's signature over the key and the era.
         pub signature: ThresholdSignature,
     }
+}
 
-    struct Serial {
-        key: PublicKey,
-        generation: Generation,
+impl Reclaim {
+    /// Reclaims the notes with these keys.
+    pub fn new(network: NetworkId, to: AccountId, notes: &[(Keyset, SecretKey)]) -> Self {
+        let open = |(keyset, key): &(Keyset, SecretKey)| {
+            let note = BlindedNote::new(key, *keyset);
+            Opening {
+                keyset: *keyset,
+                key: key.public(),
+                blinded: note.blind(network),
+                factor: note.factor.encode_fixed(),
+                consent: key.sign(network, &Consent { to }),
+            }
+        };
+        Self { to, notes: notes.iter().map(open).collect() }
     }
 }
 
-impl Statement for Serial {
-    const DOMAIN: &'static str = "tollgate/note/1";
-}
-
-impl Serial {
-    fn point(&self, network: NetworkId) -> G1 {
-        let domain = Self::DOMAIN.as_bytes();
-        let message = self.message(network);
-        ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, &message)
+impl Opening {
+    /// Whether `blinded` is this serial's. Opening one point as two serials takes a discrete logarithm, except
+    /// with a factor of zero, which would open the identity as any.
+    pub fn holds(&self, network: NetworkId) -> bool {
+        let Ok(factor) = Scalar::decode_cfg(Copying(&self.factor), &ScalarReadCfg::RejectZero)
+        else {
+            return false;
+        };
+        BlindedNote { keyset: self.keyset, key: self.key, factor }.blind(network) == self.blinded
     }
 }
 
@@ -151,12 +230,12 @@ impl Serial {
 ///
 /// ```
 /// use tollgate_protocol::testing::Authority;
-/// use tollgate_protocol::{BlindedNote, Denomination, Generation, Note, NoteRequest, SecretKey};
+/// use tollgate_protocol::{BlindedNote, Denomination, Note, NoteRequest, SecretKey};
 ///
 /// let validators = Authority::default();
 /// let network = validators.network();
 ///
-/// let pending = BlindedNote::new(&SecretKey::generate(), Generation(0));
+/// let pending = BlindedNote::new(&SecretKey::generate(), network.era());
 /// let blinded = pending.blind(network.id());
 /// let signed = validators.mint(NoteRequest { denomination: Denomination::SMALLEST, blinded });
 /// let note = pending.unblind(&signed)?;
@@ -168,51 +247,38 @@ impl Serial {
 /// ```
 #[derive(Clone)]
 pub struct BlindedNote {
-    serial: Serial,
+    keyset: Keyset,
+    key: PublicKey,
     factor: Scalar,
 }
 
 impl BlindedNote {
-    /// The note with this key. Use a key for one generation only.
-    pub fn new(key: &SecretKey, generation: Generation) -> Self {
-        let factor = Scalar::map(b"tollgate/blinding/1", &key.derive("blinding", &generation));
-        Self { serial: Serial { key: key.public(), generation }, factor }
-    }
-
-    /// The generation that its note is of.
-    pub fn generation(&self) -> Generation {
-        self.serial.generation
+    /// The note with this key. Use a key in one keyset only.
+    pub fn new(key: &SecretKey, keyset: impl Into<Keyset>) -> Self {
+        let keyset = keyset.into();
+        Self { keyset, key: key.public(), factor: keyset.blinding_factor(key) }
     }
 
     /// What to show the mint.
     pub fn blind(&self, network: NetworkId) -> BlindedMessage {
-        BlindedMessage(ThresholdSignature::from(self.serial.point(network) * &self.factor).0)
+        let point = self.keyset.serial(network, self.key) * &self.factor;
+        BlindedMessage(ThresholdSignature::from(point).0)
     }
 
     /// Takes the blinding off. The note is worth nothing until [`Note::verify_all`] has passed it.
     pub fn unblind(&self, signed: &BlindSignature) -> Result<Note, BadCertificate> {
+        let Keyset::Era(era) = self.keyset else { return Err(BadCertificate::NotCovered) };
         let point = signed.signature.point().ok_or(BadCertificate::Forged)?;
-        Ok(Note {
-            key: self.serial.key,
-            generation: self.serial.generation,
-            denomination: signed.denomination,
-            signature: (point * &self.factor.inv()).into(),
-        })
+        let signature = (point * &self.factor.inv()).into();
+        Ok(Note { key: self.key, era, denomination: signed.denomination, signature })
     }
 }
 
 impl Note {
-    /// A busy mint signs requests for at most this many notes first. It is what a newcomer needs to
-    /// connect: a pass, and a channel for each of two hops.
+    /// The most that one transaction buys, spends or reclaims.
+    pub const MAX_AT_ONCE: usize = 32;
+    /// A busy mint signs requests for at most this many notes first. A newcomer needs one for each hop's purse.
     pub const URGENT_COUNT: usize = 3;
-
-    /// The key of the channel or pass that a spend buys, if this is its first note.
-    ///
-    /// The mint cannot see a note's key, so a buyer can use one key in two generations. Binding the
-    /// generation in makes this as unique as the nullifier, so no channel's id ever comes back.
-    pub fn purchase_key(&self) -> PublicKey {
-        self.key.bind(self.generation)
-    }
 
     /// Whether the mint signed each note. It costs one multi-pairing, with a term for each denomination,
     /// plus a few more for each forgery.
@@ -220,40 +286,38 @@ impl Note {
         let mut candidates = Vec::new();
         for (place, note) in notes.iter().enumerate() {
             let Some(signature) = note.signature.point() else { continue };
-            let serial = Serial { key: note.key, generation: note.generation }.point(network.id());
-            candidates.push(Candidate {
-                place,
-                denomination: note.denomination,
-                serial,
-                signature,
-            });
+            let Some(mint_key) = network.mint_key(note.era, note.denomination) else { continue };
+            let serial = Keyset::Era(note.era).serial(network.id(), note.key);
+            let signer = (note.era, note.denomination);
+            candidates.push(Candidate { place, signer, mint_key, serial, signature });
         }
-        candidates.sort_by_key(|candidate| candidate.denomination);
+        candidates.sort_by_key(|candidate| candidate.signer);
         let mut valid = vec![false; notes.len()];
-        verify_batch(network, &candidates, &mut valid);
+        verify_batch(&candidates, &mut valid);
         valid
     }
 }
 
 struct Candidate {
     place: usize,
-    denomination: Denomination,
+    signer: (EraNumber, Denomination),
+    mint_key: G2,
     serial: G1,
     signature: G1,
 }
 
-/// Checks notes that are sorted by denomination, and bisects them if any is forged.
-fn verify_batch(network: &Network, notes: &[Candidate], valid: &mut [bool]) {
+/// Checks notes that are sorted by signer, and bisects them if any is forged.
+fn verify_batch(notes: &[Candidate], valid: &mut [bool]) {
     let mut keys = Vec::new();
     let mut serials = Vec::new();
     let mut signatures = Vec::new();
-    for alike in notes.chunk_by(|a, b| a.denomination == b.denomination) {
+    for alike in notes.chunk_by(|a, b| a.signer == b.signer) {
         // Without secret weights, two forgeries could cancel each other out.
         let weights: Vec<_> = alike.iter().map(|_| SmallScalar::random(rand::rng())).collect();
         let sum = |part: fn(&Candidate) -> G1| {
             G1::msm(&alike.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
         };
-        keys.push(*network.mint_key(alike[0].denomination));
+        keys.push(alike[0].mint_key);
         serials.push(sum(|note| note.serial));
         signatures.push(sum(|note| note.signature));
     }
@@ -268,7 +332,7 @@ fn verify_batch(network: &Network, notes: &[Candidate], valid: &mut [bool]) {
         }
     } else if notes.len() > 1 {
         for half in notes.chunks(notes.len().div_ceil(2)) {
-            verify_batch(network, half, valid);
+            verify_batch(half, valid);
         }
     }
 }
@@ -279,14 +343,14 @@ mod tests {
     use crate::testing::Authority;
 
     #[test]
-    fn a_note_is_good_only_for_the_size_and_generation_that_were_signed() {
+    fn a_note_is_good_only_for_the_size_and_era_that_were_signed() {
         let authority = Authority::default();
-        let note = |size| authority.note(&SecretKey::generate(), Generation(3), Denomination(size));
+        let note = |size| authority.note(&SecretKey::generate(), Denomination(size));
         let notes = [
             note(0),
             Note { denomination: Denomination(6), ..note(0) },
             note(6),
-            Note { generation: Generation(4), ..note(6) },
+            Note { era: EraNumber(4), ..note(6) },
             Note { key: SecretKey::generate().public(), ..note(6) },
             Note { signature: ThresholdSignature([0; 48]), ..note(6) },
             note(6),
@@ -298,11 +362,29 @@ mod tests {
     #[test]
     fn two_forgeries_that_add_up_to_a_valid_pair_both_fail() {
         let authority = Authority::default();
-        let note = || authority.note(&SecretKey::generate(), Generation(0), Denomination(1));
+        let note = || authority.note(&SecretKey::generate(), Denomination(1));
         let a = note();
         let b = note();
         let swapped = [Note { signature: b.signature, ..a }, Note { signature: a.signature, ..b }];
         assert_eq!(Note::verify_all(authority.network(), &swapped), [false, false]);
+    }
+
+    #[test]
+    fn an_opening_holds_only_for_its_own_serial_and_never_with_a_factor_of_zero() {
+        let network = NetworkId([1; 32]);
+        let notes = [(Keyset::Generation(0), SecretKey::from_seed([2; 32]))];
+        let opening = Reclaim::new(network, AccountId([3; 32]), &notes).notes[0];
+        assert!(opening.holds(network));
+        let mut identity = BlindedMessage([0; 48]);
+        identity.0[0] = 0xc0;
+        for other in [
+            Opening { keyset: Keyset::Generation(1), ..opening },
+            Opening { keyset: Keyset::Era(EraNumber(0)), ..opening },
+            Opening { key: SecretKey::from_seed([4; 32]).public(), ..opening },
+            Opening { factor: [0; 32], blinded: identity, ..opening },
+        ] {
+            assert!(!other.holds(network));
+        }
     }
 
     #[test]

@@ -7,8 +7,9 @@
 use crate::census::SinkTicket;
 use crate::merkle::Path;
 use crate::{
-    Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
-    Params, ProberId, PublicKey, RelayRecord, Role, Statement, Timestamp, Version,
+    Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Denomination, Digest,
+    Epoch, Memo, Network, Params, ProberId, PublicKey, PurseState, RelayRecord, Role, Statement,
+    Timestamp, Version,
 };
 
 message! {
@@ -55,11 +56,11 @@ message! {
             /// All that has been newly saved for the sender in that epoch so far. Zero for reports.
             total: ByteCount,
         },
-        /// Answers an opening, or a query in the order asked. `None` never existed or is forgotten.
+        /// Answers an opening or a renewal, or a query in the order asked. `None` never existed or is forgotten.
         Channels(Vec<Option<ChannelState>>),
-        /// Answers an account transaction or a deposit, or a query in the order asked.
+        /// Answers an account transaction or a reclaim, or a query in the order asked.
         Accounts(Vec<AccountState>),
-        /// Answers a query: whether each note is spent, or each blinded note paid for.
+        /// Answers a query: whether each note is spent or reclaimed.
         Notes(Vec<bool>),
         /// This key has paid for a pass.
         Pass(PublicKey),
@@ -75,6 +76,12 @@ message! {
         Sink(Option<SinkTicket>),
         /// Answers a query: the rate that stands at each of a relay's places, once enough probers have reported.
         Counted(Option<Vec<u32>>),
+        /// Answers a query: the size in which each blinded note was paid for.
+        Issued(Vec<Option<Denomination>>),
+        /// Answers a query, in the order asked.
+        Purses(Vec<PurseState>),
+        /// Answers a query: the first and the last generation whose notes can be reclaimed.
+        Generations(Option<(u64, u64)>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.
@@ -95,6 +102,9 @@ document! {
         pub next_nonce: u64,
         /// What it has at stake.
         pub bonds: Vec<Bond>,
+        /// What its last [withdrawal](crate::Withdrawal) left there.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub memo: Option<Memo>,
     }
 
     /// Stake in one role.
@@ -121,12 +131,12 @@ document! {
         Oversized,
         #[error("a signature is forged, or was made for something else")]
         BadSignature,
-        #[error("a note was not signed by the mint")]
+        #[error("a note was not signed by the mint, or does not open as it is said to")]
         ForgedNote,
         #[error("a note has already been spent")]
         SpentNote,
-        #[error("a note has expired, or is not valid yet")]
-        ExpiredNote,
+        #[error("a note is not of the era that is running")]
+        WrongEra,
         #[error("a requested note has already been issued")]
         IssuedNote,
         #[error("that costs {needed}, and there is only {available}")]

@@ -1,6 +1,6 @@
 //! The rules that a network fixes when it is founded.
 
-use crate::{Amount, Denomination, Epoch, Generation};
+use crate::{Amount, Denomination, Epoch};
 
 document! {
     /// A network's rules. Deadlines count settled epochs, so a halted ledger passes none of them.
@@ -24,7 +24,7 @@ document! {
         pub hold_epochs: u64,
         /// The network's share of each payout, in millionths.
         pub fee_ppm: u64,
-        /// Kept from a channel's notes. It covers the first credit window, so running loses money.
+        /// The price of a channel, on top of its deposit. It covers the first credit window, so running loses money.
         pub open_fee: Amount,
         /// The price of learning a few relays' addresses.
         pub pass_fee: Amount,
@@ -39,10 +39,11 @@ document! {
         pub unbond_epochs: u64,
         /// How long a switch of protocol version is announced, unless every validator is ready for it.
         pub notice_epochs: u64,
-        /// The length of a generation of notes. A note buys things in its own and the next.
+        /// In format 1, the length of a generation of notes. It now serves only to find such notes' records.
+        #[serde(default = "week", skip_serializing_if = "is_week")]
         pub generation_epochs: u64,
-        /// For how many generations after its own a note can still be paid into an account. Any fewer than
-        /// [`Params::FOR_EVER`] bound a validator's disk, and cost a killed wallet its notes if it stays off longer.
+        /// In format 1, for how many generations a note kept its worth. No note loses its worth any more.
+        #[serde(default = "for_ever", skip_serializing_if = "is_for_ever")]
         pub redeem_generations: u64,
         /// The size of a probe committee.
         #[serde(rename = "committee_seats", alias = "committee_size")]
@@ -56,16 +57,28 @@ document! {
     }
 }
 
+/// In epochs of ten minutes.
+const DAY: u64 = 144;
+
+const fn week() -> u64 {
+    7 * DAY
+}
+
+const fn for_ever() -> u64 {
+    u32::MAX as u64
+}
+
+fn is_week(epochs: &u64) -> bool {
+    *epochs == week()
+}
+
+fn is_for_ever(generations: &u64) -> bool {
+    *generations == for_ever()
+}
+
 impl Params {
-    /// The least that an account must hold to be kept for nothing, if no fee was paid to open it.
-    pub const KEPT_FREE: Amount = Amount(64 << 20);
-
-    /// More generations than any network will see, in a number that TOML and JSON hold exactly.
-    pub const FOR_EVER: u64 = u32::MAX as u64;
-
     /// The usual rules for epochs of this length. The comments assume ten minutes.
     pub fn for_epoch_ms(epoch_ms: u64) -> Self {
-        const DAY: u64 = 144;
         let grace_ms = (epoch_ms / 8).min(2_000);
         Self {
             epoch_ms,
@@ -86,8 +99,8 @@ impl Params {
             unbond_epochs: DAY,
             // Epochs of under a minute are for tests, which cannot wait for 144.
             notice_epochs: if epoch_ms < 60_000 { 3 } else { DAY },
-            generation_epochs: 7 * DAY,
-            redeem_generations: Self::FOR_EVER,
+            generation_epochs: week(),
+            redeem_generations: for_ever(),
             committee_size: 9,
             // Short epochs are for tests, and must still have room for three pulls and the probes.
             probe_ms: (epoch_ms / 40).min(200),
@@ -102,15 +115,15 @@ impl Params {
         self.open_fee
     }
 
+    /// What it costs to raise a channel's deposit. That takes no memory, and earns no new credit window.
+    pub fn renewal_fee(&self) -> Amount {
+        Amount(self.open_fee.0 / 16)
+    }
+
     /// How much of a relay's link probes take in an epoch, on average, when probers are far from it: a
     /// short probe from 200 ms away is 2.5 times the size of one from nearby.
     pub fn probe_budget_ms(&self) -> u64 {
         u64::from(self.committee_size) * self.probe_ms * 5 / 2 + self.pull_ms / self.pull_epochs
-    }
-
-    /// The generation of the notes that are made in this epoch.
-    pub fn generation(&self, epoch: Epoch) -> Generation {
-        Generation(epoch.0 / self.generation_epochs)
     }
 
     /// The first epoch in which a relay no longer serves a channel that is opened in this one.
@@ -123,9 +136,9 @@ impl Params {
         Epoch(expires.0.saturating_sub(self.channel_epochs))
     }
 
-    /// For how long the directory takes one proof of a pass.
+    /// For how long the directory takes the proof of a pass: three times a channel's life.
     pub fn pass_life_ms(&self) -> u64 {
-        self.channel_epochs.saturating_mul(self.epoch_ms)
+        self.channel_epochs.saturating_mul(self.epoch_ms).saturating_mul(3)
     }
 
     /// The first rule that makes no sense, if there is one.

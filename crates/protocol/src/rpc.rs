@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
-    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, Extension, FindRendezvous,
-    GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement,
+    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, Extension,
+    FindRendezvous, GatewayKey, Head, Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement,
     NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed,
     Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
 };
@@ -19,7 +19,7 @@ use crate::{
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response. A new [`Version`](crate::Version) of the protocol
 /// leaves it as it is, and only adds variants.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole epoch's measurements.
@@ -38,9 +38,9 @@ message! {
         Tip,
         /// Logs a transaction, and waits for the proof of its outcome.
         Submit(Transaction),
-        /// The signatures of notes that have been paid for. They are of no use to anyone else.
-        /// The generation says only where to look for the payment, which is on the log anyway.
-        Mint(Vec<(Generation, BlindedMessage)>),
+        /// The signatures of notes that have been paid for in this era, while it lasts. They are of no use to
+        /// anyone else.
+        Mint(EraNumber, Vec<BlindedMessage>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
         /// One relay's payout, or the proof that it has none. It waits likewise.
@@ -81,6 +81,8 @@ message! {
         Head(Option<Box<Certified<Head>>>),
         /// Says how far the log has come. A witness's request then waits for a newer head.
         Testify(Box<Signed<Testimony>>),
+        /// Like `Submit`, for a [`Withdrawal`](crate::Withdrawal). It waits for the notes' signatures too.
+        Withdraw(Transaction),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -117,6 +119,8 @@ message! {
         Extension(Box<Extension>),
         /// Likewise: the validator's log ends before the witness's head. It may want copies, from this height on.
         Behind(Option<u64>),
+        /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
+        Withdrawn(Proof, Vec<BlindSignature>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -154,7 +158,7 @@ impl Request {
     /// What it asks to have logged.
     pub fn transaction(&self) -> Option<&Transaction> {
         match self {
-            Self::Submit(transaction) => Some(transaction),
+            Self::Submit(transaction) | Self::Withdraw(transaction) => Some(transaction),
             _ => None,
         }
     }

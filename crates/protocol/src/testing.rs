@@ -12,10 +12,9 @@ use crate::merkle::Tree;
 use crate::rpc::{Reply, Request, Response};
 use crate::{
     Allocation, Amount, BlindSignature, BlindedNote, ByteCount, Certified, Checkpoint,
-    Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Inquiry,
-    IpPrefix, Measurement, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate,
-    Reason, RelayId, ScoreHistory, SecretKey, Sighting, Signed, Statement, Timestamp, ValidatorId,
-    ValidatorList,
+    Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Genesis, Inquiry, IpPrefix,
+    Measurement, Network, Note, NoteRequest, Outcome, Params, Payout, Proof, Rate, Reason, RelayId,
+    ScoreHistory, SecretKey, Sighting, Signed, Statement, Timestamp, ValidatorId, ValidatorList,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -131,9 +130,9 @@ impl Authority {
         ))
     }
 
-    /// A note that nobody paid for.
-    pub fn note(&self, key: &SecretKey, generation: Generation, size: Denomination) -> Note {
-        let blinded_note = BlindedNote::new(key, generation);
+    /// A note of the newest era that nobody paid for.
+    pub fn note(&self, key: &SecretKey, size: Denomination) -> Note {
+        let blinded_note = BlindedNote::new(key, self.network.era());
         let request =
             NoteRequest { denomination: size, blinded: blinded_note.blind(self.network.id()) };
         blinded_note.unblind(&self.mint(request)).expect("the mint signs with a point")

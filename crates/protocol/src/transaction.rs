@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use crate::census::CensusReport;
 use crate::{
-    AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Digest, Endpoint,
-    Epoch, Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt,
-    Refusal, RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement,
-    ValidatorId, Verified, Version,
+    AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Digest,
+    Endpoint, Epoch, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey, Rate, Receipt,
+    Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch, Signed, Statement, ValidatorId,
+    Verified, Version, Withdrawal,
 };
 
 message! {
@@ -19,8 +19,8 @@ message! {
     pub enum Transaction {
         /// Saves receipts. Anyone may sign it; a staked relay's signature earns it priority.
         Claims(Signed<Claims>),
-        /// Spends notes.
-        Spend(Spend),
+        /// Buys a channel or a pass from the purse that signed.
+        Pay(Signed<Pay>),
         /// Acts for the account that signed.
         Account(Signed<AccountTx>),
         /// A prober's measurements.
@@ -36,6 +36,8 @@ message! {
         },
         /// A prober's totals in a census, or a relay's appeals against them.
         Census(Signed<CensusReport>),
+        /// Turns unspent notes back into a balance.
+        Reclaim(Reclaim),
     }
 
     /// Receipts to save, and channels to close afterwards.
@@ -44,27 +46,6 @@ message! {
         pub receipts: Vec<Receipt>,
         /// Honoured only for channels to the relay that signed.
         pub close: Vec<ChannelId>,
-    }
-
-    /// Notes, and their owners' consent to one use of them all.
-    pub struct Spend {
-        /// The first one's [purchase key](Note::purchase_key) names the channel or pass.
-        pub notes: Vec<Note>,
-        /// What they buy.
-        pub purpose: Purpose,
-        /// By each note's key, so that whoever forwards a spend cannot redirect it.
-        pub signatures: Vec<Signature>,
-    }
-
-    /// What notes can buy.
-    #[derive(Copy)]
-    pub enum Purpose {
-        /// A channel to this relay.
-        Channel(RelayId),
-        /// The addresses of a few relays.
-        Pass,
-        /// A balance in this account.
-        Deposit(AccountId),
     }
 
     /// An account's instruction.
@@ -82,7 +63,7 @@ message! {
     pub enum Action {
         /// Pays another account. It costs the sender [`transfer_fee`](crate::Params::transfer_fee) on
         /// top, unless it empties an account whose credit did not itself come by such a free transfer.
-        /// So a gift, or a channel's change, is taken whole.
+        /// So a gift is taken whole.
         Transfer {
             /// Who gets it.
             to: AccountId,
@@ -90,7 +71,7 @@ message! {
             amount: Amount,
         },
         /// Pays for notes, whose signatures any validator will then hand out.
-        Withdraw(Vec<NoteRequest>),
+        Withdraw(Withdrawal),
         /// Becomes a relay, or changes its entry.
         Relay {
             /// The whole bond: what is missing is taken from the account.
@@ -130,12 +111,12 @@ message! {
         Accounts(Vec<AccountId>),
         /// Terms and saved totals.
         Channels(Vec<ChannelId>),
-        /// Whether notes have been spent.
-        Notes(Vec<(Generation, PublicKey)>),
+        /// Whether notes have been spent or reclaimed.
+        Notes(Vec<(Keyset, PublicKey)>),
         /// The probers drawn for a relay, while that epoch is being measured.
         Committee(Epoch, RelayId),
-        /// Whether blinded notes have been paid for. The mint cannot prove that one has not.
-        Issued(Vec<(Generation, BlindedMessage)>),
+        /// The sizes in which blinded notes have been paid for. The mint cannot prove that one has not.
+        Issued(Vec<(Keyset, BlindedMessage)>),
         /// A relay's running totals.
         Relay(RelayId),
         /// The roots of the settled epochs from this one on, at most [`Transaction::MAX_ITEMS`] of them.
@@ -144,10 +125,10 @@ message! {
         Sink(Epoch, ProberId),
         /// What a relay's sinks have reported, likewise.
         Counted(Epoch, RelayId),
-    }
-
-    struct Consent {
-        spend: Digest,
+        /// Purses' balances, and what is in their channels.
+        Purses(Vec<AccountId>),
+        /// Which of format 1's [keysets](Keyset::Generation) there are, if the network began in that format.
+        Generations,
     }
 }
 
@@ -177,40 +158,18 @@ impl Statement for AccountTx {
     const DOMAIN: &'static str = "tollgate/order/1";
 }
 
-impl Statement for Consent {
-    const DOMAIN: &'static str = "tollgate/spend/1";
-}
-
 impl AccountTx {
     /// How far ahead `valid_through` may be.
     pub const LIFE_EPOCHS: u64 = 6;
-}
 
-impl Spend {
-    /// The most notes in one spend: enough for the largest channel.
-    pub const MAX_NOTES: usize = 32;
-
-    /// Spends these notes, each with its key.
-    pub fn new(network: NetworkId, notes: &[(Note, SecretKey)], purpose: Purpose) -> Self {
-        let unsigned = notes.iter().map(|(note, _)| *note).collect();
-        let mut spend = Self { notes: unsigned, purpose, signatures: Vec::new() };
-        let consent = spend.consent();
-        spend.signatures = notes.iter().map(|(_, key)| key.sign(network, &consent)).collect();
-        spend
-    }
-
-    /// What its notes are worth.
-    pub fn value(&self) -> Amount {
-        self.notes.iter().map(|note| note.denomination.value()).sum()
-    }
-
-    fn consent(&self) -> Consent {
-        Consent { spend: Digest::of(Consent::DOMAIN, &(&self.notes, self.purpose)) }
+    fn gift(&self) -> Option<&(AccountId, Signature)> {
+        let Action::Withdraw(withdrawal) = &self.action else { return None };
+        withdrawal.gift.as_ref()
     }
 }
 
 impl Transaction {
-    /// The most receipts, closes, requested notes, reports or questions in one transaction.
+    /// The most receipts, closes, reports or questions in one transaction.
     pub const MAX_ITEMS: usize = 1024;
     /// The longest encoding.
     pub const MAX_BYTES: usize = 512 << 10;
@@ -239,15 +198,11 @@ impl Transaction {
             Self::Claims(claims) => {
                 claims.unverified().receipts.len().max(claims.unverified().close.len())
             }
-            Self::Spend(Spend { notes, signatures, .. }) => {
-                if notes.len() != signatures.len() || !(1..=Spend::MAX_NOTES).contains(&notes.len())
-                {
-                    return Err(Refusal::Malformed);
-                }
-                notes.len()
-            }
+            Self::Pay(pay) => return fits_at_once(&pay.unverified().notes),
+            Self::Reclaim(reclaim) if reclaim.notes.is_empty() => return Err(Refusal::Malformed),
+            Self::Reclaim(reclaim) => return fits_at_once(&reclaim.notes),
             Self::Account(tx) => match &tx.unverified().action {
-                Action::Withdraw(notes) => notes.len(),
+                Action::Withdraw(withdrawal) => return fits_at_once(&withdrawal.notes),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 _ => 0,
             },
@@ -257,8 +212,10 @@ impl Transaction {
             Self::Census(report) => report.unverified().items(),
             Self::Query { query: Query::Sink(..) | Query::Counted(..), .. } => 0,
             Self::Beacon(_) | Self::Query { query: Query::Committee(..), .. } => 0,
-            Self::Query { query: Query::Relay(_) | Query::Roots(_), .. } => 0,
-            Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
+            Self::Query {
+                query: Query::Relay(_) | Query::Roots(_) | Query::Generations, ..
+            } => 0,
+            Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
             Self::Query { query: Query::Notes(ids), .. } => ids.len(),
             Self::Query { query: Query::Issued(notes), .. } => notes.len(),
@@ -291,7 +248,8 @@ impl Transaction {
         let mut notes = Vec::new();
         let mut shapes = Vec::with_capacity(transactions.len());
         for transaction in &transactions {
-            let shape = transaction.check_shape();
+            let shape =
+                transaction.check_shape().and_then(|()| transaction.check_openings(network));
             if shape.is_ok() {
                 transaction.gather(receipts, &mut batch, &mut notes);
             }
@@ -343,6 +301,12 @@ impl Transaction {
         transactions.into_iter().map(check).collect()
     }
 
+    fn check_openings(&self, network: &Network) -> Result<(), Refusal> {
+        let Self::Reclaim(reclaim) = self else { return Ok(()) };
+        let all_hold = reclaim.notes.iter().all(|note| note.holds(network.id()));
+        all_hold.then_some(()).ok_or(Refusal::ForgedNote)
+    }
+
     fn claimed(&self) -> &[Receipt] {
         if let Self::Claims(claims) = self { &claims.unverified().receipts } else { &[] }
     }
@@ -356,14 +320,24 @@ impl Transaction {
                     receipt.verify_in(batch);
                 }
             }
-            Self::Spend(spend) => {
-                let consent = spend.consent();
-                for (note, signature) in spend.notes.iter().zip(&spend.signatures) {
-                    batch.push(note.key, &consent, signature);
+            Self::Pay(pay) => {
+                pay.verify_in(batch);
+                for (note, consent) in &pay.unverified().notes {
+                    batch.push(note.key, &Consent { to: pay.signer() }, consent);
+                    notes.push(*note);
                 }
-                notes.extend(&spend.notes);
             }
-            Self::Account(tx) => tx.verify_in(batch),
+            Self::Reclaim(Reclaim { to, notes }) => {
+                for note in notes {
+                    batch.push(note.key, &Consent { to: *to }, &note.consent);
+                }
+            }
+            Self::Account(tx) => {
+                tx.verify_in(batch);
+                if let Some((gift, consent)) = tx.unverified().gift() {
+                    batch.push(gift.key(), &Consent { to: tx.signer() }, consent);
+                }
+            }
             Self::Reports(reports) => {
                 reports.verify_in(batch);
                 reports.unverified().gather(reports.signer(), batch);
@@ -395,18 +369,20 @@ impl Transaction {
                 let close = close.clone();
                 (authentic, Body::Claims { sender, receipts, close })
             }
-            Self::Spend(Spend { notes: spent, purpose, .. }) => {
-                let authentic = signed(spent.len());
-                if !all_of(notes, spent.len()) {
+            Self::Pay(pay) => {
+                let count = pay.unverified().notes.len();
+                let authentic = signed(1 + count);
+                if !all_of(notes, count) {
                     return Err(Refusal::ForgedNote);
                 }
-                let name = spent[0].purchase_key();
-                (authentic, Body::Spend { notes: spent, purpose, name })
+                let key = pay.purchase_key();
+                (authentic, Body::Pay { purse: pay.signer(), pay: pay.unverified().clone(), key })
             }
+            Self::Reclaim(reclaim) => (signed(reclaim.notes.len()), Body::Reclaim(reclaim)),
             Self::Account(tx) => {
                 let account = tx.signer();
                 let tx = tx.unverified().clone();
-                (signed(1), Body::Account { account, tx })
+                (signed(1 + tx.gift().iter().len()), Body::Account { account, tx })
             }
             Self::Reports(reports) => {
                 let prober = reports.signer();
@@ -430,6 +406,10 @@ impl Transaction {
 enum Receipts {
     Unchecked,
     Good,
+}
+
+fn fits_at_once<T>(notes: &[T]) -> Result<(), Refusal> {
+    if notes.len() > Note::MAX_AT_ONCE { Err(Refusal::Oversized) } else { Ok(()) }
 }
 
 fn all_of(verdicts: &mut impl Iterator<Item = bool>, count: usize) -> bool {
@@ -457,14 +437,16 @@ pub enum Body {
         receipts: Arc<[Option<Verified<Receipt>>]>,
         close: Vec<ChannelId>,
     },
-    /// There is at least one note, and the mint signed each. They may be spent, or repeat.
-    Spend {
-        notes: Vec<Note>,
-        purpose: Purpose,
-        /// The first one's [purchase key](Note::purchase_key). It costs more to find than the ledger, which has one
-        /// thread, takes for all the rest of an opening.
-        name: PublicKey,
+    /// The mint of its own era signed each note. They may be spent, or repeat.
+    Pay {
+        purse: AccountId,
+        pay: Pay,
+        /// Its [key](Pay::public_key). That costs more to find than the ledger, which has one thread, takes for
+        /// all the rest of an opening.
+        key: PublicKey,
     },
+    /// Each opening holds.
+    Reclaim(Reclaim),
     Account {
         account: AccountId,
         tx: AccountTx,
@@ -485,7 +467,7 @@ pub enum Body {
 mod tests {
     use super::*;
     use crate::testing::Authority;
-    use crate::{ByteCount, Denomination};
+    use crate::{ByteCount, Denomination, EraNumber, Purchase, SecretKey};
 
     #[test]
     fn each_bad_transaction_is_refused_by_name_and_the_good_ones_around_it_pass() {
@@ -493,8 +475,14 @@ mod tests {
         let id = authority.network().id();
         let key = SecretKey::generate();
         let size = Denomination::SMALLEST;
-        let note = authority.note(&key, Generation(0), size);
-        let spend = |note| Spend::new(id, &[(note, key.clone())], Purpose::Pass);
+        let note = authority.note(&key, size);
+        let purse = SecretKey::generate();
+        let pay_from = |signer: &SecretKey, note| {
+            let pay = Pay::new(id, purse.id(), Epoch(1), 0, &[(note, key.clone())], Purchase::Pass);
+            Transaction::Pay(Signed::new(id, signer, pay))
+        };
+        let pay = |note| pay_from(&purse, note);
+        let forged_note = Note { era: EraNumber(1), ..note };
         let receipt = *Receipt::sign(id, &key, ByteCount(5));
         let claims = |receipts| {
             Transaction::Claims(Signed::new(id, &key, Claims { receipts, close: Vec::new() }))
@@ -502,11 +490,11 @@ mod tests {
         let checked = Transaction::check_all(
             authority.network(),
             vec![
-                Transaction::Spend(Spend { purpose: Purpose::Deposit(key.id()), ..spend(note) }),
-                Transaction::Spend(spend(Note { generation: Generation(1), ..note })),
-                Transaction::Spend(Spend { signatures: Vec::new(), ..spend(note) }),
+                pay_from(&key, note),
+                pay(forged_note),
+                Transaction::Reclaim(Reclaim::new(id, key.id(), &[])),
                 claims(vec![receipt; Transaction::MAX_ITEMS + 1]),
-                Transaction::Spend(spend(note)),
+                pay(note),
                 claims(vec![Receipt { total: ByteCount(6), ..receipt }, receipt]),
             ],
         );
@@ -517,11 +505,7 @@ mod tests {
         assert_eq!(**receipts, [None, Some(Verified(receipt))]);
 
         let forged = Receipt { total: ByteCount(6), ..receipt };
-        let sound = vec![
-            claims(vec![receipt, forged]),
-            Transaction::Spend(spend(note)),
-            claims(vec![forged, receipt]),
-        ];
+        let sound = vec![claims(vec![receipt, forged]), pay(note), claims(vec![forged, receipt])];
         let [all, vouched] = [Transaction::check_all, Transaction::check_prevalidated]
             .map(|check| format!("{:?}", check(authority.network(), sound.clone())));
         assert_eq!(all, vouched);
@@ -531,10 +515,10 @@ mod tests {
             claims(vec![receipt; 3]),
             Transaction::Claims(Signed::new(NetworkId([0; 32]), &key, in_anothers_name)),
             claims(vec![receipt; Transaction::MAX_ITEMS + 1]),
-            Transaction::Spend(spend(Note { generation: Generation(1), ..note })),
+            pay(forged_note),
             claims(Vec::new()),
-            Transaction::Spend(Spend { purpose: Purpose::Deposit(key.id()), ..spend(note) }),
-            Transaction::Spend(spend(note)),
+            pay_from(&key, note),
+            pay(note),
         ];
         let [all, spared] = [Transaction::check_all, Transaction::check_all_but_receipts]
             .map(|check| format!("{:?}", check(authority.network(), with_good_receipts.clone())));

@@ -9,7 +9,7 @@
 
 use std::fmt;
 
-use crate::{Action, Checkpoint, Epoch, Params, Purpose, Query, Timestamp, Transaction};
+use crate::{Action, Checkpoint, Epoch, Params, Purchase, Query, Timestamp, Transaction};
 
 document! {
     /// A version of the protocol.
@@ -96,8 +96,11 @@ impl Transaction {
             Self::Claims(_) | Self::Reports(_) | Self::Beacon(_) | Self::Census(_) => {
                 Version::FIRST
             }
-            Self::Spend(spend) => match spend.purpose {
-                Purpose::Channel(_) | Purpose::Pass | Purpose::Deposit(_) => Version::FIRST,
+            Self::Reclaim(_) => Version::FIRST,
+            Self::Pay(pay) => match pay.unverified().purchase {
+                Purchase::Channel { .. } | Purchase::Pass | Purchase::Renewal { .. } => {
+                    Version::FIRST
+                }
             },
             Self::Account(order) => match order.unverified().action {
                 Action::Transfer { .. }
@@ -111,8 +114,8 @@ impl Transaction {
                 | Action::Collect => Version::FIRST,
             },
             Self::Query { query, .. } => match query {
-                Query::Relay(_) | Query::Roots(_) => Version::FIRST,
-                Query::Accounts(_) | Query::Channels(_) => Version::FIRST,
+                Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::FIRST,
+                Query::Accounts(_) | Query::Channels(_) | Query::Purses(_) => Version::FIRST,
                 Query::Sink(..) | Query::Counted(..) => Version::FIRST,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
             },

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use crate::census::CensusReport;
 use crate::rpc::Request;
-use crate::{Action, Body, Digest, Note, Purpose, Query, Reports, Transaction};
+use crate::{Action, Body, Digest, Note, Query, Reports, Transaction};
 
 message! {
     /// A validator's demand for work.
@@ -76,6 +76,7 @@ const REQUEST: usize = 60;
 const LOOKUP: usize = 4;
 const LOOKUP_ON_DISK: usize = 30;
 const SIGNATURE: usize = 7;
+const PURCHASE_KEY: usize = 22;
 const NOTE: usize = 220;
 const PAIRING: usize = 1200;
 /// As much as a transfer's fee pays for, so one that succeeds costs nothing more, and one that is
@@ -96,9 +97,9 @@ impl Request {
     /// Its highest price, in microseconds of a validator's time. Requests with none are only rate-limited.
     pub fn cost_us(&self) -> u64 {
         match self {
-            Self::Submit(transaction) => transaction.cost_us(),
+            Self::Submit(transaction) | Self::Withdraw(transaction) => transaction.cost_us(),
             Self::Discover(_) | Self::Inquire(_) => PAIRING as u64,
-            Self::Mint(notes) => Note::LOOKUP_US * notes.len() as u64,
+            Self::Mint(_, notes) => Note::LOOKUP_US * notes.len() as u64,
             _ => 0,
         }
     }
@@ -122,22 +123,24 @@ impl Transaction {
             Self::Claims(claims) => {
                 claims_us(claims.unverified().receipts.len(), claims.unverified().close.len())
             }
-            Self::Spend(spend) => match spend.purpose {
-                Purpose::Channel(_) | Purpose::Pass => NOTE * spend.notes.len(),
-                // The only way for notes to become a balance again without a fee. Each note leaves
-                // two nullifiers on disk, and can then be withdrawn afresh.
-                Purpose::Deposit(_) => RECORD + (NOTE + RECORD / 8) * spend.notes.len(),
-            },
+            Self::Pay(pay) => SIGNATURE + PURCHASE_KEY + NOTE * pay.unverified().notes.len(),
+            // It has no fee. Each note leaves a nullifier on disk, and can then be withdrawn afresh.
+            Self::Reclaim(reclaim) => RECORD + (NOTE + RECORD / 8) * reclaim.notes.len(),
             Self::Account(tx) => match &tx.unverified().action {
-                Action::Withdraw(notes) => SIGNATURE + NOTE * notes.len(),
+                Action::Withdraw(withdrawal) => SIGNATURE + NOTE * withdrawal.notes.len(),
                 Action::Transfer { .. } => TRANSFER,
                 _ => RECORD,
             },
             Self::Reports(reports) => reports_us(reports.unverified()),
             Self::Census(report) => census_us(report.unverified()),
             Self::Beacon(_) => PAIRING,
-            Self::Query { query: Query::Sink(..) | Query::Counted(..), .. } => LOOKUP,
-            Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
+            Self::Query {
+                query: Query::Sink(..) | Query::Counted(..) | Query::Generations,
+                ..
+            } => LOOKUP,
+            Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {
+                LOOKUP * ids.len()
+            }
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Committee(..) | Query::Relay(_), .. } => LOOKUP,
             Self::Query { query: Query::Roots(_), .. } => LOOKUP * Self::MAX_ITEMS,
@@ -150,9 +153,7 @@ impl Transaction {
     /// The multiple of its price that is asked of an address that has lately sent forgeries.
     pub fn forgery_surcharge(&self) -> u64 {
         match self {
-            Self::Spend(spend) if !matches!(spend.purpose, Purpose::Deposit(_)) => {
-                Challenge::FORGERY_SURCHARGE
-            }
+            Self::Pay(_) => Challenge::FORGERY_SURCHARGE,
             _ => 1,
         }
     }

@@ -1,0 +1,7 @@
+//! Eras.
+
+integer! {
+    /// Counts eras. The genesis begins era 0.
+    #[derive(serde::Deserialize)]
+    EraNumber(u64)
+}
