@@ -4,7 +4,7 @@
 //! someone sent it again, until it expires or another transaction takes that nonce.
 
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult,
+    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult, Withdrawal,
 };
 
 use crate::execute::BlockRun;
@@ -32,18 +32,18 @@ impl BlockRun<'_> {
         match *action {
             // Account transactions that take no money would let anyone fill the ledger with accounts.
             Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
-            Action::Withdraw(ref requests) if requests.is_empty() => Err(Refusal::Malformed),
+            Action::Withdraw(Withdrawal { ref notes, memo: None, gift: None, .. })
+                if notes.is_empty() =>
+            {
+                Err(Refusal::Malformed)
+            }
             Action::Transfer { to, amount } => {
                 state.fees += state.accounts.transfer(now, id, to, amount)?;
                 // A free one was paid for when the account was funded.
                 self.paid += now.params.transfer_fee();
                 Ok(())
             }
-            Action::Withdraw(ref requests) => {
-                state.accounts.debit(now, id, state.notes.quote(now, requests)?)?;
-                state.notes.issue(now, requests);
-                Ok(())
-            }
+            Action::Withdraw(ref asked) => self.withdraw(id, asked),
             Action::Relay { stake, claim, tag } => {
                 self.bond(id, Entry::Relay { claim, tag }, stake)
             }

@@ -3,26 +3,21 @@
 //! An account transaction runs only with its account's next nonce, and only until an epoch that it names, at most
 //! [`AccountTx::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
 //! and all: every transaction that it ever ran has expired. One that holds less than the smallest note
-//! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
-//! would buy weeks of every validator's memory.
+//! is forgotten too, after lying untouched for that share of two weeks: otherwise single units
+//! would buy weeks of every validator's memory. One with a memo or an open channel is kept.
 //!
-//! Those records are paid for by the fee on a transfer. Each account may be emptied by one transfer
-//! for free, which whatever funded it has paid for; a free transfer does not pass that right on.
-//!
-//! A deposit has no fee, since wallets exchange notes that way. So an account that only deposits have
-//! funded, and that has less than [`Params::KEPT_FREE`], pays a transfer's fee if it lies untouched for
-//!
-//! ```text
-//! generation × balance / KEPT_FREE
-//! ```
-//!
-//! Credit and transactions therefore buy the same memory, however the credit is split. While there is room, an
-//! account that has never been spent from, such as one where a wallet has parked its notes, gets a whole generation.
+//! Those records are paid for by the fee on a transfer or a purchase. Each account may be emptied by one transfer
+//! for free, which whatever funded it has paid for; a free transfer does not pass that right on. So one fee
+//! never opens more than two accounts.
 
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
 use tollgate_protocol::{
-    AccountId, AccountTx, Amount, Denomination, Digest, Epoch, Generation, Params, Refusal,
+    AccountId, AccountTx, Amount, Denomination, Digest, Epoch, Memo, Params, Refusal,
 };
 
+use crate::purses::Payer;
 use crate::table::{Deadline, Record, Table};
 
 state! {
@@ -40,7 +35,9 @@ state! {
         balance: Amount,
         next_nonce: u64,
         may_empty_for_free: bool,
-        is_paid_for: bool,
+        /// Its number, while it is a purse with open channels.
+        payer: Payer,
+        memo: Option<Box<Memo>>,
     }
 }
 
@@ -54,16 +51,14 @@ pub struct Now<'a> {
 }
 
 impl Now<'_> {
-    /// The generation of the notes that are made now.
-    pub fn generation(self) -> Generation {
-        self.params.generation(self.epoch)
+    /// Checks that a transaction has not expired, and will soon enough to be forgotten.
+    pub fn check_life(self, valid_through: Epoch) -> Result<(), Refusal> {
+        let life = self.epoch..=self.epoch.plus(AccountTx::LIFE_EPOCHS);
+        life.contains(&valid_through).then_some(()).ok_or(Refusal::TxExpired)
     }
 }
 
 impl Accounts {
-    /// Up to so many accounts, about 20 MB, there is room.
-    const ROOM: usize = 1 << 18;
-
     /// The sum of all balances.
     pub fn total(&self) -> Amount {
         self.total
@@ -89,14 +84,46 @@ impl Accounts {
         self.accounts.get(&id).map_or(0, |account| account.next_nonce)
     }
 
+    /// Whether an account is remembered.
+    pub fn knows(&self, id: AccountId) -> bool {
+        self.accounts.find(&id).is_some()
+    }
+
+    /// What a wallet has left in its account.
+    pub fn memo(&self, id: AccountId) -> Option<Memo> {
+        self.accounts.get(&id)?.memo.as_deref().copied()
+    }
+
+    pub fn set_memo(&mut self, now: Now, id: AccountId, memo: Memo) {
+        self.update(now, id, |account| account.memo = Some(Box::new(memo)));
+    }
+
+    /// A purse's number.
+    pub fn payer(&self, id: AccountId) -> Payer {
+        self.accounts.get(&id).map_or(Payer::NONE, |account| account.payer)
+    }
+
+    pub fn set_payer(&mut self, now: Now, id: AccountId, payer: Payer) {
+        self.update(now, id, |account| account.payer = payer);
+    }
+
     /// Adds to a balance, for a reason that has cost somebody a fee or a stake.
     pub fn credit(&mut self, now: Now, id: AccountId, amount: Amount) {
         self.add(now, id, amount, true);
     }
 
-    /// Adds the worth of notes to a balance.
+    /// Adds to a balance, with no right to a free transfer.
     pub fn deposit(&mut self, now: Now, id: AccountId, amount: Amount) {
         self.add(now, id, amount, false);
+    }
+
+    /// The most that one transfer can move out of an account.
+    pub fn transferable(&self, now: Now, id: AccountId) -> Amount {
+        match self.accounts.get(&id) {
+            Some(account) if account.may_empty_for_free => account.balance,
+            Some(account) => account.balance.saturating_sub(now.params.transfer_fee()),
+            None => Amount::ZERO,
+        }
     }
 
     /// Moves credit to another account, and returns the fee that the sender paid on top.
@@ -109,16 +136,11 @@ impl Accounts {
     ) -> Result<Amount, Refusal> {
         let is_free = |sender: &Account| sender.may_empty_for_free && sender.balance == amount;
         if self.accounts.get(&from).is_some_and(is_free) {
-            let mut is_paid_for = false;
             self.update(now, from, |sender| {
-                is_paid_for = std::mem::take(&mut sender.is_paid_for);
                 sender.balance = Amount::ZERO;
                 sender.may_empty_for_free = false;
             });
-            self.update(now, to, |payee| {
-                payee.balance += amount;
-                payee.is_paid_for |= is_paid_for;
-            });
+            self.update(now, to, |payee| payee.balance += amount);
             return Ok(Amount::ZERO);
         }
         let fee = now.params.transfer_fee();
@@ -149,9 +171,7 @@ impl Accounts {
 
     /// Checks that a transaction has the account's next nonce, and has not expired.
     pub fn check_nonce(&self, now: Now, id: AccountId, tx: &AccountTx) -> Result<(), Refusal> {
-        if !(now.epoch..=now.epoch.plus(AccountTx::LIFE_EPOCHS)).contains(&tx.valid_through) {
-            return Err(Refusal::TxExpired);
-        }
+        now.check_life(tx.valid_through)?;
         let expected = self.next_nonce(id);
         if tx.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
     }
@@ -163,8 +183,8 @@ impl Accounts {
     }
 
     /// Forgets so many of the accounts and of the account transactions that are due once an epoch has settled, and
-    /// returns the dust that was left in them. One that was never paid for is charged instead, and that is returned too.
-    pub fn expire(&mut self, now: Now, settled: Epoch, most: usize) -> Amount {
+    /// returns the dust that was left in them.
+    pub fn expire(&mut self, settled: Epoch, most: usize) -> Amount {
         for _ in 0..most {
             if self.executed.pop_due(settled).is_none() {
                 break;
@@ -172,15 +192,8 @@ impl Accounts {
         }
         let mut taken = Amount::ZERO;
         for _ in 0..most {
-            let Some(mut account) = self.accounts.pop_due(settled) else { break };
-            let is_dust = account.balance < Denomination::SMALLEST.value();
-            let fee = if is_dust { account.balance } else { now.params.transfer_fee() };
-            taken += fee.min(account.balance);
-            account.balance = account.balance.saturating_sub(fee);
-            account.is_paid_for = true;
-            if account.balance > Amount::ZERO {
-                self.accounts.insert(account.deadline(now, false), account);
-            }
+            let Some(account) = self.accounts.pop_due(settled) else { break };
+            taken += account.balance;
         }
         self.total -= taken;
         taken
@@ -197,18 +210,16 @@ impl Accounts {
             self.total += amount;
             self.update(now, id, |account| {
                 account.balance += amount;
-                account.may_empty_for_free = true;
-                account.is_paid_for |= is_paid_for;
+                account.may_empty_for_free |= is_paid_for;
             });
         }
     }
 
     fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
-        let is_room = self.accounts.len() < Self::ROOM;
         if let Some(place) = self.accounts.find(&id) {
             let account = self.accounts.at_mut(place);
             change(account);
-            let deadline = account.deadline(now, is_room);
+            let deadline = account.deadline(now);
             self.accounts.set_deadline(place, deadline);
         } else {
             let mut account = Account {
@@ -216,32 +227,46 @@ impl Accounts {
                 balance: Amount::ZERO,
                 next_nonce: 0,
                 may_empty_for_free: false,
-                is_paid_for: false,
+                payer: Payer::NONE,
+                memo: None,
             };
             change(&mut account);
-            self.accounts.insert(account.deadline(now, is_room), account);
+            self.accounts.insert(account.deadline(now), account);
         }
     }
 }
 
 impl Account {
-    fn deadline(&self, Now { params, epoch }: Now, is_room: bool) -> Deadline {
-        let transactions_expire = epoch.plus(AccountTx::LIFE_EPOCHS);
-        let is_parked = is_room && self.next_nonce == 0;
-        match self.balance {
-            dust if dust < Denomination::SMALLEST.value() => {
-                let note = Denomination::SMALLEST.value();
-                let share = params.generation_epochs.saturating_mul(2 * dust.0) / note.0;
-                transactions_expire.plus(share).into()
-            }
-            small if small < Params::KEPT_FREE && !self.is_paid_for => {
-                let share = params.generation_epochs.saturating_mul(small.0) / Params::KEPT_FREE.0;
-                transactions_expire
-                    .plus(if is_parked { params.generation_epochs } else { share })
-                    .into()
-            }
-            _ => Deadline::NEVER,
+    fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
+        let note = Denomination::SMALLEST.value();
+        if self.balance >= note || self.payer != Payer::NONE || self.memo.is_some() {
+            return Deadline::NEVER;
         }
+        let share = params.hold_epochs.saturating_mul(2 * self.balance.0) / note.0;
+        epoch.plus(AccountTx::LIFE_EPOCHS).plus(share).into()
+    }
+}
+
+/// The accounts as format 1 stored them.
+pub struct Format1Accounts(pub Accounts);
+
+impl BorshDeserialize for Format1Accounts {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        /// The id, the balance, the next nonce, the right to a free transfer, and whether a fee had paid for it.
+        type Old = (AccountId, Amount, u64, bool, bool);
+        let mut accounts = Table::default();
+        for (deadline, pages) in Vec::<(Deadline, Vec<Vec<Old>>)>::deserialize_reader(from)? {
+            for (id, balance, next_nonce, may_empty_for_free, _) in pages.into_iter().flatten() {
+                // One that no fee had paid for was to be charged at its deadline. That is waived.
+                let is_dust = balance < Denomination::SMALLEST.value();
+                let payer = Payer::NONE;
+                let account =
+                    Account { id, balance, next_nonce, may_empty_for_free, payer, memo: None };
+                accounts.insert(if is_dust { deadline } else { Deadline::NEVER }, account);
+            }
+        }
+        let (executed, total) = BorshDeserialize::deserialize_reader(from)?;
+        Ok(Self(Accounts { accounts, executed, total }))
     }
 }
 
@@ -258,33 +283,5 @@ impl Record for Digest {
 
     fn key(&self) -> &Self {
         self
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whoever moves its credit to new accounts before any is charged gets past a rule about touching.
-    #[test]
-    fn small_accounts_that_are_new_each_time_are_kept_for_nothing_only_while_there_is_room() {
-        let params = Params::for_epoch_ms(600_000);
-        let at = |epoch| Now { params: &params, epoch: Epoch(epoch) };
-        let id = |number: usize| AccountId(Digest::of("test", &(number as u64)).0);
-        let mut accounts = Accounts::default();
-        for number in 0..Accounts::ROOM + 1000 {
-            accounts.deposit(at(0), id(number), Denomination::SMALLEST.value());
-        }
-        let parked = AccountId([1; 32]);
-        let half = Amount(Params::KEPT_FREE.0 / 2);
-        accounts.deposit(at(0), parked, half);
-        let mut pass = |epochs: std::ops::Range<u64>| {
-            for epoch in epochs {
-                accounts.expire(at(epoch + 1), Epoch(epoch), usize::MAX);
-            }
-            (accounts.len(), accounts.balance(parked))
-        };
-        assert_eq!(pass(0..12), (Accounts::ROOM + 1, half));
-        assert_eq!(pass(12..params.generation_epochs / 2).1, half);
     }
 }

@@ -4,12 +4,16 @@
 //! escrow to its relay's earnings. The channel closes when it is spent, when its relay says so, or when
 //! the last epoch of its claim window has settled; its client has no way to hasten that.
 
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
     RelayId,
 };
 
 use crate::earnings::{Earnings, RelayIndex};
+use crate::purses::Payer;
 use crate::table::{Deadline, Position, Record, Table};
 
 state! {
@@ -27,6 +31,7 @@ state! {
         /// Bytes saved in the epoch `touched` that no report has named yet. No probe takes 4 GiB.
         fresh: u32,
         relay: RelayIndex,
+        payer: Payer,
         expires: Deadline,
         /// The epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
@@ -36,14 +41,15 @@ state! {
     }
 }
 
-const _: () =
-    assert!(size_of::<Channel>() == 64, "a channel should be no larger than a cache line");
+const _: () = assert!(size_of::<Channel>() == 72, "there are tens of millions");
 
 /// What was left in a channel when it closed.
 #[must_use]
 pub struct Change {
-    /// Whose it is.
+    /// Which channel.
     pub channel: ChannelId,
+    /// Its purse, unless it was closed already.
+    pub payer: Payer,
     /// How much.
     pub amount: Amount,
 }
@@ -51,8 +57,8 @@ pub struct Change {
 /// What a good receipt did.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Claimed {
-    /// It raised the saved total.
-    Anew,
+    /// It raised the saved total, perhaps to the whole deposit.
+    Anew { payer: Payer, rise: ByteCount, closed: bool },
     /// As much or more was saved already.
     Before,
 }
@@ -83,13 +89,20 @@ impl Channels {
     }
 
     /// Opens a channel whose id is not in use.
-    pub fn open(&mut self, params: &Params, earnings: &mut Earnings, terms: ChannelTerms) {
+    pub fn open(
+        &mut self,
+        params: &Params,
+        earnings: &mut Earnings,
+        terms: ChannelTerms,
+        payer: Payer,
+    ) {
         let channel = Channel {
             id: terms.id,
             deposit: terms.deposit,
             saved: ByteCount::ZERO,
             fresh: 0,
             relay: earnings.add_channel(terms.relay),
+            payer,
             expires: terms.expires.into(),
             touched: 0,
             closed: false,
@@ -97,6 +110,18 @@ impl Channels {
         };
         self.escrow += terms.deposit.price();
         self.table.insert(terms.expires.plus(params.claim_epochs - 1).into(), channel);
+    }
+
+    /// Who paid for a channel. Once it has closed, that number may be another purse's.
+    pub fn payer(&self, id: ChannelId) -> Option<Payer> {
+        self.table.get(&id).map(|channel| channel.payer)
+    }
+
+    /// Adds to the deposit of an open channel.
+    pub fn raise_deposit(&mut self, id: ChannelId, amount: ByteCount) {
+        let position = self.table.find(&id).expect("the channel is open");
+        self.table.at_mut(position).deposit += amount;
+        self.escrow += amount.price();
     }
 
     /// Saves a receipt whose signature is good, to count in `epoch`.
@@ -108,7 +133,7 @@ impl Channels {
         receipt: &Receipt,
     ) -> Result<Claimed, Refusal> {
         let position = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
-        let &Channel { deposit, saved, closed, .. } = self.table.at(position);
+        let &Channel { deposit, saved, closed, payer, .. } = self.table.at(position);
         if receipt.total <= saved {
             return Ok(Claimed::Before);
         } else if receipt.total > deposit {
@@ -127,7 +152,7 @@ impl Channels {
         if receipt.total == deposit {
             self.mark_closed(params, epoch, position);
         }
-        Ok(Claimed::Anew)
+        Ok(Claimed::Anew { payer, rise, closed: receipt.total == deposit })
     }
 
     /// Makes claims on these channels faster, and changes nothing.
@@ -229,8 +254,42 @@ impl Channel {
     }
 
     fn change(&self) -> Change {
-        let amount = if self.closed { Amount::ZERO } else { (self.deposit - self.saved).price() };
-        Change { channel: self.id, amount }
+        if self.closed {
+            return Change { channel: self.id, payer: Payer::NONE, amount: Amount::ZERO };
+        }
+        Change { channel: self.id, payer: self.payer, amount: (self.deposit - self.saved).price() }
+    }
+}
+
+/// The channels as format 1 stored them.
+pub struct Format1Channels(pub Channels);
+
+impl BorshDeserialize for Format1Channels {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        type Old = (ChannelId, ByteCount, ByteCount, u32, RelayIndex, Deadline, u16, bool, bool);
+        let mut table = Table::default();
+        for (deadline, pages) in Vec::<(Deadline, Vec<Vec<Old>>)>::deserialize_reader(from)? {
+            for old in pages.into_iter().flatten() {
+                let (id, deposit, saved, fresh, relay, expires, touched, closed, named) = old;
+                let payer = Payer::NONE;
+                table.insert(
+                    deadline,
+                    Channel {
+                        id,
+                        deposit,
+                        saved,
+                        fresh,
+                        relay,
+                        payer,
+                        expires,
+                        touched,
+                        closed,
+                        named,
+                    },
+                );
+            }
+        }
+        Ok(Self(Channels { table, escrow: Amount::deserialize_reader(from)? }))
     }
 }
 

@@ -7,15 +7,15 @@
 use tollgate_protocol::census::CensusReport;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Beacon, Body, ByteCount, Certified, ChannelId, ChannelTerms, Checked, Checkpoint,
-    Denomination, Note, Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal,
-    RelayId, Reports, Role, Transaction, TxResult, Verified,
+    Amount, Beacon, Body, ByteCount, Certified, ChannelId, Checked, Checkpoint, Outcome, Params,
+    ProberId, PublicKey, Query, Receipt, Refusal, RelayId, Reports, Transaction, TxResult,
+    Verified,
 };
 
 use crate::accounts::Now;
 use crate::channels::{Change, Claimed};
 use crate::ledger::State;
-use crate::{Block, Event, Executed, Ledger, LookupResults};
+use crate::{Block, Event, Executed, Ledger, Lookup, LookupResults};
 
 impl Ledger {
     /// Runs the next block of the log, for a ledger that has flushed no nullifiers.
@@ -23,7 +23,7 @@ impl Ledger {
         self.execute_with(block, LookupResults::new())
     }
 
-    /// Runs the next block of the log, given the answers to its [`Lookup::all`](crate::Lookup::all).
+    /// Runs the next block of the log, given the answers to its [`Lookup::all`].
     ///
     /// # Panics
     ///
@@ -35,7 +35,6 @@ impl Ledger {
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
-        state.notes.nullifiers.expire(params, now.generation());
         state.notes.nullifiers.set_results(results);
 
         let mut run =
@@ -93,7 +92,8 @@ impl BlockRun<'_> {
             Ok(Body::Claims { sender, receipts, close }) => {
                 Ok(self.claims(*sender, receipts, close))
             }
-            Ok(Body::Spend { notes, purpose, name }) => self.spend(notes, *purpose, *name),
+            Ok(Body::Pay { purse, pay, key }) => self.pay(*purse, pay, *key),
+            Ok(Body::Reclaim(reclaim)) => self.reclaim(reclaim),
             Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
             Ok(Body::Reports { prober, reports }) => self.reports(*prober, reports),
             Ok(Body::Census { signer, report }) => self.census_report(*signer, report),
@@ -131,22 +131,20 @@ impl BlockRun<'_> {
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
         let State { channels, earnings, clock, .. } = self.state;
         let claimed = channels.claim(self.params, earnings, clock.claiming(), receipt)?;
-        self.saved += usize::from(claimed == Claimed::Anew);
+        if let Claimed::Anew { payer, rise, closed } = claimed {
+            self.saved += 1;
+            self.charge(payer, rise);
+            if closed {
+                self.refund(Change { channel: receipt.channel, payer, amount: Amount::ZERO });
+            }
+        }
         Ok(())
     }
 
     /// Takes a fee that the running transaction pays.
-    fn collect(&mut self, fee: Amount) {
+    pub fn collect(&mut self, fee: Amount) {
         self.state.fees += fee;
         self.paid += fee;
-    }
-
-    /// Only whole notes go back. The odd rest could leave its one-time account only by a transfer
-    /// that names the owner, so it would lie there for good, once for every channel.
-    pub fn refund(&mut self, Change { channel, amount }: Change) {
-        let odd = Amount(amount.0 % Denomination::SMALLEST.value().0);
-        self.state.fees += odd;
-        self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
 
     fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
@@ -188,81 +186,6 @@ impl BlockRun<'_> {
         Ok(TxResult::Saved { epoch: report.epoch, refused: Vec::new(), total: ByteCount::ZERO })
     }
 
-    fn spend(
-        &mut self,
-        notes: &[Note],
-        purpose: Purpose,
-        name: PublicKey,
-    ) -> Result<TxResult, Refusal> {
-        let now = self.now;
-        let repeat = |state: &State| state.notes.were_spent_on(now, notes, purpose);
-        match purpose {
-            Purpose::Channel(relay) => self.open(notes, relay, name.into()),
-            Purpose::Pass => {
-                if !repeat(self.state) {
-                    let worth = self.redeem(notes, purpose, self.params.pass_fee)?;
-                    self.collect(self.params.pass_fee);
-                    self.refund(Change {
-                        channel: name.into(),
-                        amount: worth - self.params.pass_fee,
-                    });
-                }
-                // Each repeat gets a fresh proof, so a pass that was always shown would never expire.
-                if self.state.notes.bought_pass_lately(now, notes) {
-                    Ok(TxResult::Pass(name))
-                } else {
-                    Ok(TxResult::Accounts(vec![self.state.account(name.into())]))
-                }
-            }
-            Purpose::Deposit(account) => {
-                if !repeat(self.state) {
-                    let worth = self.redeem(notes, purpose, Amount::ZERO)?;
-                    self.state.accounts.deposit(self.now, account, worth);
-                }
-                Ok(TxResult::Accounts(vec![self.state.account(account)]))
-            }
-        }
-    }
-
-    fn open(&mut self, notes: &[Note], relay: RelayId, id: ChannelId) -> Result<TxResult, Refusal> {
-        let fee = self.params.open_fee;
-        if let Some(channel) = self.state.channel(id) {
-            let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
-            // Once the notes' generation is forgotten, the terms are all that is left to go by.
-            let bought = !notes[0].generation.is_redeemable_in(self.now.generation(), self.params)
-                || self.state.notes.were_spent_on(self.now, notes, Purpose::Channel(relay));
-            let same = channel.terms.relay == relay
-                && channel.terms.deposit.price() + fee == worth
-                && bought;
-            return if same {
-                Ok(TxResult::Channels(vec![Some(channel)]))
-            } else {
-                Err(Refusal::SpentNote)
-            };
-        }
-        if self.state.stakes.active(Role::Relay, relay.account()).is_none() {
-            // A wallet takes this refusal to mean that it still has its notes.
-            self.state.notes.check_spendable(self.now, notes, Purpose::Channel(relay))?;
-            return Err(Refusal::UnknownRelay);
-        }
-        let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
-        let expires = self.params.expiry(self.now.epoch);
-        let terms = ChannelTerms { id, relay, deposit: (worth - fee).buys(), expires };
-        self.collect(fee);
-        self.state.channels.open(self.params, &mut self.state.earnings, terms);
-        Ok(TxResult::Channels(vec![self.state.channel(id)]))
-    }
-
-    /// Takes back notes worth at least `needed`, and returns their worth.
-    fn redeem(&mut self, notes: &[Note], on: Purpose, needed: Amount) -> Result<Amount, Refusal> {
-        let available = self.state.notes.check_spendable(self.now, notes, on)?;
-        if available < needed {
-            return Err(Refusal::InsufficientFunds { needed, available });
-        }
-        self.state.notes.spend(self.now, notes, on);
-        Ok(available)
-    }
-
     fn query(&self, query: &Query) -> TxResult {
         let state = &*self.state;
         match query {
@@ -287,18 +210,19 @@ impl BlockRun<'_> {
             &Query::Counted(epoch, relay) => TxResult::Counted(
                 state.census.running().and_then(|count| count.counted(epoch, relay)),
             ),
-            Query::Issued(notes) => TxResult::Notes(
-                notes
-                    .iter()
-                    .map(|(generation, note)| state.notes.is_issued(self.now, *generation, note))
-                    .collect(),
-            ),
-            Query::Notes(serials) => TxResult::Notes(
-                serials
-                    .iter()
-                    .map(|&(generation, key)| state.notes.is_spent(self.now, generation, key))
-                    .collect(),
-            ),
+            Query::Issued(notes) => {
+                let size =
+                    |(keyset, note): &(_, _)| state.notes.find(&Lookup::issued(*keyset, note));
+                TxResult::Issued(notes.iter().map(size).collect())
+            }
+            Query::Notes(serials) => {
+                let is_spent = |&(keyset, key): &(_, _)| {
+                    state.notes.find(&Lookup::spent(keyset, key)).is_some()
+                };
+                TxResult::Notes(serials.iter().map(is_spent).collect())
+            }
+            Query::Purses(ids) => TxResult::Purses(ids.iter().map(|&id| state.purse(id)).collect()),
+            Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
         }
     }
 }

@@ -5,20 +5,23 @@
 
 use std::io::Read;
 
-use tollgate_protocol::{Amount, Checkpoint, Digest, EpochSummary, Network, Payout, Version};
+use tollgate_protocol::{
+    Amount, Checkpoint, Digest, EpochSummary, Network, Params, Payout, Version,
+};
 
-use crate::accounts::Accounts;
-use crate::channels::Channels;
+use crate::accounts::Format1Accounts;
+use crate::channels::Format1Channels;
 use crate::clock::Clock;
 use crate::earnings::Earnings;
 use crate::ledger::State;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
+use crate::nullifiers::Nullifiers;
 use crate::probes::Probes;
 use crate::stakes::Stakes;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
-use crate::{BadSnapshot, Ledger, snapshot};
+use crate::{BadSnapshot, Keysets, Ledger, snapshot};
 
 const HEADER: [u8; 16] = *b"tollgate/state12";
 
@@ -37,13 +40,15 @@ struct OldState {
     scorer: Scorer,
     probes: Probes,
     earnings: Earnings,
-    accounts: Accounts,
-    notes: Notes,
-    channels: Channels,
+    accounts: Format1Accounts,
+    nullifiers: Nullifiers,
+    notes: Amount,
+    channels: Format1Channels,
 }
 
-impl From<OldState> for State {
-    fn from(old: OldState) -> Self {
+impl State {
+    fn from_format1(params: &Params, old: OldState) -> Self {
+        let keysets = Keysets::after_format1(params, old.clock.running().epoch);
         let mut roots = vec![Digest::ZERO; old.clock.claiming().0.saturating_sub(1) as usize];
         roots.extend(old.root);
         Self {
@@ -57,9 +62,9 @@ impl From<OldState> for State {
             scorer: old.scorer,
             probes: old.probes,
             earnings: old.earnings,
-            accounts: old.accounts,
-            notes: old.notes,
-            channels: old.channels,
+            accounts: old.accounts.0,
+            notes: Notes::from_format1(old.nullifiers, old.notes, keysets),
+            channels: old.channels.0,
             roots,
             ..Self::default()
         }
@@ -72,7 +77,7 @@ impl Ledger {
     /// That format kept one root and no totals. [`Self::recall_summary`] and [`Self::recall_rows`] supply the rest.
     pub fn from_format1(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
         let (old, digest): (OldState, _) = snapshot::read(HEADER, from)?;
-        let mut state = State::from(old);
+        let mut state = State::from_format1(network.params(), old);
         if let Some(checkpoint) = &mut state.checkpoint {
             checkpoint.height = 0;
             checkpoint.version = Version::FIRST;

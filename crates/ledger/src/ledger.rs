@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, Generation, Network, ProberId, PublicKey, RelayId,
-    RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
+    Denomination, Digest, Draw, Epoch, EraNumber, Network, ProberId, PublicKey, PurseState,
+    RelayId, RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -16,12 +16,13 @@ use crate::earnings::Earnings;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
+use crate::purses::Purses;
 use crate::refunds::Refunds;
 use crate::stakes::{Entry, Stakes};
 use crate::totals::Totals;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
-use crate::{Candidate, Lookup};
+use crate::{Candidate, Keysets, Lookup};
 
 /// A network's state after some block. Every read here takes about one cache miss.
 ///
@@ -93,6 +94,7 @@ state! {
         pub totals: Totals,
         pub refunds: Refunds,
         pub census: Census,
+        pub purses: Purses,
     }
 }
 
@@ -230,15 +232,33 @@ impl Ledger {
         self.channel(id).is_some() && !self.state.channels.is_disclosed(id)
     }
 
-    /// The size in which the mint should sign this blinded note, if it has been paid for and its
-    /// nullifier is not flushed. [`Lookup::issued`] finds one that is.
-    pub fn issued_note(
-        &self,
-        generation: Generation,
-        blinded: &BlindedMessage,
-    ) -> Option<Denomination> {
-        let lookup = Lookup::issued(generation, blinded);
-        self.state.notes.nullifiers.find_recent(self.network.params(), &lookup)
+    /// The size in which the mint should sign this blinded note, if it has been paid for in this era, which still
+    /// runs, and its nullifier is not flushed. [`Lookup::issued`] finds one that is.
+    pub fn issued_note(&self, era: EraNumber, blinded: &BlindedMessage) -> Option<Denomination> {
+        let Notes { nullifiers, keysets, .. } = &self.state.notes;
+        nullifiers
+            .find_recent(keysets, &Lookup::issued(era.into(), blinded))
+            .filter(|_| era == self.era())
+    }
+
+    /// The era that is running.
+    pub fn era(&self) -> EraNumber {
+        self.keysets().era()
+    }
+
+    /// Begins an era, before its first block. The notes of the last can then only be reclaimed.
+    pub fn begin_era(&mut self, era: EraNumber) {
+        self.state.notes.keysets.begin(era, self.state.clock.running().epoch);
+    }
+
+    /// When each keyset's notes were bought.
+    pub fn keysets(&self) -> &Keysets {
+        &self.state.notes.keysets
+    }
+
+    /// A purse's balance, and what it has in channels.
+    pub fn purse(&self, id: AccountId) -> PurseState {
+        self.state.purse(id)
     }
 
     /// Lets go of the nullifiers from before this epoch, which a snapshot has flushed.
@@ -290,6 +310,16 @@ impl State {
             balance: self.accounts.balance(id),
             next_nonce: self.accounts.next_nonce(id),
             bonds: roles.into_iter().filter_map(|role| self.stakes.bond(role, id)).collect(),
+            memo: self.accounts.memo(id),
+        }
+    }
+
+    pub fn purse(&self, id: AccountId) -> PurseState {
+        let record = self.purses.get(self.accounts.payer(id));
+        PurseState {
+            balance: self.accounts.balance(id),
+            escrow: record.map_or(Amount::ZERO, |purse| purse.escrow),
+            channels: record.map_or(0, |purse| purse.channels),
         }
     }
 
@@ -327,6 +357,7 @@ impl State {
         parts.into_iter().map(wide).sum::<u128>() == wide(self.issued)
             && self.accounts.recount() == wide(accounts)
             && self.channels.recount() == wide(escrow)
+            && self.purses.recount() <= wide(escrow)
             && self.earnings.recount() == wide(held)
             && self.stakes.recount() == wide(staked)
     }

@@ -8,11 +8,10 @@
 //! Money is in exactly one of these places, and moves only along the arrows:
 //!
 //! ```text
-//!   staked ◀──▶ accounts ◀──▶ notes ──▶ escrow ──▶ held ──▶ accounts   (paid, or a probe's refund)
-//!     │          ▲    ▲         │        │  │       │ │
-//!     │          │    └─────────┼────────┘  ▼       ▼ │                (change)
-//!     │          └ probers' pay ┴────────────  fees   ▼
-//!     └──────────────────────────────────────────▶ burned
+//!   staked ◀──▶ accounts ◀──▶ notes ──▶ purses ◀──▶ escrow ──▶ held ──▶ accounts   (paid, or a probe's refund)
+//!     │          ▲                        │           │        │ │
+//!     │          └─── probers' pay ───── fees ◀───────┴────────┘ ▼
+//!     └───────────────────────────────────────────────────────▶ burned
 //! ```
 //!
 //! `docs/ledger.md` gives the rules in full.
@@ -37,13 +36,16 @@ mod disclosure;
 mod earnings;
 mod execute;
 mod format1;
+mod keysets;
 mod ledger;
 mod measurement;
 mod notes;
 mod nullifiers;
+mod payments;
 mod preload;
 mod prober_pay;
 mod probes;
+mod purses;
 mod refunds;
 mod settle;
 mod snapshot;
@@ -55,11 +57,10 @@ mod validators;
 
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
+pub use keysets::Keysets;
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
-pub use nullifiers::{
-    Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier, gather_results,
-};
+pub use nullifiers::{Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};
 pub use validators::{Candidate, Membership};

@@ -5,6 +5,7 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::Now;
+use crate::purses::Payer;
 use crate::stakes::Entry;
 use crate::{Ledger, Snapshot};
 
@@ -41,12 +42,17 @@ impl Preload {
         self.0.state.accounts.credit(now, id, amount);
     }
 
-    /// Adds an open channel, unless there is one of that id.
+    /// Adds an open channel, unless there is one of that id. Its change goes to the account of its own key.
     pub fn channel(&mut self, terms: ChannelTerms) {
         let Ledger { network, state } = &mut self.0;
         if state.channel(terms.id).is_none() {
-            state.channels.open(network.params(), &mut state.earnings, terms);
+            state.channels.open(network.params(), &mut state.earnings, terms, Payer::NONE);
         }
+    }
+
+    /// Adds an open channel of a purse's, whose id is not in use.
+    pub fn purse_channel(&mut self, purse: AccountId, terms: ChannelTerms) {
+        self.0.state.open(Now { params: self.0.network.params(), epoch: Epoch(0) }, purse, terms);
     }
 
     /// Backs notes that the mint has signed beforehand.

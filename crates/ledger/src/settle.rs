@@ -104,6 +104,7 @@ impl BlockRun<'_> {
             let Some(change) = channels.expire(earnings, settled, last_call) else { break };
             self.refund(change);
         }
-        self.state.burned += self.state.accounts.expire(self.now, settled, AT_ONCE);
+        self.state.burned += self.state.accounts.expire(settled, AT_ONCE);
+        self.state.purses.expire(settled, AT_ONCE);
     }
 }

@@ -50,7 +50,7 @@ impl Snapshot {
     /// Gives up the nullifiers of past epochs. What is left is then the same on every validator, however
     /// many of them its ledger had forgotten before.
     pub fn flush_nullifiers(&mut self) -> FlushedNullifiers {
-        self.0.notes.nullifiers.flush(self.0.clock.running().epoch)
+        self.0.notes.nullifiers.flush(self.0.notes.keysets.clone(), self.0.clock.running().epoch)
     }
 
     /// Writes it out, and returns its digest. Syncing is the caller's to do.
@@ -75,11 +75,12 @@ impl Ledger {
     }
 
     pub(crate) fn from_state(network: &Network, state: State) -> Result<Self, BadSnapshot> {
-        if !state.is_balanced() {
+        if !state.is_balanced() || !state.notes.keysets.is_sound() {
             return Err(BadSnapshot::Unbalanced);
         }
         state.accounts.build_index();
         state.notes.nullifiers.build_index();
+        state.purses.build_index();
         state.channels.build_index();
         Ok(Self { network: network.clone(), state })
     }

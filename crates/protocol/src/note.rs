@@ -259,6 +259,11 @@ impl BlindedNote {
         Self { keyset, key: key.public(), factor: keyset.blinding_factor(key) }
     }
 
+    /// When it is bought.
+    pub fn keyset(&self) -> Keyset {
+        self.keyset
+    }
+
     /// What to show the mint.
     pub fn blind(&self, network: NetworkId) -> BlindedMessage {
         let point = self.keyset.serial(network, self.key) * &self.factor;

@@ -181,6 +181,13 @@ impl Transaction {
         Self::Query { nonce: rand::random(), query }
     }
 
+    /// The notes that it buys, if it is a withdrawal.
+    pub fn withdrawal(&self) -> Option<&Withdrawal> {
+        let Self::Account(tx) = self else { return None };
+        let Action::Withdraw(withdrawal) = &tx.unverified().action else { return None };
+        Some(withdrawal)
+    }
+
     /// The name that its [`Outcome`](crate::Outcome) answers to.
     pub fn digest(&self) -> Digest {
         Digest::of(Self::DOMAIN, self)

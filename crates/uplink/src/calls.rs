@@ -9,7 +9,7 @@ use tollgate_protocol::census::{CensusReport, SinkTicket};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
-    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, Epoch, Generation, Listing, Locate,
+    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, Epoch, Keyset, Listing, Locate,
     Note, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix, SecretKey, Sighting, Signed,
     Timestamp, Transaction, TxResult,
 };
@@ -260,7 +260,9 @@ impl Uplink {
     ) -> Result<Vec<bool>, CallError> {
         let query = Transaction::query(Query::Issued(self.blind(blinded_notes)));
         match self.submit(query).await?.result {
-            TxResult::Notes(are_paid) if are_paid.len() == blinded_notes.len() => Ok(are_paid),
+            TxResult::Issued(sizes) if sizes.len() == blinded_notes.len() => {
+                Ok(sizes.iter().map(Option::is_some).collect())
+            }
             _ => Err(CallError::Forged),
         }
     }
@@ -359,12 +361,13 @@ impl Uplink {
     }
 
     fn mint_request(&self, blinded_notes: &[BlindedNote]) -> Request {
-        Request::Mint(self.blind(blinded_notes))
+        let blinded = self.blind(blinded_notes).into_iter().map(|(_, blinded)| blinded);
+        Request::Mint(self.network().era(), blinded.collect())
     }
 
-    fn blind(&self, blinded_notes: &[BlindedNote]) -> Vec<(Generation, BlindedMessage)> {
+    fn blind(&self, blinded_notes: &[BlindedNote]) -> Vec<(Keyset, BlindedMessage)> {
         let ask = |blinded_note: &BlindedNote| {
-            (blinded_note.generation(), blinded_note.blind(self.network().id()))
+            (blinded_note.keyset(), blinded_note.blind(self.network().id()))
         };
         blinded_notes.iter().map(ask).collect()
     }

@@ -9,8 +9,9 @@ use tokio::time::{sleep, timeout};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Certified, Descriptor, Epoch, EpochSummary, IpPrefix, Listing, NetworkFile, NoteRequest,
-    Payout, Proof, RelayId, RowAnswer, Signed, Timestamp, Transaction,
+    BlindSignature, BlindedMessage, Certified, Descriptor, Epoch, EpochSummary, EraNumber,
+    IpPrefix, Listing, NetworkFile, NoteRequest, Payout, Proof, RelayId, RowAnswer, Signed,
+    Timestamp, Transaction, TxResult,
 };
 
 use super::{Chain, Pace, Settled, State, is_bonded};
@@ -43,14 +44,18 @@ impl Chain {
                 Response::Tip(self.tip(state))
             }
             Request::Submit(transaction) => Response::Proof(self.include(transaction).await?),
-            Request::Mint(notes) => {
+            Request::Withdraw(transaction) => {
+                let proof = self.include(transaction.clone()).await?;
+                let is_paid = matches!(proof.unverified().result, TxResult::Accounts(_));
+                let notes = transaction.withdrawal().filter(|_| is_paid).map(|asked| {
+                    let sign = |note: &NoteRequest| self.mint(asked.era, note.blinded);
+                    asked.notes.iter().map(sign).collect::<Option<_>>()
+                });
+                Response::Withdrawn(proof, notes.flatten().unwrap_or_default())
+            }
+            Request::Mint(era, notes) => {
                 self.quorum().await?;
-                let state = self.state.lock();
-                let mint = |(generation, blinded)| {
-                    let denomination = state.ledger.issued_note(generation, &blinded)?;
-                    Some(self.authority.mint(NoteRequest { denomination, blinded }))
-                };
-                Response::Minted(notes.into_iter().map(mint).collect())
+                Response::Minted(notes.into_iter().map(|note| self.mint(era, note)).collect())
             }
             Request::Epoch(epoch) => Response::Epoch(self.summary(&*self.settled(epoch).await?)),
             Request::Payout(epoch, relay) => {
@@ -121,6 +126,11 @@ impl Chain {
             })?,
             _ => return Err(RpcError::NotFound),
         })
+    }
+
+    fn mint(&self, era: EraNumber, blinded: BlindedMessage) -> Option<BlindSignature> {
+        let denomination = self.state.lock().ledger.issued_note(era, &blinded)?;
+        Some(self.authority.mint(NoteRequest { denomination, blinded }))
     }
 
     async fn include(&self, transaction: Transaction) -> Result<Proof, RpcError> {

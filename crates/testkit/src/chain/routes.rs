@@ -85,8 +85,16 @@ impl Route for Way {
             (Fate::LoseRequest, _) => return Err(RpcError::Unreachable),
             (Fate::Busy, _) => return Err(RpcError::Busy),
             (Fate::Deny, _) => say(Err(RpcError::NotAdmitted(Refusal::Malformed))),
-            (Fate::HideNotes, Request::Mint(asked)) => {
+            (Fate::HideNotes, Request::Mint(_, asked)) => {
                 say(Ok(Response::Minted(vec![None; asked.len()])))
+            }
+            (Fate::HideNotes, Request::Withdraw(_)) => {
+                match rpc::decode_reply(&self.chain.exchange(bytes).await?) {
+                    Ok(Ok(Response::Withdrawn(proof, _))) => {
+                        say(Ok(Response::Withdrawn(proof, Vec::new())))
+                    }
+                    _ => return Err(RpcError::Unreachable),
+                }
             }
             _ => self.chain.exchange(bytes).await?,
         };

@@ -1,0 +1,174 @@
+//! The way of credit from an account to a channel and back: withdrawals, payments from purses, change and reclaims.
+
+use tollgate_protocol::{
+    AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Keyset, Pay, PublicKey,
+    Purchase, Reclaim, Refusal, Role, TxResult, Withdrawal,
+};
+
+use crate::accounts::Now;
+use crate::channels::Change;
+use crate::execute::BlockRun;
+use crate::ledger::State;
+use crate::purses::{Payer, Payment};
+
+impl BlockRun<'_> {
+    pub fn withdraw(&mut self, id: AccountId, asked: &Withdrawal) -> Result<(), Refusal> {
+        let State { accounts, notes, fees, .. } = self.state;
+        let issued = notes.check_issuable(asked)?;
+        let giver = asked.gift.map(|(giver, _)| giver).filter(|giver| *giver != id);
+        let gift = giver.map_or(Amount::ZERO, |giver| accounts.transferable(self.now, giver));
+        let available = accounts.balance(id) + gift;
+        // A memo is kept for ever, so somebody must have paid for its account.
+        let is_paid_for = accounts.knows(id) || gift > Amount::ZERO;
+        let needed = issued.value().max(Amount((!is_paid_for).into()));
+        if needed > available {
+            return Err(Refusal::InsufficientFunds { needed, available });
+        }
+        if let Some(giver) = giver.filter(|_| gift > Amount::ZERO) {
+            *fees += accounts.transfer(self.now, giver, id, gift)?;
+            self.paid += self.params.transfer_fee();
+        }
+        accounts.debit(self.now, id, issued.value())?;
+        notes.issue(self.now.epoch, issued);
+        if let Some(memo) = asked.memo {
+            accounts.set_memo(self.now, id, memo);
+        }
+        Ok(())
+    }
+
+    pub fn reclaim(&mut self, Reclaim { to, notes }: &Reclaim) -> Result<TxResult, Refusal> {
+        let reclaimed = self.state.notes.reclaimable(notes)?;
+        let available = reclaimed.value();
+        if available > Amount::ZERO {
+            // Otherwise one note would open accounts for ever. Format 1 left only so many.
+            let is_old = notes.iter().all(|note| matches!(note.keyset, Keyset::Generation(_)));
+            let is_free = is_old || self.state.accounts.knows(*to);
+            let fee = if is_free { Amount::ZERO } else { self.params.transfer_fee() };
+            if fee > available {
+                return Err(Refusal::InsufficientFunds { needed: fee, available });
+            }
+            self.state.notes.spend(self.now.epoch, reclaimed);
+            self.collect(fee);
+            if is_free && !is_old {
+                self.state.accounts.deposit(self.now, *to, available);
+            } else {
+                self.state.accounts.credit(self.now, *to, available - fee);
+            }
+        }
+        Ok(TxResult::Accounts(vec![self.state.account(*to)]))
+    }
+
+    pub fn pay(
+        &mut self,
+        purse: AccountId,
+        pay: &Pay,
+        key: PublicKey,
+    ) -> Result<TxResult, Refusal> {
+        self.now.check_life(pay.valid_through)?;
+        let payment = Payment::new(key, pay);
+        if !self.state.purses.has_run(payment, pay.nonce)? {
+            self.buy(purse, pay, key)?;
+            self.state.purses.record(payment, pay.valid_through);
+        }
+        Ok(match pay.purchase {
+            Purchase::Channel { .. } => TxResult::Channels(vec![self.state.channel(key.into())]),
+            Purchase::Renewal { channel, .. } => {
+                TxResult::Channels(vec![self.state.channel(channel)])
+            }
+            Purchase::Pass => TxResult::Pass(key),
+        })
+    }
+
+    fn buy(&mut self, purse: AccountId, pay: &Pay, key: PublicKey) -> Result<(), Refusal> {
+        // A wallet takes any later refusal to mean that it still has its notes.
+        let notes = self.state.notes.check_spendable(pay.notes.iter().map(|(note, _)| note))?;
+        self.check_purchase(purse, pay.purchase)?;
+        let needed = pay.purchase.price(self.params);
+        let available = self.state.accounts.balance(purse) + notes.value();
+        if needed > available {
+            return Err(Refusal::InsufficientFunds { needed, available });
+        }
+        self.state.accounts.credit(self.now, purse, notes.value());
+        self.state.notes.spend(self.now.epoch, notes);
+        self.state.accounts.debit(self.now, purse, needed)?;
+        self.collect(pay.purchase.fee(self.params));
+        match pay.purchase {
+            Purchase::Channel { relay, deposit } => {
+                let expires = self.params.expiry(self.now.epoch);
+                let terms = ChannelTerms { id: key.into(), relay, deposit, expires };
+                self.state.open(self.now, purse, terms);
+            }
+            Purchase::Renewal { channel, amount } => self.renew(purse, channel, amount),
+            Purchase::Pass => {}
+        }
+        Ok(())
+    }
+
+    fn check_purchase(&self, purse: AccountId, purchase: Purchase) -> Result<(), Refusal> {
+        let state = &*self.state;
+        match purchase {
+            Purchase::Pass => Ok(()),
+            _ if purchase.escrow() == Amount::ZERO => Err(Refusal::Malformed),
+            Purchase::Channel { relay, .. } => {
+                let stake = state.stakes.active(Role::Relay, relay.account());
+                stake.map(drop).ok_or(Refusal::UnknownRelay)
+            }
+            Purchase::Renewal { channel: id, .. } => {
+                let channel = state.channel(id).ok_or(Refusal::UnknownChannel)?;
+                if channel.closed || channel.terms.expires <= self.now.epoch {
+                    return Err(Refusal::ClosedChannel);
+                }
+                let payer = state.accounts.payer(purse);
+                let is_own = payer != Payer::NONE && state.channels.payer(id) == Some(payer);
+                is_own.then_some(()).ok_or(Refusal::UnknownChannel)
+            }
+        }
+    }
+
+    fn renew(&mut self, purse: AccountId, id: ChannelId, amount: ByteCount) {
+        let State { accounts, channels, purses, .. } = self.state;
+        channels.raise_deposit(id, amount);
+        purses.get_mut(accounts.payer(purse)).expect("it has a channel").escrow += amount.price();
+    }
+
+    /// Takes what a receipt has added from its purse's escrow.
+    pub fn charge(&mut self, payer: Payer, rise: ByteCount) {
+        if let Some(purse) = self.state.purses.get_mut(payer) {
+            purse.escrow -= rise.price();
+        }
+    }
+
+    /// Returns a channel's change as it closes. Only multiples of the smallest note go back: the odd rest could
+    /// never leave a purse, except by a transfer that names its owner.
+    pub fn refund(&mut self, Change { channel, payer, amount }: Change) {
+        let State { accounts, purses, fees, .. } = self.state;
+        let mut owner = channel.account();
+        if let Some(purse) = purses.get_mut(payer) {
+            owner = purse.id;
+            purse.escrow -= amount;
+            purse.channels -= 1;
+            if purse.channels == 0 {
+                purses.remove(payer);
+                accounts.set_payer(self.now, owner, Payer::NONE);
+            }
+        }
+        let odd = Amount(amount.0 % Denomination::SMALLEST.value().0);
+        *fees += odd;
+        accounts.credit(self.now, owner, amount - odd);
+    }
+}
+
+impl State {
+    /// Opens a channel that a purse has paid for.
+    pub fn open(&mut self, now: Now, purse: AccountId, terms: ChannelTerms) {
+        let mut payer = self.accounts.payer(purse);
+        if payer == Payer::NONE {
+            payer = self.purses.add(purse);
+            self.accounts.set_payer(now, purse, payer);
+        }
+        let record = self.purses.get_mut(payer).expect("it has just been given a number");
+        record.channels += 1;
+        record.escrow += terms.deposit.price();
+        self.channels.open(now.params, &mut self.earnings, terms, payer);
+    }
+}
