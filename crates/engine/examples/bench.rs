@@ -20,8 +20,8 @@ use tollgate_engine::{
 };
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    BlindedNote, Denomination, Endpoint, Generation, Genesis, Network, Note, NoteRequest,
-    SecretKey, Statement, ValidatorId,
+    BlindedNote, Denomination, Endpoint, EraNumber, Genesis, Network, Note, NoteRequest, SecretKey,
+    Statement, ValidatorId,
 };
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -175,7 +175,7 @@ async fn watch(name: &str, load: &Load, validators: usize) -> anyhow::Result<()>
 async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyhow::Result<()> {
     let sizes: Vec<_> = Denomination::all().collect();
     let blinded_note = |_| {
-        let blinded_note = BlindedNote::new(&SecretKey::generate(), Generation(0));
+        let blinded_note = BlindedNote::new(&SecretKey::generate(), EraNumber(0));
         let denomination = sizes[rand::random_range(..sizes.len())];
         (NoteRequest { denomination, blinded: blinded_note.blind(network.id()) }, blinded_note)
     };

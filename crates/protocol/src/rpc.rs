@@ -39,7 +39,7 @@ message! {
         /// Logs a transaction, and waits for the proof of its outcome.
         Submit(Transaction),
         /// The signatures of notes that have been paid for in this era, while it lasts. They are of no use to
-        /// anyone else.
+        /// anyone else. It takes at most [`Note::MAX_AT_ONCE`](crate::Note::MAX_AT_ONCE).
         Mint(EraNumber, Vec<BlindedMessage>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
@@ -151,6 +151,8 @@ message! {
         Pruned,
         #[error("the relay has announced another descriptor, whose serial is as high")]
         Outranked,
+        #[error("the mint has more than it can sign; try again in a few seconds")]
+        MintBehind,
     }
 }
 

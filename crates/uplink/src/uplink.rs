@@ -265,6 +265,13 @@ impl Uplink {
                     continue;
                 }
             };
+            // Every validator signs every note, so the others are as far behind. In case this one lies, the next
+            // call begins elsewhere.
+            if matches!(reply, Err(CallError::Unanswered(RpcError::MintBehind))) && asked.is_empty()
+            {
+                self.prefer_another_route();
+                return Err(RpcError::MintBehind.into());
+            }
             is_pushed_back = matches!(reply, Err(CallError::Unanswered(RpcError::Busy)));
             if reply.as_ref().is_err_and(is_transient) {
                 unready.push(index);

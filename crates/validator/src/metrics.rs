@@ -63,6 +63,7 @@ metrics! {
     snapshots: Counter = "Certified snapshots written or fetched",
     minted: Counter = "Blind notes signed for those who asked here",
     mint_rounds: Counter = "The rounds in which those were signed together",
+    mint_window: Gauge = "How many notes may be on their way from a request to its signatures",
     known_relays: Gauge = "Relays whose address is known",
     connections: Gauge = "Open connections to the public port",
     replies: Family<[(&'static str, &'static str); 1], Counter> = "Requests, by what came of them",
@@ -95,6 +96,7 @@ impl Metrics {
         let result = match reply {
             Ok(_) => "answered",
             Err(RpcError::Busy) => "busy",
+            Err(RpcError::MintBehind) => "mint_behind",
             Err(RpcError::WorkRequired(_)) => "work_required",
             Err(RpcError::CatchingUp) => "catching_up",
             Err(RpcError::NotYet) => "not_yet",

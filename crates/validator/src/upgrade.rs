@@ -11,19 +11,25 @@ mod past;
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::{BadFounding, Founding};
 use tollgate_ledger::{BadSnapshot, Ledger, Membership, Snapshot};
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::{Checkpoint, Digest, Epoch, Network, ThresholdSignature, Version};
+use tollgate_protocol::{
+    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, ThresholdSignature, Version,
+};
 
 pub use self::past::Past;
 use crate::config::{BASE, Config, ENGINE};
 use crate::execution::executor;
-use crate::execution::restart::Handover;
+use crate::execution::restart::{Carried, Handover};
+use crate::execution::uncertified::Uncertified;
+use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{BATCHES_DIR, Disk, Folder, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::EpochFiles;
+use crate::storage::segment::Segment;
 use crate::storage::snapshot::{self, Chunks};
 
 const EXPORT_HEADER: [u8; 19] = *b"tollgate/handover/5";
@@ -101,10 +107,9 @@ impl Upgrade {
         };
 
         let export = File::open(export).map_err(FileError::at(export))?;
-        let (mut handover, mut ledger) = read_export(&network, export)?;
+        let (export, mut handover, mut ledger) = read_export(&network, export)?;
         let files = EpochFiles { network: &network, disk: &folder };
         past.recall(&mut ledger, files, &handover.carried.uncertified)?;
-        let export = handover.digest();
         let mut committee = ledger.validators();
         committee
             .retain(|each| matches!(each.membership, Membership::Member | Membership::Leaving));
@@ -181,13 +186,25 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().expect("it is in the data folder"))?.sync_all()
 }
 
-/// The head of an export as it was written, and its ledger converted.
-fn read_export(network: &Network, file: File) -> Result<(Handover, Ledger), BadSnapshot> {
+/// The head of an export in format 1.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OldHandover {
+    genesis: Genesis,
+    checkpoint: Checkpoint,
+    ledger: Digest,
+    draw: Option<Arc<DrawProof>>,
+    flushed: Epoch,
+    segments: Vec<Segment>,
+    uncertified: Vec<Uncertified>,
+}
+
+/// An export's digest, and its head and its ledger converted.
+fn read_export(network: &Network, file: File) -> Result<(Digest, Handover, Ledger), BadSnapshot> {
     let mut from = BufReader::new(file);
     if <[u8; EXPORT_HEADER.len()]>::deserialize_reader(&mut from)? != EXPORT_HEADER {
         return Err(BadSnapshot::Format);
     }
-    let handover = Handover::deserialize_reader(&mut from)?;
+    let handover = OldHandover::deserialize_reader(&mut from)?;
     let (ledger, digest) = Ledger::from_format1(network, from)?;
     if digest != handover.ledger {
         return Err(io::Error::other("its digest is wrong").into());
@@ -195,7 +212,11 @@ fn read_export(network: &Network, file: File) -> Result<(Handover, Ledger), BadS
     if handover.genesis.hash() != network.genesis_hash() {
         return Err(BadSnapshot::NotTheGenesis);
     }
-    Ok((handover, ledger))
+    let export = Digest::of("tollgate/handover/1", &handover);
+    let OldHandover { genesis, checkpoint, draw, flushed, segments, uncertified, .. } = handover;
+    let catalogue = Catalogue { flushed, segments, keysets: ledger.keysets().clone() };
+    let carried = Carried { draw, catalogue, uncertified };
+    Ok((export, Handover { genesis, checkpoint, ledger: digest, carried }, ledger))
 }
 
 /// The old log's newest snapshot whose first chunk is sound. The engine's state is at its head.

@@ -73,7 +73,7 @@ impl OwnParts {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::{
-        BlindedNote, Denomination, Generation, NetworkId, NoteRequest, SecretKey, codec,
+        BlindedNote, Denomination, EraNumber, NetworkId, NoteRequest, SecretKey, codec,
     };
 
     use super::*;
@@ -81,7 +81,7 @@ mod tests {
 
     fn notes(seeds: &[u8], denomination: Denomination) -> Subject {
         let request = |seed: &u8| {
-            let note = BlindedNote::new(&SecretKey::from_seed([*seed; 32]), Generation(0));
+            let note = BlindedNote::new(&SecretKey::from_seed([*seed; 32]), EraNumber(0));
             NoteRequest { denomination, blinded: note.blind(NetworkId([0; 32])) }
         };
         Subject::Notes(seeds.iter().map(request).collect())

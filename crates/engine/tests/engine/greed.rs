@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tollgate_engine::simulation::Simulation;
 use tollgate_engine::wire::{self, Interceptor, Topic, Transport};
 use tollgate_protocol::{
-    BlindedNote, Denomination, Digest, Generation, NoteRequest, SecretKey, Timestamp, ValidatorId,
+    BlindedNote, Denomination, Digest, EraNumber, NoteRequest, SecretKey, Timestamp, ValidatorId,
     codec,
 };
 
@@ -85,7 +85,7 @@ fn a_peer_has_only_three_requests_for_notes_looked_up_at_a_time() {
         let harness = Harness::founded(&simulation, 4).await;
         let greedy = harness.actors[0].engine();
         let request = |seed| {
-            let note = BlindedNote::new(&SecretKey::from_seed([seed; 32]), Generation(0));
+            let note = BlindedNote::new(&SecretKey::from_seed([seed; 32]), EraNumber(0));
             let blinded = note.blind(harness.world.network.id());
             let notes = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
             greedy.mint(notes, [ON_DISK, &[seed]].concat())

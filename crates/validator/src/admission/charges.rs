@@ -18,15 +18,15 @@ use tollgate_ledger::{Executed, Ledger};
 use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Purpose,
-    Role, RoutedPrefix, Timestamp, Transaction, Verified,
+    Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Role,
+    RoutedPrefix, Timestamp, Transaction, Verified,
 };
 
 use crate::admission::proof_of_work::Challenges;
 use crate::admission::rate_limits::RateLimits;
 
 /// The credit that pays for a microsecond: about 1 GB for a second of one core. At the usual fees, an
-/// opening fee pays for a spend of four notes, and a receipt for itself if it raises a total by 360 kB.
+/// opening fee pays for a payment with three notes, and a receipt for itself if it raises a total by 360 kB.
 const CREDIT_PER_US: u64 = 1024;
 /// What a relay's least stake may leave unpaid in an epoch: 8,500 receipts, where Driftway's average
 /// relay claims 750. Twice that can be saved up.
@@ -38,7 +38,7 @@ const RESERVE_BURST: Duration = Duration::from_secs(25);
 /// An IP prefix gets as much as this many of its addresses.
 const ADDRESSES_PER_PREFIX: u32 = 16;
 const BURST: Duration = Duration::from_secs(5);
-/// Restoring a wallet asks about 320 notes twice for each week of the last year, all at once:
+/// A wallet from format 1 asks about 320 notes twice for each week of its last year, all at once:
 /// one second's work. This much of an address's allowance is three.
 const RESTORE_BURST: Duration = Duration::from_secs(600);
 
@@ -47,11 +47,11 @@ const RESTORE_BURST: Duration = Duration::from_secs(600);
 pub enum Category {
     /// Channels, passes, transfers and bonds, which pay or lock up credit if they succeed.
     Payments,
-    /// Reads, withdrawals, deposits, and whatever else has no fee.
+    /// Reads, withdrawals, reclaims, and whatever else has no fee.
     Feeless,
     /// Showing a pass to the directory.
     Directory,
-    /// Asking the mint about notes that were not bought lately, as a wallet does to restore itself.
+    /// Reading the records of notes that were not bought lately, as a wallet does to restore itself.
     OldNotes,
 }
 
@@ -121,7 +121,7 @@ impl Allowances {
 impl Category {
     pub fn of(transaction: &Transaction) -> Self {
         let pays = match transaction {
-            Transaction::Spend(spend) => !matches!(spend.purpose, Purpose::Deposit(_)),
+            Transaction::Pay(_) => true,
             Transaction::Account(order) => {
                 !matches!(order.unverified().action, Action::Withdraw(_))
             }
@@ -169,6 +169,21 @@ impl Charges {
         }
         reserve.charge(cost_us as f64);
         Ok(Payment::Reserve)
+    }
+
+    /// Charges an allowance, unless it is used up.
+    pub fn allows(
+        &self,
+        category: Category,
+        address: IpPrefix,
+        cost_us: u64,
+        now: Duration,
+    ) -> bool {
+        let is_open = self.categories[category as usize].is_open(address, now);
+        if is_open {
+            self.charge(category, address, cost_us, now);
+        }
+        is_open
     }
 
     /// Charges an allowance, for a cost that may have become known only later.

@@ -28,14 +28,18 @@ pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusa
             ticket.map(drop).ok_or(Refusal::NotDrawn)
         }
         Transaction::Account(order) => {
-            let unused = ledger.account(order.signer::<AccountId>()) == AccountState::default();
+            let is_unused = |id: AccountId| ledger.account(id) == AccountState::default();
+            let gift = transaction.withdrawal().and_then(|withdrawal| withdrawal.gift);
+            let unused = is_unused(order.signer()) && gift.is_none_or(|(gift, _)| is_unused(gift));
             if !unused || ledger.has_executed(transaction.digest()) {
                 return Ok(());
             }
             let needed = match &order.unverified().action {
                 Action::Unbond(_) | Action::Collect => return Err(Refusal::NotBonded),
                 Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotInCommittee),
-                Action::Withdraw(notes) => notes.iter().map(|note| note.denomination.value()).sum(),
+                Action::Withdraw(asked) => {
+                    asked.notes.iter().map(|note| note.denomination.value()).sum()
+                }
                 Action::Transfer { amount: needed, .. }
                 | Action::Relay { stake: needed, .. }
                 | Action::Prober { stake: needed, .. }
@@ -46,6 +50,9 @@ pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusa
         Transaction::Beacon(beacon) if ledger.awaited_beacon() != Some(*beacon.unverified()) => {
             Err(Refusal::WrongEpoch)
         }
-        Transaction::Beacon(_) | Transaction::Spend(_) | Transaction::Query { .. } => Ok(()),
+        Transaction::Beacon(_)
+        | Transaction::Pay(_)
+        | Transaction::Reclaim(_)
+        | Transaction::Query { .. } => Ok(()),
     }
 }

@@ -44,7 +44,9 @@ pub enum Sender {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
-    Spend,
+    /// From a purse that has the credit. A crowd of newcomers, whose notes are slow to check, has its own turn.
+    Pay,
+    Notes,
     Order,
     Query,
     Other,
@@ -103,7 +105,8 @@ impl Class {
 impl Kind {
     pub fn of(transaction: &Transaction) -> Self {
         match transaction {
-            Transaction::Spend(_) => Self::Spend,
+            Transaction::Pay(pay) if pay.unverified().notes.is_empty() => Self::Pay,
+            Transaction::Pay(_) | Transaction::Reclaim(_) => Self::Notes,
             Transaction::Account(_) => Self::Order,
             Transaction::Query { .. } => Self::Query,
             _ => Self::Other,

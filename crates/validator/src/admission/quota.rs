@@ -13,7 +13,8 @@ use tollgate_protocol::IpPrefix;
 pub struct Quota(Arc<Mutex<Accounts>>);
 
 struct Accounts {
-    free: usize,
+    capacity: usize,
+    used: usize,
     held: BTreeMap<IpPrefix, usize>,
 }
 
@@ -26,7 +27,12 @@ pub struct Grant {
 
 impl Quota {
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Accounts { free: capacity, held: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(Accounts { capacity, used: 0, held: BTreeMap::new() })))
+    }
+
+    /// Changes how much there is. What is held stays so.
+    pub fn resize(&self, capacity: usize) {
+        self.0.lock().capacity = capacity;
     }
 
     /// A grant of nothing yet.
@@ -45,10 +51,10 @@ impl Grant {
     pub fn grow(&mut self, more: usize) -> bool {
         let mut accounts = self.quota.0.lock();
         let held = accounts.held.get(&self.prefix).copied().unwrap_or(0);
-        let fits = held + 2 * more <= accounts.free;
+        let fits = held + 2 * more <= accounts.capacity.saturating_sub(accounts.used);
         if fits {
             accounts.held.insert(self.prefix, held + more);
-            accounts.free -= more;
+            accounts.used += more;
             self.amount += more;
         }
         fits
@@ -58,7 +64,7 @@ impl Grant {
 impl Drop for Grant {
     fn drop(&mut self) {
         let mut accounts = self.quota.0.lock();
-        accounts.free += self.amount;
+        accounts.used -= self.amount;
         match accounts.held.get_mut(&self.prefix) {
             Some(held) if *held > self.amount => *held -= self.amount,
             _ => drop(accounts.held.remove(&self.prefix)),
@@ -80,6 +86,6 @@ mod tests {
         assert!(quota.take(prefix(9), 40).is_some());
         drop(grants);
         let accounts = quota.0.lock();
-        assert_eq!((accounts.free, accounts.held.len()), (1000, 0));
+        assert_eq!((accounts.used, accounts.held.len()), (0, 0));
     }
 }

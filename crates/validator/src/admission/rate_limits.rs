@@ -4,9 +4,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use tollgate_limit::rate::Limit;
-use tollgate_protocol::{IpPrefix, Transaction};
-
-use crate::admission::quota::Quota;
+use tollgate_protocol::IpPrefix;
 
 /// How much one IP prefix may ask for without paying. Of rows and lookups, all IP prefixes together get
 /// three times as much.
@@ -37,7 +35,7 @@ impl Default for RateLimits {
         Self {
             rows_per_s: rate(2_000_000),
             lookups_per_s: rate(6_000),
-            // Four new channels a second, each with its withdrawal and its reads.
+            // Ten newcomers a second, each with her withdrawal and her reads.
             work_us_per_s: rate(5_000),
             // Twice what Driftway's users ask of each of four validators.
             all_work_us_per_s: rate(1_000_000),
@@ -51,27 +49,15 @@ impl Default for RateLimits {
     }
 }
 
-/// A few seconds' work.
-const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
-
 /// The limits on requests that do not go through the log.
 pub struct ReadLimits {
     pub rows: Limit<IpPrefix>,
     pub lookups: Limit<IpPrefix>,
-    /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
-    pub notes: Quota,
-    /// The same for requests of up to [a few](tollgate_protocol::Note::URGENT_COUNT), which larger ones must not crowd out.
-    pub urgent_notes: Quota,
 }
 
 impl ReadLimits {
     pub fn new(rate_limits: RateLimits) -> Self {
         let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
-        Self {
-            rows: limit(rate_limits.rows_per_s),
-            lookups: limit(rate_limits.lookups_per_s),
-            notes: Quota::new(WAITING_NOTES),
-            urgent_notes: Quota::new(WAITING_NOTES),
-        }
+        Self { rows: limit(rate_limits.rows_per_s), lookups: limit(rate_limits.lookups_per_s) }
     }
 }

@@ -4,10 +4,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, Generation, Inquiry, IpPrefix,
-    Measurement, NetworkFile, Note, RelayId, Sealed, Transaction,
+    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, EraNumber, Inquiry, IpPrefix,
+    Measurement, NetworkFile, Note, Proof, Refusal, RelayId, Sealed, Transaction, TxResult,
 };
 
 use crate::admission::charges::{Category, Requester};
@@ -97,10 +98,11 @@ impl Validator {
             Request::Head(own) => Box::pin(self.heads.show(own.as_deref())).await?,
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::Tip => Response::Tip(self.certifier.newest().await),
-            Request::Submit(sent) => Response::Proof(self.admission.submit(sent, origin).await?),
+            Request::Submit(sent) => Response::Proof(self.submit(sent, origin).await?),
+            Request::Withdraw(sent) => Box::pin(self.withdraw(sent, origin)).await?,
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
             Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
-            Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
+            Request::Mint(era, notes) => Box::pin(self.mint(era, &notes, origin)).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
             }
@@ -201,33 +203,84 @@ impl Validator {
         list.members.iter().filter_map(locate).collect()
     }
 
-    async fn mint(&self, notes: &[(Generation, BlindedMessage)], origin: Requester) -> Reply {
+    async fn submit(&self, transaction: Transaction, origin: Requester) -> Result<Proof, RpcError> {
+        let lookups = Lookup::of_the_past(&transaction);
+        if !lookups.is_empty() {
+            transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+            Box::pin(self.read_the_past(lookups, origin.address)).await?;
+        }
+        self.admission.submit(transaction, origin).await
+    }
+
+    /// Keeps a transaction out of the log while a page of a past era that it needs is not here.
+    async fn read_the_past(&self, lookups: Vec<Lookup>, from: IpPrefix) -> Result<(), RpcError> {
+        /// One read, its checksum and its decoding.
+        const PAGE_US: u64 = 5;
+        let pages = self.nullifiers.cold_pages(&lookups) as u64;
+        if pages == 0 {
+            return Ok(());
+        }
+        if !self.admission.charges.allows(
+            Category::OldNotes,
+            from,
+            pages * PAGE_US,
+            self.context.now(),
+        ) {
+            return Err(RpcError::Busy);
+        }
+        self.nullifiers.read_here(&lookups).await.then_some(()).ok_or(RpcError::CatchingUp)
+    }
+
+    async fn withdraw(&self, transaction: Transaction, origin: Requester) -> Reply {
+        /// What is left of a request's time for the answer to travel in.
+        const MARGIN: Duration = Duration::from_secs(1);
+        let began = self.context.now();
+        transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+        let asked = transaction.withdrawal().ok_or(RpcError::NotAdmitted(Refusal::Malformed))?;
+        let era = asked.era;
+        let notes: Vec<_> = asked.notes.iter().map(|note| note.blinded).collect();
+        let _reserved = self.mint.admit(origin.address, notes.len())?;
+        let proof = self.admission.submit(transaction, origin).await?;
+        if matches!(proof.unverified().result, TxResult::Refused(_)) {
+            return Ok(Response::Withdrawn(proof, Vec::new()));
+        }
+        let sign = async { self.mint.sign(era, &self.mint.paid(era, &notes).await).await.ok() };
+        let deadline = began + Duration::from_millis(rpc::WAIT_MS) - MARGIN;
+        let signed =
+            self.context.host.within(deadline.saturating_sub(self.context.now()), sign).await;
+        let signatures = signed.flatten().and_then(|signed| signed.into_iter().collect());
+        Ok(Response::Withdrawn(proof, signatures.unwrap_or_default()))
+    }
+
+    async fn mint(&self, era: EraNumber, notes: &[BlindedMessage], origin: Requester) -> Reply {
         let from = origin.address;
-        if notes.len() > Transaction::MAX_ITEMS {
+        if notes.len() > Note::MAX_AT_ONCE {
             return Err(RpcError::Malformed("too many notes at once".into()));
         }
         self.charge_rows(from, notes.len())?;
-        let is_urgent = notes.len() <= Note::URGENT_COUNT;
-        let room = if is_urgent { &self.limits.urgent_notes } else { &self.limits.notes };
-        let _waiting = room.take(from, notes.len()).ok_or(RpcError::Busy)?;
-        let on_disk = self.mint.not_in_memory(notes).await as u64;
-        if on_disk > 0 {
+        let _reserved = self.mint.admit(from, notes.len())?;
+        let on_disk = self.mint.not_in_memory(era, notes).await;
+        if !on_disk.is_empty() {
             // A wallet that is being restored would otherwise queue ahead of blocks for peers' pages.
-            if !self.mint.can_answer_alone(notes) {
+            if !self.nullifiers.can_answer_alone(&on_disk) {
                 return Err(RpcError::CatchingUp);
             }
-            self.admission.charge(Category::OldNotes, origin, on_disk * Note::LOOKUP_US)?;
+            self.admission.charge(
+                Category::OldNotes,
+                origin,
+                on_disk.len() as u64 * Note::LOOKUP_US,
+            )?;
         }
-        let mut paid = self.mint.paid(notes).await;
+        let mut paid = self.mint.paid(era, notes).await;
         // A wallet that is wrongly told "never paid for" could give its money up for lost.
         if paid.contains(&None) {
             self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
-            paid = self.mint.paid(notes).await;
+            paid = self.mint.paid(era, notes).await;
         }
         // A withdrawal's price covers signing its notes once, and soon.
-        let signing_us = self.mint.old_and_uncached(notes, &paid).await as u64 * Note::SIGNING_US;
+        let signing_us = self.mint.old_and_uncached(era, &paid).await as u64 * Note::SIGNING_US;
         self.admission.charges.charge(Category::OldNotes, from, signing_us, self.context.now());
-        self.mint.sign(notes, &paid).await.map(Response::Minted)
+        self.mint.sign(era, &paid).await.map(Response::Minted)
     }
 
     async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {

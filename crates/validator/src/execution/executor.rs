@@ -371,12 +371,10 @@ fn log_upgrade(context: &Context, before: &Checkpoint, after: &Checkpoint) {
 
 /// The flushed nullifiers that the next block may need.
 async fn look_up(executor: &Executor, batches: &[Transactions]) -> LookupResults {
-    let params = executor.context.network.params();
-    let epoch = executor.context.tip().epoch;
-    let lookups: Vec<_> =
-        batches.iter().flat_map(|batch| Lookup::all(params, epoch, batch)).collect();
+    let era = executor.context.ledger.read().await.era();
+    let lookups: Vec<_> = batches.iter().flat_map(|batch| Lookup::all(era, batch)).collect();
     let found = executor.nullifiers.look_up(&lookups).await;
-    tollgate_ledger::gather_results(lookups.iter().map(|lookup| lookup.fingerprint).zip(found))
+    lookups.into_iter().zip(found).collect()
 }
 
 /// Each bonded relay with new claims in these batches, and when that batch arrived. A lying validator

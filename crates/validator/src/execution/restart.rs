@@ -16,7 +16,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Replay;
 use tollgate_ledger::{
-    BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, Nullifier, Settlement, Snapshot,
+    BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, LookupResults, Nullifier, Settlement,
+    Snapshot,
 };
 use tollgate_protocol::{
     Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction,
@@ -188,7 +189,7 @@ impl Handover {
         flushed: FlushedNullifiers,
         mut carried: Carried,
     ) -> Result<(Self, Snapshot), ExportError> {
-        carried.catalogue = carried.catalogue.extend(network.params(), disk, flushed)?;
+        carried.catalogue = carried.catalogue.extend(disk, flushed)?;
         let handover = Self {
             genesis: network.genesis().clone(),
             checkpoint: snapshot.checkpoint().ok_or(ExportError::Empty)?,
@@ -217,10 +218,17 @@ pub(crate) fn export(
     if is_placeholder {
         return Err(ExportError::Empty);
     }
-    // The new ledger would stop at the first lookup in a page that nobody has.
-    carried.catalogue.repair(&**disk)?;
+    for segment in carried.catalogue.repair(&**disk) {
+        // The new ledger would stop at the first lookup in a page that nobody has.
+        if carried.catalogue.is_hot(&segment) {
+            return Err(Damaged(segment).into());
+        }
+        tracing::warn!(
+            file = segment.span.file(),
+            "a past era's file is damaged or missing; reclaims that need it will wait for a copy"
+        );
+    }
     let store = BatchStore::open(disk.clone());
-    let params = network.params();
     while let Some(block) = log.peek() {
         ledger.version().check_known(Version::NEWEST)?;
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
@@ -231,13 +239,10 @@ pub(crate) fn export(
         };
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
         let transactions = Transaction::check_prevalidated(network, transactions);
-        let lookups = Lookup::all(params, executor::tip_of(&ledger).epoch, &transactions);
-        let mut answers = Vec::new();
-        for lookup in lookups {
-            let found = carried.catalogue.find(params, &**disk, &lookup)?;
-            answers.push((lookup.fingerprint, found));
+        let mut recalled = LookupResults::new();
+        for lookup in Lookup::all(ledger.era(), &transactions) {
+            recalled.insert(lookup, carried.catalogue.find(&**disk, &lookup)?);
         }
-        let recalled = tollgate_ledger::gather_results(answers);
         let executed = executor::apply(
             &mut ledger,
             log.engine_state(),

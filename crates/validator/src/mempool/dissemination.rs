@@ -515,7 +515,7 @@ impl Mempool {
     }
 
     async fn check(&self, batch: Batch, trust: Trust) -> Option<Valid> {
-        let _worker = self.context.workers.acquire().await;
+        let worker = self.context.workers.acquire().await;
         let committee = self.context.committee();
         let is_vouched = self.vouchers.lock().is_vouched(batch.digest, &committee);
         let network = self.context.network.clone();
@@ -534,6 +534,7 @@ impl Mempool {
             Trust::Unverified => self.vouch(&batch, &checked),
             Trust::Final => {}
         }
+        drop(worker);
         self.nullifiers.read_ahead(&checked).await;
         Some(Valid { transactions: Arc::new(checked), weight })
     }

@@ -56,6 +56,7 @@ pub fn version_needed(transactions: &[Verified<Checked>]) -> Version {
 pub fn cost_us(transaction: &Transaction) -> u64 {
     const SIGNATURE: usize = 7;
     const NOTE: usize = 200;
+    const PURCHASE_KEY: usize = 22;
     const ITEM: usize = 4;
     /// A few reads of the nullifier store.
     const MARK: usize = 30;
@@ -64,9 +65,10 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Claims(claims) => {
             SIGNATURE * claims.unverified().receipts.len() + claims.unverified().close.len()
         }
-        Transaction::Spend(spend) => NOTE * spend.notes.len(),
+        Transaction::Pay(pay) => PURCHASE_KEY + NOTE * pay.unverified().notes.len(),
+        Transaction::Reclaim(reclaim) => (NOTE + 2 * MARK) * reclaim.notes.len(),
         Transaction::Account(order) => match &order.unverified().action {
-            Action::Withdraw(notes) => MARK * notes.len(),
+            Action::Withdraw(withdrawal) => MARK * withdrawal.notes.len(),
             _ => 0,
         },
         Transaction::Reports(reports) => {
@@ -77,8 +79,13 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
             report.unverified().items() / 16 + SIGNATURE * report.unverified().signature_count()
         }
         Transaction::Beacon(_) => PAIRING,
-        Transaction::Query { query: Query::Sink(..) | Query::Counted(..), .. } => ITEM,
-        Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
+        Transaction::Query {
+            query: Query::Sink(..) | Query::Counted(..) | Query::Generations,
+            ..
+        } => ITEM,
+        Transaction::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {
+            ITEM * ids.len()
+        }
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Committee(..) | Query::Relay(_), .. } => ITEM,
         Transaction::Query { query: Query::Roots(_), .. } => ITEM * Transaction::MAX_ITEMS,

@@ -5,7 +5,7 @@
 //!
 //! Requests are signed together, as in a database's group commit: a round among the validators ends in
 //! a pairing for each size of note, which costs as much as five notes. When the mint is behind, small
-//! requests [go first](super::mint_queue).
+//! requests [go first](super::mint_queue), and the [excess is turned away](super::mint_window).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -13,18 +13,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex as AsyncMutex, oneshot};
 use tollgate_engine::{BadNotes, Watch};
 use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
-    Action, BlindSignature, BlindedMessage, Body, Checked, Generation, NoteRequest, Transaction,
-    Verified, codec,
+    Action, BlindSignature, BlindedMessage, Body, Checked, EraNumber, IpPrefix, Note, NoteRequest,
+    Transaction, Verified, codec,
 };
 
+use crate::admission::quota::Grant;
 use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::signing::mint_queue::MintQueue;
+use crate::signing::mint_window::MintWindow;
 use crate::sync::nullifiers::NullifierStore;
 
 /// To make the validators sign a note twice, one must have paid for this many others.
@@ -33,8 +35,14 @@ const REMEMBERED: usize = 1 << 16;
 /// 8 cores sign when four validators ask. A round cannot be taken back, so fewer cores get fewer: otherwise
 /// all would end after their askers had gone to other validators.
 const CONCURRENT_ROUNDS: RangeInclusive<usize> = 2..=8;
-/// A height, and a generation for each note.
-const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MAX_ITEMS;
+/// Enough that the pairings are a twentieth of a round's cost.
+const MAX_ROUND_NOTES: usize = 256;
+const _: () = assert!(MAX_ROUND_NOTES <= Transaction::MAX_ITEMS);
+/// The asker decodes a quorum's parts of each note, on one thread. This many take it about 0.1 s.
+const PARTS_PER_ROUND: usize = 2048;
+/// A round costs every member two messages however few notes it has. So each member waits this long for each
+/// other before it begins the next, and all together begin at most 300 a second.
+const ROUND_GAP_PER_MEMBER: Duration = Duration::from_micros(3_300);
 
 pub struct Mint {
     /// The notes that each block has asked for, by height, while it may not be cosigned.
@@ -42,19 +50,27 @@ pub struct Mint {
     context: Arc<Context>,
     nullifiers: Arc<NullifierStore>,
     queue: Watch<MintQueue<Waiter>>,
+    window: Mutex<MintWindow>,
+    /// When the next round may begin. Whoever holds it is the next to take one.
+    next_round: AsyncMutex<Duration>,
     /// What was signed lately: the newer signatures, and the older.
     signed: Mutex<[BTreeMap<BlindedMessage, BlindSignature>; 2]>,
 }
 
 /// Notes that are paid for, and where their signatures go. Dropping it tells the asker to try again.
 struct Waiter {
-    notes: Vec<(Generation, NoteRequest)>,
+    era: EraNumber,
+    notes: Vec<NoteRequest>,
+    since: Duration,
     reply: oneshot::Sender<Result<Vec<BlindSignature>, RpcError>>,
 }
 
 impl Mint {
     pub fn start(context: Arc<Context>, nullifiers: Arc<NullifierStore>) -> Arc<Self> {
+        let window = MintWindow::new(context.host.cores());
         let mint = Arc::new(Self {
+            window: Mutex::new(window),
+            next_round: AsyncMutex::default(),
             context,
             nullifiers,
             queue: Watch::default(),
@@ -66,6 +82,15 @@ impl Mint {
             mint.context.spawn(mint.clone().run_rounds());
         }
         mint
+    }
+
+    /// Reserves the signing of so many notes, for as long as the grant is held.
+    pub fn admit(&self, from: IpPrefix, notes: usize) -> Result<Grant, RpcError> {
+        self.window.lock().admit(from, notes, self.members()).ok_or(RpcError::MintBehind)
+    }
+
+    fn members(&self) -> usize {
+        self.context.committee().members().len().max(1)
     }
 
     /// Takes note of the withdrawals in a block that is about to be executed.
@@ -82,9 +107,9 @@ impl Mint {
         let mut asked = BTreeSet::new();
         for checked in transactions {
             if let Ok(Body::Account { tx, .. }) = &checked.body
-                && let Action::Withdraw(notes) = &tx.action
+                && let Action::Withdraw(withdrawal) = &tx.action
             {
-                asked.extend(notes.iter().map(|note| note.blinded));
+                asked.extend(withdrawal.notes.iter().map(|note| note.blinded));
             }
         }
         if !asked.is_empty() {
@@ -93,88 +118,72 @@ impl Mint {
     }
 
     /// Waits until the payments for these notes are cosigned. They usually are, by the time that a wallet asks.
-    async fn cosigned(&self, notes: &[(Generation, BlindedMessage)]) {
+    async fn cosigned(&self, notes: &[BlindedMessage]) {
         let height = {
             let ordered = self.ordered.lock();
-            let has_any = |asked: &BTreeSet<_>| notes.iter().any(|(_, note)| asked.contains(note));
+            let has_any = |asked: &BTreeSet<_>| notes.iter().any(|note| asked.contains(note));
             ordered.iter().rfind(|(_, asked)| has_any(asked)).map(|(height, _)| *height)
         };
         self.context.cosigned(height.unwrap_or_default()).await;
     }
 
-    /// What was paid for each of these notes, as far as the ledger here knows.
-    pub async fn paid(&self, notes: &[(Generation, BlindedMessage)]) -> Vec<Option<NoteRequest>> {
+    /// What was paid for each of these notes, as far as the ledger here knows, if this era is running.
+    pub async fn paid(&self, era: EraNumber, notes: &[BlindedMessage]) -> Vec<Option<NoteRequest>> {
         let ledger = self.context.ledger.read().await;
-        let recent: Vec<_> = notes
-            .iter()
-            .map(|(generation, blinded)| ledger.issued_note(*generation, blinded))
-            .collect();
+        if ledger.era() != era {
+            return vec![None; notes.len()];
+        }
+        let recent: Vec<_> = notes.iter().map(|blinded| ledger.issued_note(era, blinded)).collect();
         drop(ledger);
         self.cosigned(notes).await;
         // In this order, a nullifier that is being flushed is in one place or the other.
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
         let lookups: Vec<_> =
-            others.map(|((generation, blinded), _)| Lookup::issued(*generation, blinded)).collect();
+            others.map(|(blinded, _)| Lookup::issued(era.into(), blinded)).collect();
         let mut flushed = self.nullifiers.look_up(&lookups).await.into_iter();
-        let paid = |(&(_, blinded), recent): (_, Option<_>)| {
-            let denomination = recent.or_else(|| Some(flushed.next()??.1))?;
-            Some(NoteRequest { denomination, blinded })
+        let paid = |(&blinded, recent): (_, Option<_>)| {
+            Some(NoteRequest { denomination: recent.or_else(|| flushed.next()?)?, blinded })
         };
         notes.iter().zip(recent).map(paid).collect()
     }
 
-    /// Whether [`Self::paid`] would read only segments that are on this disk.
-    pub fn can_answer_alone(&self, notes: &[(Generation, BlindedMessage)]) -> bool {
-        let lookup = |(generation, blinded): &(_, _)| Lookup::issued(*generation, blinded);
-        self.nullifiers.can_answer_alone(&Vec::from_iter(notes.iter().map(lookup)))
+    /// Those of these notes that [`Self::paid`] would look for on disk.
+    pub async fn not_in_memory(&self, era: EraNumber, notes: &[BlindedMessage]) -> Vec<Lookup> {
+        let ledger = self.context.ledger.read().await;
+        let absent = notes.iter().filter(|note| ledger.issued_note(era, note).is_none());
+        absent.map(|note| Lookup::issued(era.into(), note)).collect()
     }
 
-    /// How many of these notes [`Self::paid`] would look for on disk.
-    pub async fn not_in_memory(&self, notes: &[(Generation, BlindedMessage)]) -> usize {
+    /// How many of these notes were issued before the last snapshot, and would have to be signed afresh.
+    pub async fn old_and_uncached(&self, era: EraNumber, notes: &[Option<NoteRequest>]) -> usize {
         let ledger = self.context.ledger.read().await;
-        notes
-            .iter()
-            .filter(|(generation, note)| ledger.issued_note(*generation, note).is_none())
-            .count()
-    }
-
-    /// How many of the notes that [`Self::paid`] found were issued before the last snapshot, and would
-    /// have to be signed afresh.
-    pub async fn old_and_uncached(
-        &self,
-        asked: &[(Generation, BlindedMessage)],
-        notes: &[Option<NoteRequest>],
-    ) -> usize {
-        let ledger = self.context.ledger.read().await;
-        let is_old = |((generation, _), note): &(&(Generation, _), &Option<NoteRequest>)| {
-            note.is_some_and(|note| {
-                ledger.issued_note(*generation, &note.blinded).is_none()
-                    && self.recall(&note).is_none()
-            })
+        let is_old = |note: &&NoteRequest| {
+            ledger.issued_note(era, &note.blinded).is_none() && self.recall(note).is_none()
         };
-        asked.iter().zip(notes).filter(is_old).count()
+        notes.iter().flatten().filter(is_old).count()
     }
 
-    /// Signs those of the notes asked for that [`Self::paid`] found.
+    /// Signs the notes that [`Self::paid`] found.
     pub async fn sign(
         &self,
-        asked: &[(Generation, BlindedMessage)],
+        era: EraNumber,
         notes: &[Option<NoteRequest>],
     ) -> Result<Vec<Option<BlindSignature>>, RpcError> {
         let mut signatures: Vec<_> = notes.iter().map(|note| self.recall(note.as_ref()?)).collect();
         let mut places = Vec::new();
         let mut wanted = Vec::new();
-        for (place, ((generation, _), note)) in asked.iter().zip(notes).enumerate() {
+        for (place, note) in notes.iter().enumerate() {
             if let (Some(note), None) = (note, signatures[place]) {
                 places.push(place);
-                wanted.push((*generation, *note));
+                wanted.push(*note);
             }
         }
         if wanted.is_empty() {
             return Ok(signatures);
         }
         let (reply, minted) = oneshot::channel();
-        self.queue.update(|queue| queue.push(wanted.len(), Waiter { notes: wanted, reply }));
+        let waiter = Waiter { era, notes: wanted, since: self.context.now(), reply };
+        self.queue.update(|queue| queue.push(waiter.notes.len(), waiter));
         for (place, signature) in places.into_iter().zip(minted.await.or(Err(RpcError::NotYet))??) {
             signatures[place] = Some(signature);
         }
@@ -182,20 +191,41 @@ impl Mint {
     }
 
     async fn run_rounds(self: Arc<Self>) {
+        let host = &self.context.host;
         loop {
-            self.queue.until(|queue| !queue.is_empty()).await;
-            let waiters =
-                self.queue.update(|queue| queue.take_round(|waiter| !waiter.reply.is_closed()));
-            let limit = Duration::from_millis(rpc::WAIT_MS);
-            self.context.host.within(limit, self.sign_together(waiters)).await;
+            let waiters = self.next_round().await;
+            let Some(since) = waiters.iter().map(|waiter| waiter.since).min() else { continue };
+            let is_urgent = |waiter: &&Waiter| waiter.notes.len() <= Note::URGENT_COUNT;
+            // Large requests are meant to wait behind small ones, so theirs is the measure only when they are alone.
+            let since = waiters.iter().filter(is_urgent).map(|it| it.since).min().unwrap_or(since);
+            host.within(Duration::from_millis(rpc::WAIT_MS), self.sign_together(waiters)).await;
+            let now = self.context.now();
+            let mut window = self.window.lock();
+            window.handle_round(since, now);
+            self.context.metrics.mint_window.set(window.notes(self.members()) as i64);
         }
+    }
+
+    async fn next_round(&self) -> Vec<Waiter> {
+        let mut next_round = self.next_round.lock().await;
+        self.queue.until(|queue| !queue.is_empty()).await;
+        let pause = next_round.saturating_sub(self.context.now());
+        if !pause.is_zero() {
+            self.context.host.sleep(pause).await;
+        }
+        let members = self.members();
+        *next_round = self.context.now() + ROUND_GAP_PER_MEMBER * members as u32;
+        let room = MAX_ROUND_NOTES.min(PARTS_PER_ROUND / members);
+        let era = self.context.ledger.read().await.era();
+        let is_awaited = |waiter: &Waiter| waiter.era == era && !waiter.reply.is_closed();
+        self.queue.update(|queue| queue.take_round(room, is_awaited))
     }
 
     async fn sign_together(&self, waiters: Vec<Waiter>) {
         let Err(waiters) = self.run_round(waiters).await else { return };
         // Anyone can pay for bytes that are no curve point, and they must not spoil the others' round.
         let is_sound =
-            |waiter: &Waiter| waiter.notes.iter().all(|(_, note)| note.blinded.point().is_some());
+            |waiter: &Waiter| waiter.notes.iter().all(|note| note.blinded.point().is_some());
         let sort = move || waiters.into_iter().partition::<Vec<_>, _>(is_sound);
         let (waiters, unsound) = self.context.host.compute(sort).await;
         for waiter in unsound {
@@ -206,9 +236,9 @@ impl Mint {
 
     /// Answers these requests, or gives them back if any has a note that no mint could sign.
     async fn run_round(&self, waiters: Vec<Waiter>) -> Result<(), Vec<Waiter>> {
-        let notes = waiters.iter().flat_map(|waiter| &waiter.notes).copied();
-        let (generations, requests): (Vec<_>, Vec<_>) = notes.unzip();
-        let evidence = codec::encode(&(self.context.tip().height, generations));
+        let Some(era) = waiters.first().map(|waiter| waiter.era) else { return Ok(()) };
+        let requests = Vec::from_iter(waiters.iter().flat_map(|waiter| &waiter.notes).copied());
+        let evidence = codec::encode(&(self.context.tip().height, era));
         let Ok(minted) = self.context.engine.mint(requests.clone(), evidence).await else {
             return Err(waiters);
         };
@@ -221,7 +251,7 @@ impl Mint {
         signed[0].extend(requests.iter().map(|note| note.blinded).zip(minted.iter().copied()));
         drop(signed);
         let mut minted = minted.into_iter();
-        for Waiter { notes, reply } in waiters {
+        for Waiter { notes, reply, .. } in waiters {
             reply.send(Ok(minted.by_ref().take(notes.len()).collect())).ok();
         }
         Ok(())
@@ -229,12 +259,11 @@ impl Mint {
 
     /// Whether every one of these was paid for, in that size, by the height that the asker names.
     pub async fn endorses(&self, notes: &[NoteRequest], evidence: &[u8]) -> bool {
-        let evidence = codec::decode::<(u64, Vec<Generation>)>(evidence, MAX_EVIDENCE_BYTES);
-        let Ok((height, generations)) = evidence else { return false };
+        let evidence = codec::decode(evidence, size_of::<(u64, EraNumber)>());
+        let Ok((height, era)) = evidence else { return false };
         self.context.reach(height).await;
-        let asked: Vec<_> =
-            generations.into_iter().zip(notes.iter().map(|note| note.blinded)).collect();
-        self.paid(&asked).await.into_iter().eq(notes.iter().copied().map(Some))
+        let asked: Vec<_> = notes.iter().map(|note| note.blinded).collect();
+        self.paid(era, &asked).await.into_iter().eq(notes.iter().copied().map(Some))
     }
 
     fn recall(&self, note: &NoteRequest) -> Option<BlindSignature> {

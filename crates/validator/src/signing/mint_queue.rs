@@ -1,17 +1,12 @@
 //! The order in which the mint signs when more is asked of it than it can do.
 //!
-//! A newcomer has no connection until its first few notes are signed. Other withdrawals refill a stock or
-//! collect change, are larger, and can wait. So small requests have strict priority for three quarters of
+//! A newcomer has no connection until its first few notes are signed. Other withdrawals refill a stock, are
+//! larger, and can wait. So small requests have strict priority for three quarters of
 //! each round. The last quarter is the large ones', so that a flood of small ones cannot starve them.
 
 use std::collections::VecDeque;
 
-use tollgate_protocol::{Note, Transaction};
-
-/// Enough that the pairings are a twentieth of a round's cost. A larger request is signed alone.
-const ROUND_NOTES: usize = 256;
-const _: () =
-    assert!(ROUND_NOTES <= Transaction::MAX_ITEMS, "a round is endorsed like one request");
+use tollgate_protocol::Note;
 
 /// Requests, each with its number of notes.
 pub struct MintQueue<T> {
@@ -31,15 +26,15 @@ impl<T> MintQueue<T> {
         class.push_back((notes, request));
     }
 
-    /// The requests to sign next. Those that are not awaited any more are dropped.
-    pub fn take_round(&mut self, is_awaited: impl Fn(&T) -> bool) -> Vec<T> {
+    /// The requests to sign next, with at most `room` notes unless one alone has more. Those that are not awaited any more are dropped.
+    pub fn take_round(&mut self, room: usize, is_awaited: impl Fn(&T) -> bool) -> Vec<T> {
         let mut round = Vec::new();
         let mut taken = 0;
         let mut take = |class: &mut VecDeque<(usize, T)>, limit: usize| {
             let before = taken;
             while let Some((notes, request)) = class.front() {
                 let is_awaited = is_awaited(request);
-                let fits = taken == 0 || taken + notes <= ROUND_NOTES;
+                let fits = taken == 0 || taken + notes <= room;
                 if is_awaited && !(fits && taken - before + notes <= limit) {
                     break;
                 }
@@ -48,7 +43,7 @@ impl<T> MintQueue<T> {
             }
             taken - before
         };
-        self.large_deficit += ROUND_NOTES / 4;
+        self.large_deficit += room / 4;
         self.large_deficit -= take(&mut self.large, self.large_deficit);
         take(&mut self.small, usize::MAX);
         take(&mut self.large, usize::MAX);
@@ -67,7 +62,11 @@ impl<T> Default for MintQueue<T> {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::Transaction;
+
     use super::*;
+
+    const ROUND_NOTES: usize = 256;
 
     /// The notes of small and of large requests in 100 rounds, while both always have more waiting.
     fn shares(small: usize, large: usize) -> [usize; 2] {
@@ -77,7 +76,7 @@ mod tests {
                 queue.push(size, size);
             }
         }
-        let rounds: Vec<_> = (0..100).map(|_| queue.take_round(|_| true)).collect();
+        let rounds: Vec<_> = (0..100).map(|_| queue.take_round(ROUND_NOTES, |_| true)).collect();
         assert!(
             rounds
                 .iter()
@@ -103,7 +102,7 @@ mod tests {
         for (notes, is_awaited) in [(1, false), (200, false), (Transaction::MAX_ITEMS, true)] {
             queue.push(notes, is_awaited);
         }
-        assert_eq!(queue.take_round(|is_awaited| *is_awaited), [true]);
+        assert_eq!(queue.take_round(ROUND_NOTES, |is_awaited| *is_awaited), [true]);
         assert!(queue.is_empty());
     }
 }

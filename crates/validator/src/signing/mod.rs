@@ -5,4 +5,5 @@ pub mod directory;
 pub mod gateway;
 pub mod mint;
 mod mint_queue;
+mod mint_window;
 pub mod validator_list;

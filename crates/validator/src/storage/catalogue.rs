@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{FlushedNullifiers, Lookup};
-use tollgate_protocol::{Denomination, Epoch, Generation, Params};
+use tollgate_ledger::{FlushedNullifiers, Keysets, Lookup};
+use tollgate_protocol::{Denomination, Epoch};
 
 use crate::storage::disk::Disk;
 use crate::storage::page::Counts;
@@ -17,10 +17,12 @@ pub struct Catalogue {
     pub flushed: Epoch,
     /// Oldest first. A span with no nullifiers has none.
     pub segments: Vec<Segment>,
+    /// The ledger's, when it flushed them.
+    pub keysets: Keysets,
 }
 
-/// The newest nullifier that a lookup found, and when it was made.
-pub type Found = Option<(Generation, Denomination)>;
+/// The size of the note whose nullifier a lookup found.
+pub type Found = Option<Denomination>;
 
 impl Catalogue {
     pub fn nullifiers(&self) -> u64 {
@@ -28,56 +30,50 @@ impl Catalogue {
     }
 
     /// The segments in which a lookup's nullifier could be, newest first.
-    pub fn candidates(&self, params: &Params, lookup: &Lookup) -> impl Iterator<Item = &Segment> {
-        let is_in_range =
-            |segment: &&Segment| lookup.made_in.contains(&segment.span.generation(params));
-        self.segments.iter().rev().filter(is_in_range)
+    pub fn candidates(&self, lookup: &Lookup) -> impl Iterator<Item = &Segment> + use<'_> {
+        let made_in = self.keysets.made_in(lookup);
+        self.segments.iter().rev().filter(move |Segment { span, .. }| {
+            made_in
+                .as_ref()
+                .is_some_and(|made| span.start <= *made.end() && span.end > *made.start())
+        })
     }
 
     /// Answers a lookup from this disk alone. It blocks.
-    pub fn find(
-        &self,
-        params: &Params,
-        disk: &dyn Disk,
-        lookup: &Lookup,
-    ) -> Result<Found, Damaged> {
-        for segment in self.candidates(params, lookup) {
+    pub fn find(&self, disk: &dyn Disk, lookup: &Lookup) -> Result<Found, Damaged> {
+        for segment in self.candidates(lookup) {
             if let Some(nullifier) = segment.find(disk, lookup.fingerprint)? {
-                return Ok(Some((segment.span.generation(params), nullifier.denomination)));
+                return Ok(Some(nullifier.denomination));
             }
         }
         Ok(None)
     }
 
-    /// Reads every segment, and repairs those that are damaged. It blocks.
-    pub fn repair(&self, disk: &dyn Disk) -> Result<(), Damaged> {
+    /// Reads every segment, and repairs those that are damaged. Returns those that it could not. It blocks.
+    pub fn repair(&self, disk: &dyn Disk) -> Vec<Segment> {
         const COPY: &str = "notes/repaired";
+        let mut damaged = Vec::new();
         for segment in self.segments.iter().filter(|segment| !segment.is_whole(disk)) {
-            if !segment.repair_into(disk, COPY) {
-                return Err(Damaged(*segment));
+            if segment.repair_into(disk, COPY) {
+                disk.rename(COPY, &segment.span.file());
+            } else {
+                damaged.push(*segment);
             }
-            disk.rename(COPY, &segment.span.file());
         }
-        Ok(())
+        damaged
     }
 
-    /// Whether nearly every spend and withdrawal reads this segment. The older ones are read only for
-    /// wallets that were shut for over a generation, or are being restored.
-    pub fn is_hot(&self, params: &Params, segment: &Segment) -> bool {
-        segment.span.generation(params).is_live_in(params.generation(self.flushed))
+    /// Whether every note that is bought or spent reads this segment. Those of past eras are read only for reclaims.
+    pub fn is_hot(&self, segment: &Segment) -> bool {
+        self.keysets.period(segment.span.start, self.flushed).1.is_none()
     }
 
     /// Writes the segments that a later catalogue has and this one has not.
-    pub fn extend(
-        &self,
-        params: &Params,
-        disk: &dyn Disk,
-        batch: FlushedNullifiers,
-    ) -> Result<Self, Damaged> {
-        let FlushedNullifiers { before: flushed, mut nullifiers } = batch;
+    pub fn extend(&self, disk: &dyn Disk, batch: FlushedNullifiers) -> Result<Self, Damaged> {
+        let FlushedNullifiers { before: flushed, mut nullifiers, keysets } = batch;
         let mut spans = BTreeMap::<Span, (Counts, Vec<Source>)>::new();
         let mut add = |first: Epoch, more: Counts, source| {
-            let (counts, sources) = spans.entry(Span::of(params, first, flushed)).or_default();
+            let (counts, sources) = spans.entry(Span::of(&keysets, first, flushed)).or_default();
             *counts = counts.plus(more);
             sources.push(source);
         };
@@ -88,7 +84,6 @@ impl Catalogue {
             nullifiers.sort_unstable();
             add(epoch, Counts::of(&nullifiers), Box::new(nullifiers.into_iter().map(Ok)));
         }
-        spans.retain(|span, _| span.is_wanted(params, flushed));
         let mut segments = Vec::new();
         for (span, (counts, sources)) in spans {
             segments.push(match self.segments.iter().find(|segment| segment.span == span) {
@@ -96,63 +91,94 @@ impl Catalogue {
                 None => Segment::write(disk, span, counts, sources)?,
             });
         }
-        Ok(Self { flushed, segments })
+        Ok(Self { flushed, segments, keysets })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Fingerprint, Nullifier};
+    use tollgate_ledger::Nullifier;
+    use tollgate_protocol::{EraNumber, Keyset, PublicKey};
 
     use super::*;
     use crate::storage::disk::MemoryDisk;
 
-    fn nullifiers(epoch: u64) -> Vec<Nullifier> {
-        let denomination = Denomination::all().nth(epoch as usize % 7).unwrap();
-        let nullifier = |number| Nullifier {
-            fingerprint: Fingerprint([3 * epoch as u8 + number; 15]),
+    /// Era `n` begins in epoch `7 n`.
+    fn keysets(now: u64) -> Keysets {
+        let mut keysets = Keysets::default();
+        for era in 1..=now / 7 {
+            keysets.begin(EraNumber(era), Epoch(7 * era));
+        }
+        keysets
+    }
+
+    /// The notes that come back in an epoch: of the running era, or of the first.
+    fn spent(epoch: u64) -> Vec<(Lookup, Denomination)> {
+        let size = Denomination::all().nth(epoch as usize % 7).unwrap();
+        let note = |number: u8| {
+            let era = EraNumber(if number == 0 { epoch / 7 } else { 0 });
+            (Lookup::spent(Keyset::Era(era), PublicKey([3 * epoch as u8 + number; 32])), size)
+        };
+        (0..epoch as u8 % 3).map(note).collect()
+    }
+
+    fn flush_every(step: usize, last: u64) -> (MemoryDisk, Catalogue) {
+        let disk = MemoryDisk::default();
+        let mut catalogue = Catalogue::default();
+        let nullifier = |(lookup, denomination): (Lookup, _)| Nullifier {
+            fingerprint: lookup.fingerprint,
             denomination,
         };
-        (0..epoch as u8 % 3).map(nullifier).collect()
+        for before in (0..last).step_by(step).chain([last]) {
+            // A ledger that is slow to forget hands some over again.
+            let epochs = before.saturating_sub(step as u64 + 1)..before;
+            let nullifiers = epochs
+                .map(|epoch| {
+                    (Epoch(epoch), Vec::from_iter(spent(epoch).into_iter().map(nullifier)))
+                })
+                .filter(|(_, made)| !made.is_empty())
+                .collect();
+            let keysets = keysets(before);
+            let batch = FlushedNullifiers { before: Epoch(before), nullifiers, keysets };
+            catalogue = catalogue.extend(&disk, batch).unwrap();
+        }
+        (disk, catalogue)
     }
 
     #[test]
-    fn validators_that_skip_different_snapshots_come_to_the_same_volumes_with_every_mark() {
-        let params =
-            Params { generation_epochs: 6, redeem_generations: 2, ..Params::for_epoch_ms(1000) };
-        let flush_every = |step: usize, last: u64| {
-            let disk = MemoryDisk::default();
-            let mut catalogue = Catalogue::default();
-            for before in (0..last).step_by(step).chain([last]).map(Epoch) {
-                // A ledger that is slow to forget hands some over again.
-                let epochs = (before.0.saturating_sub(step as u64 + 1)..before.0).map(Epoch);
-                let nullifiers = epochs
-                    .map(|epoch| (epoch, nullifiers(epoch.0)))
-                    .filter(|pair| !pair.1.is_empty());
-                let batch = FlushedNullifiers { before, nullifiers: nullifiers.collect() };
-                catalogue = catalogue.extend(&params, &disk, batch).unwrap();
-            }
-            (disk, catalogue)
-        };
+    fn validators_that_skip_different_snapshots_come_to_the_same_segments_with_every_nullifier() {
         for last in 0..40 {
             let (disk, catalogue) = flush_every(1, last);
             assert!([2, 5, 40].into_iter().all(|step| flush_every(step, last).1 == catalogue));
-            for (epoch, nullifier) in
-                (0..40).flat_map(|epoch| nullifiers(epoch).into_iter().map(move |m| (epoch, m)))
-            {
-                let [made, now] = [epoch, last].map(|epoch| params.generation(Epoch(epoch)));
-                let kept = epoch < last && made.is_redeemable_in(now, &params);
-                let find = |first| {
-                    let made_in = first..=Generation(u64::MAX);
-                    catalogue.find(
-                        &params,
-                        &disk,
-                        &Lookup { fingerprint: nullifier.fingerprint, made_in },
-                    )
-                };
-                assert_eq!(find(made), Ok(kept.then_some((made, nullifier.denomination))));
-                assert_eq!(find(Generation(made.0 + 1)), Ok(None));
+            for epoch in 0..40 {
+                for (lookup, size) in spent(epoch) {
+                    assert_eq!(catalogue.find(&disk, &lookup), Ok((epoch < last).then_some(size)));
+                }
             }
         }
+    }
+
+    #[test]
+    fn without_the_past_eras_files_the_running_eras_notes_are_still_looked_up_and_flushed() {
+        let (disk, catalogue) = flush_every(1, 20);
+        let cold =
+            Vec::from_iter(catalogue.segments.iter().filter(|it| !catalogue.is_hot(it)).copied());
+        assert_eq!(
+            Vec::from_iter(cold.iter().map(|it| it.span.file())),
+            ["notes/0-7", "notes/7-14"]
+        );
+        for segment in &cold {
+            disk.remove(&segment.span.file());
+        }
+        assert_eq!(catalogue.repair(&disk), cold);
+        let (lookup, size) = spent(16)[0];
+        assert_eq!(catalogue.find(&disk, &lookup), Ok(Some(size)));
+        assert_eq!(catalogue.find(&disk, &spent(8)[0].0), Err(Damaged(cold[1])));
+        let batch = FlushedNullifiers {
+            before: Epoch(30),
+            nullifiers: BTreeMap::new(),
+            keysets: keysets(30),
+        };
+        assert_eq!(catalogue.extend(&disk, batch).unwrap().find(&disk, &lookup), Ok(Some(size)));
     }
 }

@@ -21,8 +21,8 @@ use std::ops::Range;
 
 use blake3::OUT_LEN;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{Fingerprint, Nullifier};
-use tollgate_protocol::{Digest, Epoch, Generation, Params};
+use tollgate_ledger::{Fingerprint, Keysets, Nullifier};
+use tollgate_protocol::{Digest, Epoch};
 
 use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
 use crate::storage::page::{self, Counts, PageReader, PageWriter};
@@ -66,29 +66,23 @@ pub struct Search {
 impl Span {
     /// The span that holds an epoch once all before `flushed` are flushed.
     ///
-    /// A generation that is over is one span, and the last is divided as the bits of its length are.
-    /// So spans only ever merge, a nullifier is rewritten ten times in all, and there are ten at most.
-    pub(crate) fn of(params: &Params, epoch: Epoch, flushed: Epoch) -> Self {
-        let first = epoch.0 - epoch.0 % params.generation_epochs;
+    /// An era that is over is one span, and the last is divided as the bits of its length are. So spans only
+    /// ever merge. In an era of 13 weeks a nullifier is rewritten 14 times at most, and there are as many spans.
+    pub(crate) fn of(keysets: &Keysets, epoch: Epoch, flushed: Epoch) -> Self {
+        let first = match keysets.period(epoch, flushed) {
+            (start, Some(end)) => return Self { start, end },
+            (start, None) => start.0,
+        };
         let place = epoch.0 - first;
         let length = flushed.0 - first;
-        if length >= params.generation_epochs {
-            return Self { start: Epoch(first), end: Epoch(first + params.generation_epochs) };
-        }
         let bit = (place ^ length).ilog2();
         let start = Epoch(first + (place >> bit << bit));
         Self { start, end: start.plus(1 << bit) }
     }
 
     /// Whether a nullifier store flushed this far has any use for it, now or later.
-    pub(crate) fn is_wanted(self, params: &Params, flushed: Epoch) -> bool {
-        self.end > flushed
-            || (self == Self::of(params, self.start, flushed)
-                && self.generation(params).is_redeemable_in(params.generation(flushed), params))
-    }
-
-    pub(crate) fn generation(self, params: &Params) -> Generation {
-        params.generation(self.start)
+    pub(crate) fn is_wanted(self, keysets: &Keysets, flushed: Epoch) -> bool {
+        self.end > flushed || self == Self::of(keysets, self.start, flushed)
     }
 
     pub(crate) fn file(self) -> String {
@@ -277,6 +271,14 @@ impl Index {
         self.check_chunk(chunk, read_at(disk, self.segment.span, chunk * CHUNK_BYTES as u64)?)
     }
 
+    /// What this disk has of a chunk, sound or not, and zeros for the rest. It blocks.
+    pub fn remains_of_chunk(&self, disk: &dyn Disk, chunk: u64) -> Vec<u8> {
+        let pages = self.segment.pages_of(chunk);
+        let mut bytes = read_at(disk, self.segment.span, offset(pages.start)).unwrap_or_default();
+        bytes.resize((pages.end - pages.start + 1) as usize * PAGE_BYTES, 0);
+        bytes
+    }
+
     /// A chunk's pages and parity without whatever follows them, if they are the certified ones.
     pub fn check_chunk(&self, chunk: u64, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
         let pages = self.segment.pages_of(chunk);
@@ -423,7 +425,7 @@ impl Writer<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::Denomination;
+    use tollgate_protocol::{Denomination, EraNumber, Params};
 
     use super::*;
     use crate::storage::catalogue::Catalogue;
@@ -634,16 +636,20 @@ mod tests {
 
     #[test]
     fn spans_cover_every_flushed_epoch_once_and_only_ever_merge() {
-        let params = Params { generation_epochs: 21, ..Params::for_epoch_ms(1000) };
+        let params = Params { generation_epochs: 9, ..Params::for_epoch_ms(1000) };
+        let mut keysets = Keysets::after_format1(&params, Epoch(23));
+        for (era, began) in [(1, 23), (2, 24), (3, 45)] {
+            keysets.begin(EraNumber(era), Epoch(began));
+        }
         for (epoch, flushed) in
             (0..70).flat_map(|flushed| (0..flushed).map(move |epoch| (epoch, flushed)))
         {
             let [now, next] = [flushed, flushed + 1]
-                .map(|flushed| Span::of(&params, Epoch(epoch), Epoch(flushed)));
+                .map(|flushed| Span::of(&keysets, Epoch(epoch), Epoch(flushed)));
             assert!(now.start.0 <= epoch && epoch < now.end.0 && now.end.0 <= flushed);
-            assert_eq!(now, Span::of(&params, now.start, Epoch(flushed)));
+            assert_eq!(now, Span::of(&keysets, now.start, Epoch(flushed)));
             assert!(next.start <= now.start && now.end <= next.end);
-            assert_eq!(now.is_wanted(&params, Epoch(flushed + 1)), now == next);
+            assert_eq!(now.is_wanted(&keysets, Epoch(flushed + 1)), now == next);
         }
     }
 }

@@ -9,9 +9,13 @@
 //! them, each with a Merkle proof. So a wiped validator waits only for the [hot](Catalogue::is_hot)
 //! segments, however many years the network has run. If peers have merged a needed segment away, the
 //! executor is seen to be stuck, and goes on from their next snapshot.
+//!
+//! Only reclaims, and questions about them, read the segments of past eras. No such transaction is admitted or
+//! voted for until its pages have been read, so a page that nobody has holds up nothing else.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -39,6 +43,12 @@ const CACHED_LOOKUPS: usize = 50_000;
 const CONCURRENT_PAGES: usize = 32;
 const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
+/// After this many downloads in vain, no peer is taken to have the rest of a past era's segment.
+const HOPELESS_AFTER: u32 = 3;
+/// Such a segment is tried this much more rarely, since each try rewrites its file.
+const HOPELESS_RETRY: Duration = Duration::from_secs(600);
+/// With more chunks wanting than this, the fault is in the way to the peers.
+const MAX_LOST_CHUNKS: usize = 16;
 
 pub struct NullifierStore {
     context: Arc<Context>,
@@ -65,6 +75,8 @@ struct Current {
 struct Missing {
     segment: Segment,
     index: OnceCell<Arc<Index>>,
+    /// Downloads that failed although this validator had caught up, and the segment is not hot.
+    failures: AtomicU32,
 }
 
 /// Where one segment at a time is put together, and how fast.
@@ -73,17 +85,29 @@ struct Download {
     /// Held like [`NullifierStore::write_lock`].
     lock: Arc<AsyncMutex<()>>,
     concurrent_chunks: usize,
+    /// Whether a file that lacks a few chunks is better than none.
+    keeps_part: bool,
 }
 
 impl Download {
     /// 10 MiB in flight, which fills 1 Gbit/s at 80 ms.
     fn for_snapshot() -> Self {
-        Self { file: "notes/incoming", lock: Arc::default(), concurrent_chunks: 40 }
+        Self {
+            file: "notes/incoming",
+            lock: Arc::default(),
+            concurrent_chunks: 40,
+            keeps_part: false,
+        }
     }
 
     /// It shares each link with the log's batches, so it keeps little queued ahead of them.
     fn background() -> Self {
-        Self { file: "notes/backfill", lock: Arc::default(), concurrent_chunks: 8 }
+        Self {
+            file: "notes/backfill",
+            lock: Arc::default(),
+            concurrent_chunks: 8,
+            keeps_part: true,
+        }
     }
 }
 
@@ -112,9 +136,9 @@ impl NullifierStore {
         self.current().flushed
     }
 
-    /// Whether every segment is on this disk, as far as is known.
+    /// Whether every segment is on this disk, as far as is known, and as far as peers have those of past eras.
     pub fn is_whole(&self) -> bool {
-        self.missing.read(BTreeMap::is_empty)
+        self.missing.read(|missing| missing.values().all(|missing| missing.is_hopeless()))
     }
 
     /// Answers each lookup, however long that takes. It is safe to cancel.
@@ -130,17 +154,36 @@ impl NullifierStore {
     /// Whether these lookups need no segment that is known to be missing.
     pub fn can_answer_alone(&self, lookups: &[Lookup]) -> bool {
         let catalogue = self.current();
-        let params = self.context.network.params();
-        let mut needed = lookups.iter().flat_map(|lookup| catalogue.candidates(params, lookup));
+        let mut needed = lookups.iter().flat_map(|lookup| catalogue.candidates(lookup));
         self.missing.read(|missing| !needed.any(|segment| missing.contains_key(&segment.span)))
+    }
+
+    /// How many pages of past eras these lookups may read.
+    pub fn cold_pages(&self, lookups: &[Lookup]) -> usize {
+        let catalogue = self.current();
+        let needed = lookups.iter().flat_map(|lookup| catalogue.candidates(lookup));
+        needed.filter(|segment| !catalogue.is_hot(segment)).count()
+    }
+
+    /// Reads these lookups' pages, and says whether all are on this disk.
+    pub async fn read_here(&self, lookups: &[Lookup]) -> bool {
+        let found = self.search_disk(lookups).await;
+        found.inspect_err(|Damaged(segment)| drop(self.mark_missing(*segment))).is_ok()
     }
 
     /// Does a batch's reading on one thread, as part of checking it. Then its block need not wait for
     /// the disk, and whoever sends costly lookups uses up their own share of the checking.
+    ///
+    /// It returns only once the pages of past eras have been read, here or at a peer. That may be never.
     pub async fn read_ahead(&self, batch: &[Verified<Checked>]) {
-        let lookups = Lookup::all(self.context.network.params(), self.context.tip().epoch, batch);
-        // What is missing here is left to the executor, which asks peers.
-        self.search_disk(&lookups).await.ok();
+        let mut lookups = Lookup::all(self.context.network.era(), batch);
+        if !self.read_here(&lookups).await {
+            // The running era's are left to the executor.
+            lookups.retain(|lookup| self.cold_pages(std::slice::from_ref(lookup)) > 0);
+            for lookup in lookups {
+                self.search_with_peers(&lookup).await;
+            }
+        }
     }
 
     /// Writes what a snapshot has given up, and returns the catalogue for it. There is none if that
@@ -154,7 +197,7 @@ impl NullifierStore {
         }
         let extend = move || {
             let _write_lock = write_lock;
-            before.extend(context.network.params(), &*context.disk, batch)
+            before.extend(&*context.disk, batch)
         };
         match self.context.host.compute(extend).await {
             Ok(catalogue) => {
@@ -174,7 +217,7 @@ impl NullifierStore {
         for segment in &catalogue.segments {
             let is_here = own.segments.contains(segment)
                 && !self.missing.read(|missing| missing.contains_key(&segment.span));
-            if !is_here && catalogue.is_hot(self.context.network.params(), segment) {
+            if !is_here && catalogue.is_hot(segment) {
                 self.download(&Missing::new(*segment), &self.for_snapshot).await?;
             }
         }
@@ -198,10 +241,11 @@ impl NullifierStore {
             kept.iter().copied().fold(flushed, Epoch::min)
         };
         let context = self.context.clone();
+        let catalogue = self.current();
         let delete = move || {
             let names = context.disk.list(NOTES_DIR);
             let spans = names.iter().filter_map(|name| Span::parse(name));
-            for span in spans.filter(|span| !span.is_wanted(context.network.params(), older)) {
+            for span in spans.filter(|span| !span.is_wanted(&catalogue.keysets, older)) {
                 context.disk.remove(&span.file());
             }
         };
@@ -280,7 +324,7 @@ impl NullifierStore {
         let read = catalogue.clone();
         let asked = lookups.to_vec();
         let search = move || {
-            let find = |lookup| read.find(context.network.params(), &*context.disk, lookup);
+            let find = |lookup| read.find(&*context.disk, lookup);
             asked.iter().map(find).collect::<Result<Vec<_>, _>>()
         };
         let found = self.context.host.compute(search).await?;
@@ -289,25 +333,22 @@ impl NullifierStore {
             if newer.len() >= CACHED_LOOKUPS {
                 *older = std::mem::take(newer);
             }
-            newer.extend(lookups.iter().cloned().zip(found.iter().copied()));
+            newer.extend(lookups.iter().copied().zip(found.iter().copied()));
         }
         Ok(found)
     }
 
     /// Tries until every segment that the answer depends on has been read, here or at a peer.
     async fn search_with_peers(&self, lookup: &Lookup) -> Found {
-        let params = self.context.network.params();
         'retry: loop {
             let catalogue = self.current();
-            let candidates: Vec<_> = catalogue.candidates(params, lookup).copied().collect();
+            let candidates: Vec<_> = catalogue.candidates(lookup).copied().collect();
             let searches =
                 candidates.iter().map(|segment| self.search_segment(*segment, lookup.fingerprint));
-            for (segment, result) in candidates.iter().zip(join_all(searches).await) {
+            for result in join_all(searches).await {
                 match result {
                     Ok(None) => {}
-                    Ok(Some(nullifier)) => {
-                        return Some((segment.span.generation(params), nullifier.denomination));
-                    }
+                    Ok(Some(nullifier)) => return Some(nullifier.denomination),
                     Err(Damaged(_)) => {
                         self.context.host.sleep(RETRY).await;
                         continue 'retry;
@@ -362,10 +403,11 @@ impl NullifierStore {
     }
 
     /// Repairs a segment's file, or else puts it together from the chunks that are sound here, and the
-    /// rest from all peers at once. It is safe to cancel.
+    /// rest from all peers at once. If a few chunks are nowhere, it fails, but keeps the others. It is safe to cancel.
     async fn download(&self, missing: &Missing, download: &Download) -> Option<()> {
         let segment = missing.segment;
         let lock = Arc::new(download.lock.clone().lock_owned().await);
+        let mut lost = 0;
         if !self.on_disk(move |disk| segment.is_whole(disk)).await {
             let file = download.file;
             let mut unsynced = Vec::new();
@@ -375,7 +417,11 @@ impl NullifierStore {
                     .map(|chunk| self.chunk(segment.span, &index, chunk));
                 let mut chunks = chunks.buffered(download.concurrent_chunks);
                 while let Some(chunk) = chunks.next().await {
-                    unsynced.extend(chunk?);
+                    lost += usize::from(chunk.is_err());
+                    if lost > 0 && (lost > MAX_LOST_CHUNKS || !download.keeps_part) {
+                        return None;
+                    }
+                    unsynced.extend(chunk.unwrap_or_else(|remains| remains));
                     if unsynced.len() >= SYNC_BYTES {
                         let bytes = std::mem::take(&mut unsynced);
                         self.while_holding(&lock, move |disk| disk.append(file, &bytes)).await;
@@ -391,17 +437,22 @@ impl NullifierStore {
             };
             self.while_holding(&lock, finish).await;
         }
-        self.update_missing(|missing| missing.remove(&segment.span));
-        Some(())
+        (lost == 0).then(|| drop(self.update_missing(|missing| missing.remove(&segment.span))))
     }
 
-    async fn chunk(&self, span: Span, index: &Arc<Index>, chunk: u64) -> Option<Vec<u8>> {
+    /// A sound chunk, or else what is left of it here.
+    async fn chunk(&self, span: Span, index: &Arc<Index>, chunk: u64) -> Result<Vec<u8>, Vec<u8>> {
         let local = index.clone();
         if let Some(bytes) = self.on_disk(move |disk| local.read_chunk(disk, chunk)).await {
-            return Some(bytes);
+            return Ok(bytes);
         }
         let want = Fetch::Nullifiers { span, offset: chunk * CHUNK_BYTES as u64 };
-        self.peers.ask_any(want, |bytes| index.check_chunk(chunk, bytes)).await
+        if let Some(bytes) = self.peers.ask_any(want, |bytes| index.check_chunk(chunk, bytes)).await
+        {
+            return Ok(bytes);
+        }
+        let local = index.clone();
+        Err(self.on_disk(move |disk| local.remains_of_chunk(disk, chunk)).await)
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -428,21 +479,31 @@ impl NullifierStore {
     /// Newest first, since those are read most.
     async fn backfill(self: Arc<Self>) {
         let download = Download::background();
+        let mut next_hopeless = Duration::ZERO;
         loop {
             self.missing.until(|missing| !missing.is_empty()).await;
             self.context.host.sleep(RETRY).await;
+            let is_due = self.context.now() >= next_hopeless;
             for missing in self.missing.get().into_values().rev() {
+                if missing.is_hopeless() && !is_due {
+                    continue;
+                }
                 let is_done = |all: &BTreeMap<Span, _>| !all.contains_key(&missing.segment.span);
-                tokio::select! {
+                let has_failed = tokio::select! {
                     biased;
-                    () = self.missing.until(is_done) => {}
-                    _ = self.download(&missing, &download) => {}
+                    () = self.missing.until(is_done) => false,
+                    whole = self.download(&missing, &download) => whole.is_none(),
+                };
+                let is_cold = !self.current().is_hot(&missing.segment);
+                if has_failed && is_cold && self.context.engine.status().caught_up {
+                    missing.failures.fetch_add(1, Relaxed);
+                    next_hopeless = self.context.now() + HOPELESS_RETRY;
                 }
             }
         }
     }
 
-    /// Old generations are hardly ever read, and damage must be found while peers have good copies.
+    /// Past eras are hardly ever read, and damage must be found while peers have good copies.
     async fn scrub(self: Arc<Self>) {
         let context = &self.context;
         let host = &self.context.host;
@@ -463,7 +524,11 @@ impl NullifierStore {
 
 impl Missing {
     fn new(segment: Segment) -> Arc<Self> {
-        Arc::new(Self { segment, index: OnceCell::new() })
+        Arc::new(Self { segment, index: OnceCell::new(), failures: AtomicU32::new(0) })
+    }
+
+    fn is_hopeless(&self) -> bool {
+        self.failures.load(Relaxed) >= HOPELESS_AFTER
     }
 }
 

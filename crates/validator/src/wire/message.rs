@@ -61,7 +61,7 @@ pub enum Fetch {
     Cosignatures,
 }
 
-/// The epochs from `start` until just before `end`, all of one generation.
+/// The epochs from `start` until just before `end`, all of one era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Span {
     /// The first.
