@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, EraNumber, Network, ProberId, PublicKey, PurseState,
-    RelayId, RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
+    AccountId, AccountState, Amount, Beacon, BlindedMessage, Boundary, ChannelId, ChannelState,
+    Checkpoint, Denomination, Digest, Draw, Epoch, EraNumber, Network, ProberId, PublicKey,
+    PurseState, RelayId, RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -163,6 +163,33 @@ impl Ledger {
         self.state.validators.follow(committee, incoming);
     }
 
+    /// The era of the last block.
+    pub fn era(&self) -> EraNumber {
+        self.keysets().era()
+    }
+
+    /// Says that the next block is the first of a later era. Every validator must say the same before the same block.
+    pub fn begin_era(&mut self, era: EraNumber) {
+        self.state.notes.keysets.begin(era, self.state.clock.running().epoch);
+    }
+
+    /// Where it stands, for the era that follows its last block.
+    pub fn boundary(&self) -> Boundary {
+        let Some(Checkpoint { height, time, epoch, .. }) = self.state.checkpoint else {
+            return Boundary::ORIGIN;
+        };
+        let unsettled = Epoch(self.roots().len() as u64);
+        let draw = self.draw().map(|draw| draw.roster()).filter(|roster| roster.epoch == unsettled);
+        Boundary {
+            height,
+            time,
+            epoch,
+            unsettled,
+            epochs_root: Boundary::epochs_tree(self.roots()).root(),
+            draw: draw.map(|roster| roster.beacon()),
+        }
+    }
+
     /// Takes the next block's leader at its word that it knows the protocol up to `version`. Every
     /// validator must say the same before the same block.
     pub fn signal(&mut self, leader: ValidatorId, version: Version) {
@@ -241,16 +268,6 @@ impl Ledger {
             .filter(|_| era == self.era())
     }
 
-    /// The era that is running.
-    pub fn era(&self) -> EraNumber {
-        self.keysets().era()
-    }
-
-    /// Begins an era, before its first block. The notes of the last can then only be reclaimed.
-    pub fn begin_era(&mut self, era: EraNumber) {
-        self.state.notes.keysets.begin(era, self.state.clock.running().epoch);
-    }
-
     /// When each keyset's notes were bought.
     pub fn keysets(&self) -> &Keysets {
         &self.state.notes.keysets
@@ -288,7 +305,7 @@ impl Ledger {
 }
 
 impl State {
-    /// Replaces an inherited committee with the genesis's founders. Nothing is issued, so a founder
+    /// Replaces an inherited committee with the new log's founders. Nothing is issued, so a founder
     /// keeps the bond that it has, if any. Other validators get their stake back after the delay.
     pub fn install_founders(&mut self, network: &Network) {
         let returns = self.clock.running().epoch.next().plus(network.params().unbond_epochs);
@@ -296,7 +313,7 @@ impl State {
             // One that has no bond has nothing to get back.
             self.stakes.leave(Role::Validator, former.id.account(), returns).ok();
         }
-        let founders = &network.genesis().validators;
+        let founders = &network.origin().members;
         for founder in founders {
             self.stakes.enter(founder.account(), Entry::Validator { endpoint: None }, Amount::ZERO);
         }

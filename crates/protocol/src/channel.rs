@@ -27,3 +27,10 @@ document! {
         pub closed: bool,
     }
 }
+
+impl ChannelTerms {
+    /// Whether these are one channel's terms, perhaps before and after a renewal.
+    pub fn is_same_channel(&self, other: &Self) -> bool {
+        *self == Self { deposit: self.deposit, ..*other }
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! Everything here has one canonical binary encoding ([`codec`]), which is what gets hashed and
 //! signed. There are two kinds of signature. A person or node signs with Ed25519 ([`Signed`],
-//! [`Receipt`]). The validators together sign with one threshold key ([`Certified`]). Both name a
+//! [`Receipt`]). The validators together sign with their [`Era`]'s threshold key ([`Certified`]). Both name a
 //! domain and the network, so no signature can be moved to another purpose or place.
 //!
 //! `docs/protocol.md` is the specification, and `docs/spec` has its test vectors.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor,
-    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, Extension,
+    Discover, Disowned, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof, Extension,
     FindRendezvous, GatewayKey, Head, Holdings, Inquiry, IpPrefix, Listing, Locate, Measurement,
     NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed,
     Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
@@ -81,6 +81,10 @@ message! {
         Head(Option<Box<Certified<Head>>>),
         /// Says how far the log has come. A witness's request then waits for a newer head.
         Testify(Box<Signed<Testimony>>),
+        /// The eras after this one. Relays answer it too.
+        Eras(EraNumber),
+        /// Shows a validator eras that it lacks, or a witness's approval of a restart.
+        ShowEras(Vec<EraProof>),
         /// Like `Submit`, for a [`Withdrawal`](crate::Withdrawal). It waits for the notes' signatures too.
         Withdraw(Transaction),
     }
@@ -119,6 +123,8 @@ message! {
         Extension(Box<Extension>),
         /// Likewise: the validator's log ends before the witness's head. It may want copies, from this height on.
         Behind(Option<u64>),
+        /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
+        Eras(Vec<EraProof>),
         /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
         Withdrawn(Proof, Vec<BlindSignature>),
     }
@@ -151,6 +157,8 @@ message! {
         Pruned,
         #[error("the relay has announced another descriptor, whose serial is as high")]
         Outranked,
+        #[error("it knows no era after {0}, and was shown a later one's certificate")]
+        LacksEras(EraNumber),
         #[error("the mint has more than it can sign; try again in a few seconds")]
         MintBehind,
     }
@@ -162,6 +170,39 @@ impl Request {
         match self {
             Self::Submit(transaction) | Self::Withdraw(transaction) => Some(transaction),
             _ => None,
+        }
+    }
+}
+
+impl Response {
+    /// The newest era that a node must know to check it. That is only its sender's word.
+    pub fn era(&self) -> EraNumber {
+        match self {
+            Self::Tip(tip) => tip.era(),
+            Self::Proof(proof) | Self::Withdrawn(proof, _) => proof.era(),
+            Self::Epoch(summary) | Self::Payouts(summary, _) | Self::Measurements(summary, _) => {
+                summary.newest_era()
+            }
+            Self::Payout(answer) => answer.newest_era(),
+            Self::Measurement(answer) => answer.newest_era(),
+            Self::Draw(draw) => draw.beacon.era(),
+            Self::IpPrefix(_, prefix) => prefix.era(),
+            Self::Listings(all) => all.iter().map(Listing::newest_era).max().unwrap_or_default(),
+            Self::GatewayKey(key) => key.era(),
+            Self::Validators(list, _) => list.era(),
+            Self::Head(head, _) => head.era(),
+            Self::Extension(extension) => extension.head.era(),
+            // The key that a request was sealed to has named the era already.
+            Self::Sealed(_) | Self::Attested(_) => EraNumber::GENESIS,
+            Self::Network(_)
+            | Self::Minted(_)
+            | Self::Announced
+            | Self::Sighting(..)
+            | Self::Shown
+            | Self::Holdings(_)
+            | Self::Nonce(_)
+            | Self::Behind(_)
+            | Self::Eras(_) => EraNumber::GENESIS,
         }
     }
 }

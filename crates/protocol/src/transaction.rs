@@ -9,9 +9,9 @@ use std::sync::Arc;
 use crate::census::CensusReport;
 use crate::{
     AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Digest,
-    Endpoint, Epoch, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey, Rate, Receipt,
-    Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch, Signed, Statement, ValidatorId,
-    Verified, Version, Withdrawal,
+    Endpoint, Epoch, EraNumber, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey, Rate,
+    Receipt, Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch, Signed, Statement,
+    ValidatorId, Verified, Version, Withdrawal,
 };
 
 message! {
@@ -197,6 +197,18 @@ impl Transaction {
     pub fn digest_of_encoded(encoded: &[u8]) -> Digest {
         let mut hasher = blake3::Hasher::new();
         Digest(hasher.update(&crate::codec::encode(Self::DOMAIN)).update(encoded).finalize().into())
+    }
+
+    /// The newest era that a validator must know to check it.
+    pub fn era(&self) -> EraNumber {
+        match self {
+            Self::Beacon(beacon) => beacon.era(),
+            Self::Pay(pay) => {
+                let eras = pay.unverified().notes.iter().map(|(note, _)| note.era);
+                eras.max().unwrap_or(EraNumber::GENESIS)
+            }
+            _ => EraNumber::GENESIS,
+        }
     }
 
     /// Checks the sizes of its lists, which costs next to nothing.
@@ -401,7 +413,9 @@ impl Transaction {
                 let report = report.unverified().clone();
                 (signed(1 + report.signature_count()), Body::Census { signer, report })
             }
-            Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
+            Self::Beacon(beacon) => {
+                (beacon.verify_in_own_era(network).is_ok(), Body::Beacon(beacon))
+            }
             Self::Query { query, .. } => (true, Body::Query(query)),
         };
         if authentic { Ok(body) } else { Err(Refusal::BadSignature) }
@@ -474,7 +488,7 @@ pub enum Body {
 mod tests {
     use super::*;
     use crate::testing::Authority;
-    use crate::{ByteCount, Denomination, EraNumber, Purchase, SecretKey};
+    use crate::{ByteCount, Denomination, Purchase, SecretKey};
 
     #[test]
     fn each_bad_transaction_is_refused_by_name_and_the_good_ones_around_it_pass() {

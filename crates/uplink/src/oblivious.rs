@@ -118,10 +118,12 @@ impl GatewayKeys {
     /// Other kinds of response are left to the uplink.
     fn check(&self, response: &Response, transaction: Option<Digest>) -> bool {
         let checkpoint = match (response, transaction) {
-            (Response::Proof(proof), _) => match proof.verify(&self.network) {
-                Ok((outcome, block)) if Some(outcome.transaction) == transaction => Some(block),
-                _ => None,
-            },
+            (Response::Proof(proof) | Response::Withdrawn(proof, _), _) => {
+                match proof.verify(&self.network) {
+                    Ok((outcome, block)) if Some(outcome.transaction) == transaction => Some(block),
+                    _ => None,
+                }
+            }
             (Response::Tip(tip), None) => tip.verify(&self.network).ok(),
             (_, transaction) => return transaction.is_none(),
         };
@@ -285,7 +287,8 @@ impl<Relay: Route> Oblivious<Relay> {
         mut accept: impl FnMut(Response) -> bool,
     ) -> Result<Bytes, RpcError> {
         let mut denial = None;
-        for skip in first..Genesis::MAX_VALIDATORS as u8 {
+        let mut skips = first..Genesis::MAX_VALIDATORS as u8;
+        while let Some(skip) = skips.next() {
             let send = |request| self.ask_validator(request, skip);
             let reply = match work::send_and_pay(&self.relay, request.clone(), send).await {
                 Ok(reply) => reply,
@@ -294,6 +297,15 @@ impl<Relay: Route> Oblivious<Relay> {
             };
             match rpc::decode_reply(&reply).map(|reply| reply.map(&mut accept)) {
                 Ok(Ok(true)) => return Ok(reply),
+                // Every validator signs every note, so only a liar is further behind than the next. Two are asked on
+                // average, at doubling distances, so that a run of liars is passed in the end.
+                Ok(Err(RpcError::MintBehind)) if tollgate_runtime::random_range(0..2) == 0 => {
+                    return Ok(reply);
+                }
+                Ok(Err(RpcError::MintBehind)) => {
+                    denial = Some(RpcError::MintBehind);
+                    skips.start += skip - first;
+                }
                 Ok(Err(error)) => denial = Some(error),
                 Ok(Ok(false)) | Err(_) => {}
             }

@@ -70,11 +70,11 @@ fn dust_lasts_in_proportion_to_its_size_and_a_notes_worth_is_kept() {
         world.act(&user(0), pay(&user(owner), amount));
     }
     let balances = |world: &World| [7, 8, 9].map(|owner| world.balance(&user(owner)).0);
-    world.skip(AccountTx::LIFE_EPOCHS + params().generation_epochs);
+    world.skip(AccountTx::LIFE_EPOCHS + params().hold_epochs);
     assert_eq!(balances(&world), [0, 32_768, 65_536]);
     world.skip(1);
     assert_eq!(balances(&world), [0, 0, 65_536]);
-    world.skip(2 * params().generation_epochs);
+    world.skip(2 * params().hold_epochs);
     assert_eq!((balances(&world), world.ledger.supply().burned), ([0, 0, 65_536], Amount(32_769)));
 }
 

@@ -1,7 +1,0 @@
-//! Eras.
-
-integer! {
-    /// Counts eras. The genesis begins era 0.
-    #[derive(serde::Deserialize)]
-    EraNumber(u64)
-}
