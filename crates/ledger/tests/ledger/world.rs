@@ -275,7 +275,7 @@ impl World {
 
     /// Retires the mint's keys.
     pub fn begin_era(&mut self) {
-        self.authority.begin_era();
+        self.authority = self.authority.begin_era(self.ledger.boundary());
         let era = self.authority.network().era();
         for ledger in [&mut self.ledger, &mut self.flusher].into_iter().chain(&mut self.twin) {
             ledger.begin_era(era);
