@@ -6,8 +6,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
-    Digest, DrawProof, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate,
-    RelayId, RelayRecord, Role, Timestamp, ValidatorId,
+    Denomination, Digest, DrawProof, Epoch, EpochSummary, EraNumber, Measurement, Payout, ProberId,
+    PublicKey, Purchase, PurseState, Rate, RelayId, RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};
@@ -44,8 +44,8 @@ pub enum Entry {
         by: ReadSource,
         query_id: Option<QueryId>,
     },
-    /// The ledger took this note for the spend with this digest.
-    Spent { note: PublicKey, on: Digest },
+    /// A purse signed this payment, whether or not it arrived.
+    Paying(Box<Payment>),
     /// A prober signed these figures.
     Reported { epoch: Epoch, prober: ProberId, relay: RelayId, bps: Rate, pull_bps: Option<Rate> },
     /// A channel's key signed that it was a probe.
@@ -76,8 +76,8 @@ pub enum Entry {
     Closed { channel: ChannelId, epoch: Epoch },
     /// Every user, or every relay, was down.
     AllDown(Span),
-    /// The ledger gave these terms for a spend that named this relay, and was enough for this deposit.
-    Bought { terms: ChannelTerms, relay: RelayId, deposit: ByteCount },
+    /// The ledger had run this payment by `height`, and gave these terms for its channel.
+    Paid { payment: Box<Payment>, terms: Option<ChannelTerms>, height: u64 },
     /// A quorum signed the beacon that draws this roster's committees.
     Drawn(Box<DrawProof>),
     /// This channel pays for a probe or an attack, and not for an honest user's traffic.
@@ -100,6 +100,27 @@ pub enum Entry {
     Counted { epoch: Epoch, prober: ProberId, had_room: bool, places_bps: Vec<(u32, u32)> },
     /// A relay showed this tally, which that prober had signed.
     Tallied { epoch: Epoch, prober: ProberId, relay: RelayId, bytes: ByteCount },
+    /// The ledger ran a reclaim of this note, which is worth nothing from then on.
+    Reclaimed(PublicKey),
+    /// An answer about notes came from this era.
+    InEra(EraNumber),
+    /// A purse at `height`.
+    Purse { purse: AccountId, state: PurseState, height: u64 },
+    /// This account signed a transfer or a withdrawal, whether or not it arrived.
+    Debited(AccountId),
+}
+
+/// A [`Pay`](tollgate_protocol::Pay), without its signatures.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// The same for every copy.
+    pub digest: Digest,
+    /// Who pays.
+    pub purse: AccountId,
+    /// What it puts in.
+    pub notes: Vec<(EraNumber, PublicKey, Denomination)>,
+    /// What it buys.
+    pub purchase: Purchase,
 }
 
 /// Whose word a read is.

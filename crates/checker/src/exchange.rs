@@ -4,11 +4,11 @@
 use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Epoch, Network, ProbeDisclosure, ProberId, Purpose, Query, Refusal,
-    Report, Reports, Row, SignatureBatch, Signed, Spend, Timestamp, Transaction, TxResult,
+    Action, Checkpoint, Digest, Epoch, Network, Pay, ProbeDisclosure, ProberId, Query, Refusal,
+    Report, Reports, Row, SignatureBatch, Signed, Timestamp, Transaction, TxResult,
 };
 
-use crate::{Entry, QueryId, ReadSource};
+use crate::{Entry, Payment, QueryId, ReadSource};
 
 /// What a request says, whether or not it arrives. A forged one excuses nothing, so it is left out.
 pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
@@ -26,17 +26,30 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             Action::Unbond(role) if signed.verify(network.id()).is_ok() => {
                 vec![Entry::Unbonded { account: signed.signer(), role }]
             }
-            Action::Transfer { to, .. } => vec![Entry::Credited(to)],
+            Action::Transfer { to, .. } => {
+                vec![Entry::Credited(to), Entry::Debited(signed.signer())]
+            }
+            Action::Withdraw(ref asked) => {
+                let giver = asked.gift.map(|(giver, _)| giver);
+                giver.into_iter().chain([signed.signer()]).map(Entry::Debited).collect()
+            }
             _ => Vec::new(),
         },
-        Some(Transaction::Spend(Spend { purpose: Purpose::Deposit(to), .. })) => {
-            vec![Entry::Credited(*to)]
-        }
+        Some(Transaction::Pay(signed)) => vec![Entry::Paying(payment(signed))],
+        Some(Transaction::Reclaim(reclaim)) => vec![Entry::Credited(reclaim.to)],
         Some(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
             vec![Entry::Asked(QueryId::of(read))]
         }
         _ => Vec::new(),
     }
+}
+
+fn payment(signed: &Signed<Pay>) -> Box<Payment> {
+    let purse = signed.signer();
+    let pay = signed.unverified();
+    let notes = pay.notes.iter().map(|(note, _)| (note.era, note.key, note.denomination)).collect();
+    let digest = Digest::of("tollgate/record/payment/1", &(purse, pay));
+    Box::new(Payment { digest, purse, notes, purchase: pay.purchase })
 }
 
 fn counted(network: &Network, signed: &Signed<CensusReport>) -> Vec<Entry> {
@@ -89,11 +102,14 @@ pub(crate) fn answered(
     response: &Response,
 ) -> Option<Vec<Entry>> {
     Some(match (request.transaction(), response) {
-        (Some(transaction), Response::Proof(proof)) => {
+        (Some(transaction), Response::Proof(proof) | Response::Withdrawn(proof, _)) => {
             let (outcome, checkpoint) = proof.verify(network).ok()?;
             let mut entries = vec![Entry::Checkpoint(*checkpoint)];
+            if matches!(transaction, Transaction::Pay(_) | Transaction::Reclaim(_)) {
+                entries.push(Entry::InEra(proof.checkpoint().era()));
+            }
             if outcome.transaction == transaction.digest() {
-                entries.extend(outcomes(network, transaction, &outcome.result, checkpoint, asked));
+                entries.extend(outcomes(transaction, &outcome.result, checkpoint, asked));
             }
             entries
         }
@@ -128,7 +144,6 @@ pub(crate) fn answered(
 }
 
 fn outcomes(
-    network: &Network,
     sent: &Transaction,
     result: &TxResult,
     block: &Checkpoint,
@@ -155,17 +170,19 @@ fn outcomes(
             let channels = receipts.map(|receipt| (receipt.channel, receipt.total)).collect();
             vec![Entry::ReportsSaved { prober: reports.signer(), epoch, channels }]
         }
-        (Transaction::Spend(spend), _) => {
-            let on = Digest::of("tollgate/record/spend/1", &(&spend.notes, spend.purpose));
-            let mut entries: Vec<_> =
-                spend.notes.iter().map(|note| Entry::Spent { note: note.key, on }).collect();
-            if let (Purpose::Channel(relay), TxResult::Channels(channels)) = (spend.purpose, result)
-            {
-                let deposit = spend.value().saturating_sub(network.params().open_fee).buys();
-                let terms = channels.iter().flatten().map(|state| state.terms);
-                entries.extend(terms.map(|terms| Entry::Bought { terms, relay, deposit }));
-            }
-            entries
+        (Transaction::Pay(signed), _) => {
+            let terms = match result {
+                TxResult::Channels(channels) => channels.iter().flatten().next().map(|it| it.terms),
+                _ => None,
+            };
+            vec![Entry::Paid { payment: payment(signed), terms, height }]
+        }
+        (Transaction::Reclaim(reclaim), _) => {
+            reclaim.notes.iter().map(|note| Entry::Reclaimed(note.key)).collect()
+        }
+        (Transaction::Query { query: Query::Purses(ids), .. }, TxResult::Purses(purses)) => {
+            let read = |(&purse, &state)| Entry::Purse { purse, state, height };
+            ids.iter().zip(purses).map(read).collect()
         }
         (Transaction::Query { query: Query::Channels(ids), .. }, TxResult::Channels(channels)) => {
             let epoch = block.epoch;

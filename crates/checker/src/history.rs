@@ -29,13 +29,8 @@ pub(crate) struct History {
     early_releases: HashMap<(ChannelId, RelayId), Timestamp>,
     /// When it was first heard that claims count in each epoch, so that the one before had settled.
     pub claiming_by: BTreeMap<Epoch, Timestamp>,
-    pub notes: HashMap<PublicKey, Digest>,
-    pub respent: BTreeSet<PublicKey>,
+    pub payments: crate::promises::purses::Payments,
     pub reopened: BTreeSet<ChannelId>,
-    /// Channels that pay another relay than their client named.
-    pub misdirected: BTreeSet<ChannelId>,
-    /// Channels whose deposit is more than their notes bought.
-    pub inflated: BTreeSet<ChannelId>,
     pub unbonded: BTreeSet<(AccountId, Role)>,
     pub credited: HashSet<AccountId>,
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
@@ -51,7 +46,9 @@ pub(crate) struct History {
 
 #[derive(Default)]
 pub(crate) struct ChannelHistory {
+    /// With the highest deposit that was shown.
     pub terms: Option<ChannelTerms>,
+    pub least_deposit: ByteCount,
     /// Saved before the first epoch.
     pub preloaded: ByteCount,
     pub signed: ByteCount,
@@ -144,11 +141,15 @@ impl History {
                 channel.signed = channel.signed.max(state.saved);
             }
             Entry::Opened(terms) => _ = self.open(terms),
-            Entry::Bought { terms, relay, deposit } => {
-                self.open(terms);
-                self.misdirected.extend((terms.relay != relay).then_some(terms.id));
-                self.inflated.extend((terms.deposit > deposit).then_some(terms.id));
+            Entry::Paying(payment) => self.payments.sent(*payment, heard),
+            Entry::Paid { payment, terms, height } => {
+                terms.map(|terms| self.open(terms));
+                self.payments.ran(*payment, terms, height, heard);
             }
+            Entry::Reclaimed(note) => self.payments.reclaimed(note, heard),
+            Entry::InEra(era) => self.payments.era(era, heard),
+            Entry::Purse { purse, state, height } => self.payments.read(purse, state, height),
+            Entry::Debited(account) => _ = self.payments.debited.insert(account),
             Entry::NoUser(channel) => self.channel(channel).has_no_user = true,
             Entry::Signed { channel, total } => {
                 let channel = self.channel(channel);
@@ -175,11 +176,6 @@ impl History {
                 }
                 let read = Read { saved, epoch, asked, heard, by, query_id, recorder };
                 push(&mut self.channel(channel).reads, read);
-            }
-            Entry::Spent { note, on } => {
-                if *self.notes.entry(note).or_insert(on) != on {
-                    self.respent.insert(note);
-                }
             }
             Entry::Reported { epoch, prober, relay, bps, pull_bps } => {
                 let highest = self.epoch(epoch).reported.entry((relay, prober)).or_default();
@@ -264,7 +260,7 @@ impl History {
         let reads: usize = self.channels.values().map(|channel| channel.reads.len()).sum();
         let accounts: usize = self.accounts.values().map(BTreeMap::len).sum();
         let channels = self.channels.len();
-        let notes = self.notes.len();
+        let notes = self.payments.notes();
         let blocks = self.checkpoints.len();
         let epochs = self.paid_epochs().count();
         format!(
@@ -288,7 +284,13 @@ impl History {
     }
 
     fn open(&mut self, terms: ChannelTerms) -> &mut ChannelHistory {
-        if *self.channel(terms.id).terms.get_or_insert(terms) != terms {
+        let channel = self.channel(terms.id);
+        if channel.terms.is_none() || terms.deposit < channel.least_deposit {
+            channel.least_deposit = terms.deposit;
+        }
+        let known = channel.terms.get_or_insert(terms);
+        known.deposit = known.deposit.max(terms.deposit);
+        if !known.is_same_channel(&terms) {
             self.reopened.insert(terms.id);
         }
         self.channel(terms.id)

@@ -19,7 +19,7 @@ mod shown;
 mod tap;
 mod violation;
 
-pub use entry::{Entry, ReadSource, Span, system_time};
+pub use entry::{Entry, Payment, ReadSource, Span, system_time};
 pub use query::QueryId;
 pub use reader::Reader;
 pub use recorder::Recorder;

@@ -81,7 +81,7 @@ impl Recorder {
     pub fn reserve(&self, channels: usize) {
         let (history, _) = &mut *self.0.history.lock();
         history.channels.reserve(channels);
-        history.notes.reserve(channels);
+        history.payments.reserve(channels);
     }
 
     /// The true time.

@@ -20,7 +20,7 @@ pub enum Breach {
     DoubleCount,
     /// More was saved or paid than clients signed.
     Overpayment,
-    /// More was saved on a channel than was deposited, or its terms changed.
+    /// More was saved on a channel than was deposited, or its terms changed with no renewal.
     Overdraft,
     /// A channel was closed while its relay could still claim on it, and had not asked.
     EarlyRefund,

@@ -65,12 +65,10 @@ pub fn sample() -> Run {
         };
         let bonds = (0..KEYS).map(|index| driver.account_tx(index, bond(index))).collect();
         driver.block(0, bonds);
-        let size = Denomination::LARGEST;
-        let request =
-            |byte| NoteRequest { denomination: size, blinded: BlindedMessage([byte; 48]) };
-        let withdraw = driver.account_tx(0, Action::Withdraw((0..64).map(request).collect()));
+        let withdraw = driver.withdrawal(0, &Vec::from_iter(0..NOTES), None);
         let claims = Claims { receipts: vec![channel_receipt(KEYS, 5_000)], close: Vec::new() };
-        let open = spend(&[0], Generation(0), Purpose::Channel(key(0).id()));
+        let deposit = ByteCount(255 << 20);
+        let open = pay(KEYS, &[0], Purchase::Channel { relay: key(0).id(), deposit });
         driver.block(1, vec![withdraw, open, Transaction::Claims(signed(0, claims))]);
         for _ in 0..2 {
             let reports =
@@ -101,7 +99,7 @@ impl Driver {
         let other = input.int_in_range(0..=KEYS + NOTES - 1)?;
         let amount = Amount(number(input)?);
         let rate = Rate(number(input)?);
-        let transaction = match input.int_in_range(0..=13)? {
+        let transaction = match input.int_in_range(0..=15)? {
             0 => self.account_tx(who, Action::Transfer { to: key(other).id(), amount }),
             1 => {
                 let tag = AddressTag([other % 3; 16]);
@@ -121,15 +119,44 @@ impl Driver {
                 Action::Unbond(*input.choose(&[Role::Relay, Role::Prober, Role::Validator])?),
             ),
             5 => {
-                let purposes = [
-                    Purpose::Channel(key(who % 3).id()),
-                    Purpose::Pass,
-                    Purpose::Deposit(key(other).id()),
+                let bytes = ByteCount(amount.0);
+                let purchases = [
+                    Purchase::Channel { relay: key(who % 3).id(), deposit: bytes },
+                    Purchase::Pass,
+                    Purchase::Renewal { channel: channel_key(other).id(), amount: bytes },
                 ];
-                let notes: Vec<_> =
-                    [other, who].into_iter().take(input.int_in_range(1..=2)?).collect();
-                spend(&notes, Generation(input.int_in_range(0..=1)?), *input.choose(&purposes)?)
+                let notes = &[other, who][..input.int_in_range(0..=2)?];
+                let purchase = *input.choose(&purchases)?;
+                if input.arbitrary()? {
+                    pay(other, notes, purchase)
+                } else {
+                    let payer = key(input.int_in_range(0..=KEYS + NOTES - 1)?);
+                    let pay = Pay::new(
+                        network().id(),
+                        payer.id(),
+                        self.epoch(),
+                        rate.0,
+                        &minted(notes),
+                        purchase,
+                    );
+                    pay.sign(network().id(), payer).0
+                }
             }
+            14 => {
+                let keysets = [
+                    Keyset::Era(EraNumber(amount.0 % 2)),
+                    Keyset::Era(EraNumber(rate.0)),
+                    Keyset::Generation(rate.0),
+                ];
+                let keyset = *input.choose(&keysets)?;
+                let notes = [other, who].map(|index| (keyset, key(KEYS + index % NOTES).clone()));
+                Transaction::Reclaim(Reclaim::new(network().id(), key(other).id(), &notes))
+            }
+            15 => self.withdrawal(
+                other,
+                &[who][..input.int_in_range(0..=1)?],
+                input.arbitrary::<bool>()?.then_some(who),
+            ),
             6 | 7 => {
                 let close = input
                     .arbitrary::<bool>()?
@@ -173,6 +200,23 @@ impl Driver {
             who,
             AccountTx { nonce, valid_through: self.epoch().next(), action },
         ))
+    }
+
+    /// Buys notes of the largest size, perhaps with a gift.
+    fn withdrawal(&self, who: u8, notes: &[u8], gift: Option<u8>) -> Transaction {
+        let id = network().id();
+        let era = EraNumber::GENESIS;
+        let request = |index: &u8| NoteRequest {
+            denomination: Denomination::LARGEST,
+            blinded: BlindedNote::new(key(KEYS + index % NOTES), era).blind(id),
+        };
+        let consent = Consent { to: key(who).id() };
+        let gift = gift.map(|giver| (key(giver).id(), key(giver).sign(id, &consent)));
+        let notes = notes.iter().map(request).collect();
+        self.account_tx(
+            who,
+            Action::Withdraw(Withdrawal { era, notes, memo: Some(Memo([who; 64])), gift }),
+        )
     }
 
     fn reports(&self, prober: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {
@@ -238,32 +282,28 @@ impl Driver {
     }
 }
 
-/// The key of the channel that a note of the first generation opens.
-fn channel_key(note: u8) -> SecretKey {
-    key(note).bind(Generation(0))
+/// Payments with known keys run through this epoch, which is several after the sample's last.
+const VALID_THROUGH: Epoch = Epoch(AccountTx::LIFE_EPOCHS);
+
+/// The key of the channel that [`pay`] opens from a purse.
+fn channel_key(purse: u8) -> SecretKey {
+    Pay::key_for(key(purse), VALID_THROUGH, 0)
 }
 
-fn channel_receipt(note: u8, total: u64) -> Receipt {
-    *Receipt::sign(network().id(), &channel_key(note), ByteCount(total))
+fn channel_receipt(purse: u8, total: u64) -> Receipt {
+    *Receipt::sign(network().id(), &channel_key(purse), ByteCount(total))
 }
 
-/// Spends notes of the largest size, which the sample has paid for.
-fn spend(notes: &[u8], generation: Generation, purpose: Purpose) -> Transaction {
+fn pay(purse: u8, notes: &[u8], purchase: Purchase) -> Transaction {
+    let id = network().id();
+    Pay::new(id, key(purse).id(), VALID_THROUGH, 0, &minted(notes), purchase).sign(id, key(purse)).0
+}
+
+/// Notes of the largest size, which the sample has paid for.
+fn minted(notes: &[u8]) -> Vec<(Note, SecretKey)> {
     static MINTED: LazyLock<Vec<Note>> = LazyLock::new(|| {
-        let size = Denomination::LARGEST;
-        let note =
-            |index: u8| AUTHORITY.note(key(KEYS + index / 2), Generation((index % 2).into()), size);
-        (0..2 * NOTES).map(note).collect()
+        (0..NOTES).map(|index| AUTHORITY.note(key(KEYS + index), Denomination::LARGEST)).collect()
     });
-    let note = |index: &u8| {
-        (
-            MINTED[usize::from(2 * (index % NOTES)) + generation.0 as usize],
-            key(KEYS + index % NOTES).clone(),
-        )
-    };
-    Transaction::Spend(Spend::new(
-        network().id(),
-        &notes.iter().map(note).collect::<Vec<_>>(),
-        purpose,
-    ))
+    let note = |index: &u8| (MINTED[usize::from(index % NOTES)], key(KEYS + index % NOTES).clone());
+    notes.iter().map(note).collect()
 }

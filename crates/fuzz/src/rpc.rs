@@ -28,7 +28,7 @@ pub fn request(bytes: &[u8]) {
             let answer = AUTHORITY.gateway(Epoch(0), request, |_| ready(Err(RpcError::NotFound)));
             drop(futures::executor::block_on(answer));
         }
-        Request::Mint(notes) => notes.iter().for_each(|(_, note)| _ = note.point()),
+        Request::Mint(_, notes) => notes.iter().for_each(|note| _ = note.point()),
         Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
         Request::Locate(it) => drop(directory().locate(&it, |_, _, _| true)),
@@ -42,9 +42,9 @@ pub fn reply(bytes: &[u8]) {
     match reply {
         Ok(Response::Network(file)) => drop(Network::new(file.genesis)),
         Ok(Response::Tip(tip)) => _ = tip.verify(network()),
-        Ok(Response::Proof(proof)) => _ = proof.verify(network()),
+        Ok(Response::Proof(proof) | Response::Withdrawn(proof, _)) => _ = proof.verify(network()),
         Ok(Response::Minted(signatures)) => {
-            let blinded_note = BlindedNote::new(key(0), Generation(0));
+            let blinded_note = BlindedNote::new(key(0), EraNumber::GENESIS);
             let notes = signatures
                 .iter()
                 .flatten()
@@ -69,10 +69,10 @@ pub fn requests() -> Vec<Vec<u8>> {
     let others = [
         Request::Tip,
         Request::Sealed(gateway.key().seal(&rpc::encode(&Request::Tip), 0).expect("it is a key").0),
-        Request::Mint(vec![(
-            Generation(0),
-            BlindedNote::new(key(0), Generation(0)).blind(network().id()),
-        )]),
+        Request::Mint(
+            EraNumber::GENESIS,
+            vec![BlindedNote::new(key(0), EraNumber::GENESIS).blind(network().id())],
+        ),
         Request::Payout(epoch, relay),
         Request::Sighting(relay),
         Request::Inquire(Box::new(Inquiry { nonce: 1, pass: None })),
@@ -98,7 +98,7 @@ pub fn replies() -> Vec<Vec<u8>> {
     let summary = AUTHORITY.certify(settled.summary);
     let path = settled.payout_tree.path(0).expect("its relay is scored");
     let row = RowProof::new(settled.payouts[0], path, summary.clone());
-    let note = BlindedNote::new(key(0), Generation(0)).blind(network().id());
+    let note = BlindedNote::new(key(0), EraNumber::GENESIS).blind(network().id());
     let mint = |denomination| Some(AUTHORITY.mint(NoteRequest { denomination, blinded: note }));
     let genesis = network().genesis().clone();
     let responses = [

@@ -17,8 +17,6 @@ pub static AUTHORITY: LazyLock<Authority> = LazyLock::new(|| {
         closed_epochs: 1,
         hold_epochs: 3,
         unbond_epochs: 1,
-        generation_epochs: 4,
-        redeem_generations: 2,
         ..Params::for_epoch_ms(8_000)
     };
     // Nearly all that 64 bits hold, so that sums of real balances can overflow too.

@@ -1,6 +1,6 @@
 //! A validator loses its disk in a network that has years of notes behind it, and must come back.
 //!
-//! The network starts from a handover whose nullifiers are made up, all in the present generation. That is
+//! The network starts from a handover whose nullifiers are made up, all in the present era. That is
 //! the worst case, since a validator serves before it has fetched older ones. Among them are some whose
 //! keys the run knows, and the returning validator must say that those are spent and that others are not.
 
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_checker::Recorder;
 use tollgate_ledger::{Block, Event, Fingerprint, Ledger, Lookup, Nullifier, Settlement};
 use tollgate_protocol::{
-    Denomination, Digest, Generation, Network, Params, PublicKey, Query, Timestamp, Transaction,
+    Denomination, Digest, EraNumber, Network, Params, PublicKey, Query, Timestamp, Transaction,
     TxResult,
 };
 use tollgate_uplink::Uplink;
@@ -45,7 +45,7 @@ pub struct Rejoin {
     #[arg(long, default_value_t = 300.0)]
     mbps: f64,
     /// How long it stays away. Within about three minutes its peers prune the start of the log, and it
-    /// then needs a snapshot, with the present generation's nullifiers, before it answers.
+    /// then needs a snapshot, with the present era's nullifiers, before it answers.
     #[arg(long, default_value_t = 300)]
     down_s: u64,
     /// Where the report and the logs go. It needs 50 bytes for each note while it runs.
@@ -154,8 +154,9 @@ impl Rejoin {
 
 /// Asks whether a series of notes are spent. Those of series 0 are.
 fn question(series: u8) -> Transaction {
-    let serial =
-        |number| (Generation(0), PublicKey(Digest::of("note", &(series, number as u64)).0));
+    let serial = |number| {
+        (EraNumber::GENESIS.into(), PublicKey(Digest::of("note", &(series, number as u64)).0))
+    };
     Transaction::query(Query::Notes((0..Transaction::MAX_ITEMS).map(serial).collect()))
 }
 

@@ -5,6 +5,7 @@
 //! block for each second. It snapshots and flushes in each epoch as a validator does. Nothing is
 //! signed, and there are no receipts, since they leave no records.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::mpsc;
@@ -17,18 +18,20 @@ use rayon::prelude::*;
 use tollgate_ledger::{Block, Ledger, Lookup, Preload};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, Checked, Claims,
-    Denomination, Digest, Epoch, Genesis, Network, Note, NoteRequest, Params, PublicKey, Purpose,
-    Rate, RelayId, Signature, Signed, Spend, ThresholdSignature, Timestamp, Transaction, TxResult,
-    ValidatorId, Verified, codec,
+    AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, ByteCount, Checked, Claims,
+    Denomination, Digest, Epoch, Genesis, Network, Note, NoteRequest, Params, Pay, PublicKey,
+    Purchase, Rate, RelayId, Signature, Signed, ThresholdSignature, Timestamp, Transaction,
+    TxResult, ValidatorId, Verified, Withdrawal, codec,
 };
-use tollgate_wallet::ChannelSize;
 
 use crate::usage::{GIB, Usage};
 
 const EPOCH_S: u64 = 600;
 /// How long a channel is in use before its relay closes it.
 const SESSION_S: u64 = 3 * EPOCH_S;
+/// How many channels one note pays for, at Driftway's traffic.
+const CHANNELS_TO_A_PURSE: u64 = 7;
+const DEPOSIT: ByteCount = ByteCount(32 << 20);
 const BANK: PublicKey = PublicKey([1; 32]);
 
 /// The load. The defaults are Driftway's at its peak, all day.
@@ -58,10 +61,10 @@ impl Soak {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (network, mut ledger) = self.found()?;
         let (sender, blocks) = mpsc::sync_channel(16);
-        let params = network.params().clone();
         thread::spawn(move || {
+            let mut withdrawals = 0;
             (0..self.epochs * EPOCH_S)
-                .try_for_each(|second| sender.send(self.block(&network, second)))
+                .try_for_each(|second| sender.send(self.block(&network, second, &mut withdrawals)))
         });
         let mut out = io::stdout();
         writeln!(out, "epoch,channels,accounts,nullifiers,resident_gib,peak_gib")?;
@@ -69,10 +72,8 @@ impl Soak {
         for (second, transactions) in (0..).zip(blocks) {
             let epoch = Epoch(second / EPOCH_S);
             // Every note is new, so the disk would say that it has none of them.
-            let lookups = Lookup::all(&params, epoch, &transactions);
-            let results = tollgate_ledger::gather_results(
-                lookups.into_iter().map(|lookup| (lookup.fingerprint, None)),
-            );
+            let lookups = Lookup::all(ledger.era(), &transactions);
+            let results = lookups.into_iter().map(|lookup| (lookup, None)).collect();
             let block = Block {
                 height: second + 1,
                 time: Timestamp(second * 1000),
@@ -122,8 +123,13 @@ impl Soak {
         Ok((network, ledger))
     }
 
-    /// Opens this second's channels, closes those whose session ends, and collects change that is due.
-    fn block(self, network: &Network, second: u64) -> Vec<Verified<Checked>> {
+    /// Opens this second's channels, and closes those whose session ends.
+    fn block(
+        self,
+        network: &Network,
+        second: u64,
+        withdrawals: &mut u64,
+    ) -> Vec<Verified<Checked>> {
         let params = network.params();
         let epoch = Epoch(second / EPOCH_S);
         let is_abandoned = |number: &u64| number.is_multiple_of(self.abandon_one_in);
@@ -134,52 +140,54 @@ impl Soak {
             all.filter(|number| is_abandoned(number) || then / EPOCH_S >= self.full_load_from)
                 .collect()
         };
-        let value = ChannelSize::FIRST.value();
-        let denomination = Denomination::split(value).next().expect("a channel is worth a note");
-        let account_tx = |signer, nonce, action| {
+        let era = network.era();
+        let denomination = Denomination::LARGEST;
+        // A purse's channels open within a second here, and are all abandoned or all closed.
+        let purse_of = |number: u64| {
+            let kind = number % (2 * self.abandon_one_in);
+            let group =
+                number % self.channels_per_s / (2 * self.abandon_one_in * CHANNELS_TO_A_PURSE);
+            key(number / self.channels_per_s, (kind, group))
+        };
+        let mut purses = BTreeSet::new();
+        let openings = Vec::from_iter(opened(0).into_iter().map(|number: u64| {
+            let purse = purse_of(number);
+            let note =
+                Note { key: purse, era, denomination, signature: ThresholdSignature([0; 48]) };
+            let notes = Vec::from_iter(purses.insert(purse).then_some((note, Signature([0; 64]))));
+            let purchase = Purchase::Channel { relay: self.relay(number), deposit: DEPOSIT };
+            Transaction::Pay(unsigned(purse, Pay { notes, ..self.payment(number, purchase) }))
+        }));
+        let purchases = purses.iter().enumerate().map(|(place, purse)| {
+            let mut blinded = BlindedMessage([0; 48]);
+            blinded.0[..32].copy_from_slice(&purse.0);
+            let action =
+                Action::Withdraw(Withdrawal::new(era, vec![NoteRequest { denomination, blinded }]));
+            let nonce = *withdrawals + place as u64;
             Transaction::Account(unsigned(
-                signer,
+                BANK,
                 AccountTx { nonce, valid_through: epoch.next(), action },
             ))
-        };
-
-        let request = |number: u64| {
-            let mut blinded = BlindedMessage([0; 48]);
-            blinded.0[..8].copy_from_slice(&number.to_le_bytes());
-            NoteRequest { denomination, blinded }
-        };
-        let withdrawal = account_tx(
-            BANK,
-            second,
-            Action::Withdraw(opened(0).into_iter().map(request).collect()),
-        );
-        let openings = opened(0).into_par_iter().map(|number| {
-            let generation = params.generation(epoch);
-            let signature = ThresholdSignature([0; 48]);
-            Transaction::Spend(Spend {
-                notes: vec![Note { key: key(number), generation, denomination, signature }],
-                purpose: Purpose::Channel(self.relay(number)),
-                signatures: vec![Signature([0; 64])],
-            })
         });
         let mut ended = opened(SESSION_S);
         ended.retain(|number| !is_abandoned(number));
         let expired = opened(params.channel_epochs * EPOCH_S).into_iter().filter(is_abandoned);
         ended.extend(expired.filter(|number| !loses_relay(number)));
-        let forgotten_s = (params.channel_epochs + params.claim_epochs + 1) * EPOCH_S;
-        let forgotten = opened(forgotten_s).into_par_iter().filter(loses_relay);
-        let collect = |channel: PublicKey| {
-            let to = AccountId::from(BANK);
-            account_tx(channel, 0, Action::Transfer { to, amount: value - params.open_fee })
-        };
-        let closings = ended.into_par_iter().flat_map_iter(|number| {
-            let channel = key(number);
+        let closings = ended.into_par_iter().map(|number| {
+            let channel = self.payment(number, Purchase::Pass).public_key(purse_of(number).into());
             let claims = Claims { receipts: Vec::new(), close: vec![channel.into()] };
-            [Transaction::Claims(unsigned(self.relay(number).key(), claims)), collect(channel)]
+            Transaction::Claims(unsigned(self.relay(number).key(), claims))
         });
-        let mut transactions = vec![withdrawal];
-        transactions.par_extend(openings.chain(closings).chain(forgotten.map(key).map(collect)));
-        Transaction::check_prevalidated(network, transactions)
+        let mut transactions = Vec::from_iter(purchases.chain(openings));
+        transactions.par_extend(closings);
+        *withdrawals += purses.len() as u64;
+        let check = |part: &[_]| Transaction::check_prevalidated(network, part.to_vec());
+        transactions.par_chunks(64).flat_map_iter(check).collect()
+    }
+
+    fn payment(self, channel: u64, purchase: Purchase) -> Pay {
+        let valid_through = Epoch(channel / self.channels_per_s / EPOCH_S).plus(3);
+        Pay { valid_through, nonce: channel, notes: Vec::new(), purchase }
     }
 
     fn relay(self, channel: u64) -> RelayId {
@@ -187,12 +195,12 @@ impl Soak {
     }
 }
 
-/// The key of a channel's note. One that is no curve point is also the channel's id, which saves the
-/// ledger a multiplication, and the run half of its time.
-fn key(number: u64) -> PublicKey {
-    let mut candidates = (0u8..).map(|attempt| PublicKey(Digest::of("note", &(number, attempt)).0));
-    let is_no_point = |key: &PublicKey| CompressedEdwardsY(key.0).decompress().is_none();
-    candidates.find(is_no_point).expect("half of all keys are no point")
+/// The key of one of a second's purses.
+fn key(second: u64, which: (u64, u64)) -> PublicKey {
+    let mut candidates =
+        (0u8..).map(|attempt| PublicKey(Digest::of("purse", &(second, which, attempt)).0));
+    let is_point = |key: &PublicKey| CompressedEdwardsY(key.0).decompress().is_some();
+    candidates.find(is_point).expect("half of all keys are points")
 }
 
 fn unsigned<T: BorshSerialize + BorshDeserialize>(signer: PublicKey, statement: T) -> Signed<T> {

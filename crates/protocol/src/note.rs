@@ -197,6 +197,13 @@ message! {
     }
 }
 
+impl Withdrawal {
+    /// One that only buys notes.
+    pub fn new(era: EraNumber, notes: Vec<NoteRequest>) -> Self {
+        Self { era, notes, memo: None, gift: None }
+    }
+}
+
 impl Reclaim {
     /// Reclaims the notes with these keys.
     pub fn new(network: NetworkId, to: AccountId, notes: &[(Keyset, SecretKey)]) -> Self {

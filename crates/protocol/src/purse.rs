@@ -6,7 +6,7 @@
 
 use crate::{
     AccountId, Amount, ByteCount, ChannelId, Digest, Epoch, NetworkId, Note, Params, PublicKey,
-    RelayId, SecretKey, Signature, Signed, Statement,
+    RelayId, SecretKey, Signature, Signed, Statement, Transaction,
 };
 
 message! {
@@ -105,6 +105,12 @@ impl Pay {
     /// The same, for a payment of which nothing else is known.
     pub fn key_for(purse: &SecretKey, valid_through: Epoch, nonce: u64) -> SecretKey {
         purse.tweaked(Self::tweak(purse.id(), valid_through, nonce))
+    }
+
+    /// Signs it. Returns the key of what it buys too.
+    pub fn sign(self, network: NetworkId, purse: &SecretKey) -> (Transaction, SecretKey) {
+        let key = self.secret_key(purse);
+        (Transaction::Pay(Signed::new(network, purse, self)), key)
     }
 
     /// What its notes are worth.

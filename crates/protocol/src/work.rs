@@ -106,8 +106,8 @@ impl Request {
 
     /// The most work that an honest validator asks for it.
     pub fn max_hashes(&self) -> u64 {
-        let surcharge = self.transaction().map_or(1, Transaction::forgery_surcharge);
-        self.cost_us() * surcharge * Challenge::HASHES_PER_US
+        let cost_us = self.transaction().map_or(self.cost_us(), Transaction::max_cost_us);
+        cost_us * Challenge::HASHES_PER_US
     }
 }
 
@@ -148,6 +148,18 @@ impl Transaction {
             Self::Query { query: Query::Issued(notes), .. } => LOOKUP_ON_DISK * notes.len(),
         };
         (REQUEST + own) as u64
+    }
+
+    /// The most that it may be charged. A question about a past era's note reads a page for each era since.
+    pub fn max_cost_us(&self) -> u64 {
+        const PAST_SURCHARGE: u64 = 8;
+        let surcharge = match self {
+            Self::Reclaim(_) | Self::Query { query: Query::Notes(_) | Query::Issued(_), .. } => {
+                PAST_SURCHARGE
+            }
+            _ => self.forgery_surcharge(),
+        };
+        self.cost_us() * surcharge
     }
 
     /// The multiple of its price that is asked of an address that has lately sent forgeries.

@@ -128,16 +128,12 @@ impl Attacker {
     async fn open_channel(&self) -> SecretKey {
         let network = self.uplink.network();
         let relay = self.uplink.draw(self.epoch).await.expect("a draw").roster.relays[0].id;
-        let key = SecretKey::generate();
-        let generation = network.params().generation(self.epoch);
-        let blinded_note = BlindedNote::new(&key, generation);
-        let denomination = Denomination::all().nth(3).expect("there are seven");
-        let request = NoteRequest { denomination, blinded: blinded_note.blind(network.id()) };
-        self.order(Action::Withdraw(vec![request])).await;
-        let note = self.uplink.notes(&[blinded_note]).await.expect("it was paid for")[0];
-        let spend = Spend::new(network.id(), &[(note, key.clone())], Purpose::Channel(relay));
-        self.uplink.submit(Transaction::Spend(spend)).await.expect("the note is new");
-        key.bind(generation)
+        let purchase = Purchase::Channel { relay, deposit: ByteCount(3 << 20) };
+        let pay =
+            Pay::new(network.id(), self.key.id(), self.epoch.next(), rand::random(), &[], purchase);
+        let (payment, key) = pay.sign(network.id(), &self.key);
+        self.uplink.submit(payment).await.expect("the account has credit");
+        key
     }
 
     fn bond(&self, claim: u64) -> Action {

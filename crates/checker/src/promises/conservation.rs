@@ -34,9 +34,6 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
             violations.add(Breach::Unconserved, detail);
         }
     }
-    for note in &history.respent {
-        violations.add(Breach::Unconserved, format_args!("note {note:.12} was spent twice"));
-    }
     check_rows(history, network.params().fee_ppm, violations);
 }
 

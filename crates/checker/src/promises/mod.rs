@@ -10,6 +10,7 @@ mod finality;
 mod partition;
 mod payouts;
 mod probes;
+pub(crate) mod purses;
 mod receipts;
 mod refunds;
 mod scores;
@@ -42,6 +43,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     caps::check(history, network.params(), &mut violations);
     partition::check(history, &mut violations);
     conservation::check(history, network, &mut violations);
+    purses::check(history, network.params(), &mut violations);
     accounts::check(history, network.params(), &mut violations);
     stake::check(history, &mut violations);
     violations.into_list()

@@ -1,5 +1,5 @@
 //! Promises 1 and 2, channel by channel: what is saved never falls, and never passes what was
-//! signed by then, or deposited. The terms are those that the client bought.
+//! signed by then, or deposited.
 //!
 //! A read must show every total that was certified at an earlier height, and every total that had
 //! been heard before the read began. The second rule is what catches a validator that answers
@@ -15,18 +15,12 @@ pub(super) fn check(history: &History, closings: &Closings, violations: &mut Vio
     for id in &history.reopened {
         violations.add(Breach::Overdraft, format_args!("the terms of channel {id:.12} changed"));
     }
-    for id in &history.misdirected {
-        let detail = format_args!("channel {id:.12} pays another relay than its client named");
-        violations.add(Breach::Overpayment, detail);
-    }
-    for id in &history.inflated {
-        let detail = format_args!("channel {id:.12} has a larger deposit than its notes bought");
-        violations.add(Breach::Overdraft, detail);
-    }
+    let renewals = history.payments.renewals();
     for (&id, channel) in &history.channels {
         let reads: Vec<_> = channel.reads.iter().filter(|read| history.believes(read.by)).collect();
         let floors = floors(channel, &reads);
-        check_ceilings(id, channel, &floors, violations);
+        let renewed = renewals.get(&id).copied().unwrap_or_default();
+        check_ceilings(id, channel, renewed, &floors, violations);
         let is_gone = reads.iter().any(|read| read.saved.is_none());
         let kept_until = is_gone.then(|| closings.kept_until(channel)).flatten();
         for read in reads {
@@ -60,6 +54,7 @@ fn floors(channel: &ChannelHistory, reads: &[&Read]) -> Vec<Floor> {
 fn check_ceilings(
     id: ChannelId,
     channel: &ChannelHistory,
+    renewed: ByteCount,
     floors: &[Floor],
     violations: &mut Violations,
 ) {
@@ -74,7 +69,9 @@ fn check_ceilings(
         violations.add(Breach::Overpayment, detail);
     }
     let saved = floors.iter().map(|floor| floor.total.0).max().unwrap_or_default();
-    if let Some(deposit) = channel.terms.map(|terms| terms.deposit.0)
+    // A renewal may have run unanswered.
+    let unseen = channel.least_deposit.saturating_add(renewed);
+    if let Some(deposit) = channel.terms.map(|terms| terms.deposit.max(unseen).0)
         && saved > deposit
     {
         let detail = format_args!("channel {id:.12} has {saved} saved, on a deposit of {deposit}");

@@ -9,9 +9,9 @@ use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use tollgate_checker::{Entry, Recorder};
 use tollgate_protocol::{
-    Action, Amount, BlindedNote, ByteCount, ChannelId, ChannelState, ChannelTerms, Claims, Contact,
-    Denomination, Network, Note, NoteRequest, ProberId, Proof, Purpose, Receipt, Refusal, RelayId,
-    SecretKey, Signed, Spend, Transaction, TxResult,
+    AccountTx, Action, Amount, BlindedNote, ByteCount, ChannelId, ChannelState, ChannelTerms,
+    Claims, Contact, Denomination, Network, Note, NoteRequest, Pay, ProberId, Proof, Purchase,
+    Receipt, Refusal, RelayId, SecretKey, Signed, Transaction, TxResult, Withdrawal,
 };
 use tollgate_uplink::{Backoff, CallError, Route, Uplink};
 
@@ -105,14 +105,18 @@ impl Attacker {
         wanted: Vec<(SecretKey, Denomination)>,
     ) -> anyhow::Result<Vec<(Note, SecretKey)>> {
         let uplink = self.uplink();
-        let generation = self.network.params().generation(uplink.tip().await?.epoch);
+        uplink.tip().await?;
+        let era = self.network.era();
         let blinded_notes: Vec<_> =
-            wanted.iter().map(|(key, _)| BlindedNote::new(key, generation)).collect();
+            wanted.iter().map(|(key, _)| BlindedNote::new(key, era)).collect();
         let request = |(blinded_note, (_, denomination)): (&BlindedNote, &(_, _))| NoteRequest {
             denomination: *denomination,
             blinded: blinded_note.blind(self.network.id()),
         };
-        let withdraw = Action::Withdraw(blinded_notes.iter().zip(&wanted).map(request).collect());
+        let withdraw = Action::Withdraw(Withdrawal::new(
+            era,
+            blinded_notes.iter().zip(&wanted).map(request).collect(),
+        ));
         let order = uplink.sign_order(&self.key, withdraw).await?;
         submit_retrying(|| uplink.submit(order.clone())).await?;
         let notes = submit_retrying(|| uplink.notes(&blinded_notes)).await?;
@@ -124,20 +128,35 @@ impl Attacker {
         let price = Amount(bytes).saturating_add(self.network.params().open_fee);
         let largest = Denomination::LARGEST;
         let size = Denomination::all().find(|size| size.value() > price).unwrap_or(largest);
-        let count = ((price.0 / size.value().0) as usize + 1).min(Spend::MAX_NOTES);
-        let notes = self.notes((0..count).map(|_| (SecretKey::generate(), size)).collect()).await?;
-        Ok(self.spend(&self.uplink(), &notes, relay).await?)
+        let count = (price.0 / size.value().0 + 1).min(Note::MAX_AT_ONCE as u64);
+        let deposit = (Amount(count * size.value().0) - self.network.params().open_fee).buys();
+        let uplink = self.uplink();
+        let pay = self.payment(&uplink, &[], Purchase::Channel { relay, deposit }).await?;
+        Ok(self.buy(&uplink, pay).await?)
     }
 
-    pub(super) async fn spend(
+    /// A payment from its own account, since it has nothing to hide.
+    pub(super) async fn payment(
         &self,
         uplink: &Uplink,
         notes: &[(Note, SecretKey)],
-        relay: RelayId,
-    ) -> Result<Channel, CallError> {
-        let spend = Spend::new(self.network.id(), notes, Purpose::Channel(relay));
-        let answer = submit_retrying(|| uplink.submit(Transaction::Spend(spend.clone()))).await?;
-        let key = notes[0].1.bind(notes[0].0.generation);
+        purchase: Purchase,
+    ) -> Result<Pay, CallError> {
+        let valid_through =
+            submit_retrying(|| uplink.tip()).await?.epoch.plus(AccountTx::LIFE_EPOCHS);
+        Ok(Pay::new(
+            self.network.id(),
+            self.key.id(),
+            valid_through,
+            rand::random(),
+            notes,
+            purchase,
+        ))
+    }
+
+    pub(super) async fn buy(&self, uplink: &Uplink, pay: Pay) -> Result<Channel, CallError> {
+        let (payment, key) = pay.sign(self.network.id(), &self.key);
+        let answer = submit_retrying(|| uplink.submit(payment.clone())).await?;
         let terms = answer.result.channel(key.id()).ok_or(CallError::Forged)?.terms;
         self.recorder.record(Entry::NoUser(terms.id));
         Ok(Channel { key, terms, proof: answer.proof })

@@ -6,11 +6,13 @@
 
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
-use tollgate_protocol::{AccountTx, Action, Amount, Denomination, SecretKey, Signed, Transaction};
+use tollgate_protocol::{
+    AccountTx, Action, Amount, Denomination, Purchase, SecretKey, Signed, Transaction,
+};
 use tollgate_uplink::Uplink;
 
-use super::Attacker;
 use super::raw_session::RawSession;
+use super::{Attacker, Victim};
 
 pub(super) async fn round(
     attacker: &Attacker,
@@ -26,8 +28,11 @@ pub(super) async fn round(
     let alone = |route: &_| Uplink::new(attacker.network.clone(), vec![Clone::clone(route)]);
     let uplinks: Vec<_> = attacker.routes.iter().map(alone).collect();
     let spends = victims.iter().zip(uplinks.iter().cycle());
-    let spends =
-        join_all(spends.map(|(victim, uplink)| attacker.spend(uplink, &note, victim.id))).await;
+    let spend = async |(victim, uplink): (&&Victim, _)| {
+        let purchase = Purchase::Channel { relay: victim.id, deposit: fee.buys() };
+        attacker.buy(uplink, attacker.payment(uplink, &note, purchase).await?).await
+    };
+    let spends = join_all(spends.map(spend)).await;
     let opened: Vec<_> = spends.into_iter().flatten().collect();
     attacker.tried("one note for many channels", opened.len() > 1);
 

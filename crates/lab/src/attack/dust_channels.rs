@@ -6,7 +6,7 @@ use anyhow::Context;
 use futures::StreamExt;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Denomination, SecretKey, Transaction};
+use tollgate_protocol::{AccountId, Denomination, Pay, Purchase, Transaction};
 use tollgate_uplink::Uplink;
 
 use super::raw_session::RawSession;
@@ -37,23 +37,16 @@ pub(super) async fn round(
         Uplink::new(attacker.network.clone(), routes)
     };
     let smallest = Denomination::SMALLEST.value();
-    let sizes: Vec<_> =
-        Denomination::split(attacker.network.params().open_fee + smallest).collect();
+    let purchase = Purchase::Channel { relay: victim.id, deposit: smallest.buys() };
     let mut left = channels_each_epoch.unwrap_or(1_000).div_ceil(attacker.accomplices);
     while left > 0 && began.elapsed() < attacker.epoch_length() {
-        let count = left.min(Transaction::MAX_ITEMS / 4 / sizes.len());
+        let count = left.min(Transaction::MAX_ITEMS / 8);
         left -= count;
-        let one = sizes.clone();
-        let wanted = tokio::task::spawn_blocking(move || {
-            let key = |place| if place == 0 { clustered() } else { SecretKey::generate() };
-            let notes = (0..count).flat_map(|_| one.iter().enumerate());
-            notes.map(|(place, size)| (key(place), *size)).collect()
-        });
-        let notes = attacker.notes(wanted.await?).await?;
-        let opens: Vec<_> = notes
-            .chunks(sizes.len())
-            .map(|chunk| attacker.spend(&uplink, chunk, victim.id))
-            .collect();
+        let pay = attacker.payment(&uplink, &[], purchase).await?;
+        let purse = attacker.key.id();
+        let grind = move || Vec::from_iter((0..count).map(|_| clustered(purse, pay.clone())));
+        let payments = tokio::task::spawn_blocking(grind).await?;
+        let opens: Vec<_> = payments.into_iter().map(|pay| attacker.buy(&uplink, pay)).collect();
         let opened: Vec<_> = futures::stream::iter(opens).buffer_unordered(AT_ONCE).collect().await;
         let mut receipts = Vec::new();
         for channel in opened.iter().flatten() {
@@ -81,12 +74,12 @@ pub(super) async fn round(
     Ok(())
 }
 
-/// A key whose first six bits are zero, which takes about a millisecond to find.
-fn clustered() -> SecretKey {
+/// The same payment, for an id whose first six bits are zero. That takes about a millisecond to find.
+fn clustered(purse: AccountId, mut pay: Pay) -> Pay {
     loop {
-        let key = SecretKey::generate();
-        if key.public().0[0] < 4 {
-            return key;
+        pay.nonce = rand::random();
+        if pay.public_key(purse).0[0] < 4 {
+            return pay;
         }
     }
 }

@@ -70,7 +70,18 @@ impl Sorter {
                     }
                     continue;
                 }
-                Entry::Opened(terms) | Entry::Bought { terms, .. } => {
+                Entry::Paid { payment, terms: Some(terms), height } => {
+                    if let Some(&host) = self.relays.get(&terms.relay) {
+                        self.channels.write().insert(terms.id, host);
+                    }
+                    // Its notes and its purse are judged here.
+                    put(
+                        self.here,
+                        Entry::Paid { payment: payment.clone(), terms: None, height: *height },
+                    );
+                    self.host_of(terms.id)
+                }
+                Entry::Opened(terms) => {
                     if let Some(&host) = self.relays.get(&terms.relay) {
                         self.channels.write().insert(terms.id, host);
                     }

@@ -275,7 +275,7 @@ impl World {
 
     /// Retires the mint's keys.
     pub fn begin_era(&mut self) {
-        self.authority = self.authority.begin_era(self.ledger.boundary());
+        self.authority.begin_era(self.ledger.boundary());
         let era = self.authority.network().era();
         for ledger in [&mut self.ledger, &mut self.flusher].into_iter().chain(&mut self.twin) {
             ledger.begin_era(era);
@@ -283,7 +283,7 @@ impl World {
     }
 
     pub fn withdrawal(&self, notes: Vec<NoteRequest>) -> Action {
-        Action::Withdraw(Withdrawal { era: self.ledger.era(), notes, memo: None, gift: None })
+        Action::Withdraw(Withdrawal::new(self.ledger.era(), notes))
     }
 
     /// The first user pays for a note.
@@ -311,8 +311,7 @@ impl World {
         let valid_through = self.epoch().plus(AccountTx::LIFE_EPOCHS);
         let pay =
             Pay::new(self.id(), purse.id(), valid_through, self.keys_made.into(), notes, purchase);
-        let key = pay.secret_key(purse);
-        (Transaction::Pay(Signed::new(self.id(), purse, pay)), key)
+        pay.sign(self.id(), purse)
     }
 
     pub fn buy(

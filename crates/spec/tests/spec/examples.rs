@@ -12,7 +12,7 @@ use tollgate_transport::tls::TlsIdentity;
 use tollgate_wallet::{Gift, Introduction, Invitation};
 
 pub const EPOCH: Epoch = Epoch(2020);
-pub const GENERATION: Generation = Generation(2);
+pub const ERA: EraNumber = EraNumber::GENESIS;
 pub const BINDING: Binding = Binding([9; 32]);
 pub const CHALLENGE: Challenge = Challenge { seed: 0x0102_0304_0506_0708_090a, hashes: 1000 };
 
@@ -59,35 +59,56 @@ impl Examples {
         }
     }
 
-    /// The key of a note in the wallet's account chain. The wallet's own tests hold it to this formula.
-    pub fn note_key(&self, index: u32) -> SecretKey {
-        let slot = (GENERATION, 0u8, index);
-        SecretKey::from_seed(self.wallet.derive("tollgate/wallet/2", &(self.network(), slot)))
+    pub fn note_key(&self, index: u8) -> SecretKey {
+        SecretKey::from_seed([0x40 + index; 32])
     }
 
-    pub fn note_request(&self, index: u32) -> NoteRequest {
-        let blinded = BlindedNote::new(&self.note_key(index), GENERATION).blind(self.network());
+    pub fn purse(&self) -> SecretKey {
+        SecretKey::from_seed([0x50; 32])
+    }
+
+    pub fn note_request(&self, index: u8) -> NoteRequest {
+        let blinded = BlindedNote::new(&self.note_key(index), ERA).blind(self.network());
         NoteRequest { denomination: Denomination::LARGEST, blinded }
     }
 
     pub fn withdrawal(&self) -> Transaction {
-        let action = Action::Withdraw(vec![self.note_request(0), self.note_request(1)]);
+        let gift = SecretKey::from_seed([0x51; 32]);
+        let consent = gift.sign(self.network(), &Consent { to: self.wallet.id() });
+        let action = Action::Withdraw(Withdrawal {
+            era: ERA,
+            notes: vec![self.note_request(0), self.note_request(1)],
+            memo: Some(Memo([0x52; 64])),
+            gift: Some((gift.id(), consent)),
+        });
         let tx = AccountTx { nonce: 5, valid_through: EPOCH.plus(6), action };
         Transaction::Account(self.sign(&self.wallet, tx))
     }
 
-    pub fn spend(&self, indexes: &[u32], purpose: Purpose) -> Transaction {
-        let with_note = |key| (self.authority.note(&key, GENERATION, Denomination::LARGEST), key);
+    pub fn reclaim(&self) -> Transaction {
+        let notes = [(ERA.into(), self.note_key(0)), (Keyset::Generation(2), self.note_key(1))];
+        Transaction::Reclaim(Reclaim::new(self.network(), self.wallet.id(), &notes))
+    }
+
+    fn pay(&self, nonce: u64, indexes: &[u8], purchase: Purchase) -> (Transaction, SecretKey) {
+        let with_note = |key| (self.authority.note(&key, Denomination::LARGEST), key);
         let notes: Vec<_> = indexes.iter().map(|&index| with_note(self.note_key(index))).collect();
-        Transaction::Spend(Spend::new(self.network(), &notes, purpose))
+        let purse = self.purse();
+        Pay::new(self.network(), purse.id(), EPOCH.plus(3), nonce, &notes, purchase)
+            .sign(self.network(), &purse)
     }
 
     pub fn opening(&self) -> Transaction {
-        self.spend(&[0, 1], Purpose::Channel(self.relay.id()))
+        self.pay(
+            7,
+            &[0, 1],
+            Purchase::Channel { relay: self.relay.id(), deposit: ByteCount(511 << 20) },
+        )
+        .0
     }
 
     pub fn channel(&self) -> SecretKey {
-        self.note_key(0).bind(GENERATION)
+        Pay::key_for(&self.purse(), EPOCH.plus(3), 7)
     }
 
     pub fn channel_proof(&self) -> Proof {
@@ -139,8 +160,8 @@ impl Examples {
     }
 
     pub fn discover(&self) -> Signed<Discover> {
-        let key = self.note_key(2).bind(GENERATION);
-        let pass = self.prove(&self.spend(&[2], Purpose::Pass), TxResult::Pass(key.public()));
+        let (payment, key) = self.pay(8, &[], Purchase::Pass);
+        let pass = self.prove(&payment, TxResult::Pass(key.public()));
         self.sign(&key, Discover { pass })
     }
 

@@ -16,7 +16,7 @@ use tollgate_transport::punch::{Acceptance, PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
 use tollgate_wallet::Invitation;
 
-use crate::examples::{BINDING, CHALLENGE, EPOCH, Examples, GENERATION};
+use crate::examples::{BINDING, CHALLENGE, EPOCH, ERA, Examples};
 use crate::repository;
 
 #[test]
@@ -52,10 +52,11 @@ fn derived(examples: &Examples) -> Value {
         "wallet_seed": encoded(&examples.wallet.seed()),
         "wallet_phrase": tollgate_wallet::phrase_of(&examples.wallet),
         "wallet_account": examples.wallet.id::<AccountId>().to_bech32m(),
-        "note_generation": GENERATION,
+        "note_era": ERA,
         "note_seed": encoded(&examples.note_key(0).seed()),
         "note_request": encoded(&examples.note_request(0)),
         "note_blind_signature": encoded(&examples.authority.mint(examples.note_request(0))),
+        "purse_seed": encoded(&examples.purse().seed()),
         "opening": encoded(&examples.opening()),
         "opening_digest": examples.opening().digest(),
         "channel_id": examples.channel().public(),
@@ -96,7 +97,12 @@ fn proved_hello(examples: &Examples) -> Vec<u8> {
 fn encodings(examples: &Examples) -> Vec<Value> {
     let bond =
         Bond { role: Role::Prober, stake: Amount(3), earned: Amount(4), returns: Some(EPOCH) };
-    let account = AccountState { balance: Amount(1), next_nonce: 2, bonds: vec![bond] };
+    let account = AccountState {
+        balance: Amount(1),
+        next_nonce: 2,
+        bonds: vec![bond],
+        memo: Some(Memo([5; 64])),
+    };
     let resume = Resume { ticket: Resume::ticket(BINDING), leg: 1, received: 2, resends_from: 3 };
     let call =
         PunchRequest { relay: examples.relay.id(), port: 4, nonce: 5, proof: Digest([6; 32]) };
@@ -115,7 +121,8 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Action", &zeroed_variants::<Action>()),
         all_variants("Role", &zeroed_variants::<Role>()),
         all_variants("Query", &zeroed_variants::<Query>()),
-        all_variants("Purpose", &zeroed_variants::<Purpose>()),
+        all_variants("Purchase", &zeroed_variants::<Purchase>()),
+        all_variants("Keyset", &zeroed_variants::<Keyset>()),
         all_variants("TxResult", &zeroed_variants::<TxResult>()),
         all_variants("Refusal", &zeroed_variants::<Refusal>()),
         all_variants("ProbeStatus", &zeroed_variants::<ProbeStatus>()),
@@ -180,6 +187,7 @@ fn transactions(examples: &Examples) -> Vec<Transaction> {
         Transaction::Beacon(examples.draw().beacon),
         Transaction::Query { nonce: 11, query: Query::Channels(vec![channel]) },
         Transaction::Census(examples.sign(&examples.relay, appeal)),
+        examples.reclaim(),
     ]
 }
 
@@ -234,7 +242,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Network,
         Request::Tip,
         Request::Submit(examples.withdrawal()),
-        Request::Mint(vec![(GENERATION, examples.note_request(0).blinded)]),
+        Request::Mint(ERA, vec![examples.note_request(0).blinded]),
         Request::Epoch(EPOCH),
         Request::Payout(EPOCH, relay),
         Request::Measurement(EPOCH, relay),
@@ -259,6 +267,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Testify(examples.sign(&examples.relay, testimony(examples)).into()),
         Request::Eras(EraNumber(18)),
         Request::ShowEras(vec![restart(examples)]),
+        Request::Withdraw(examples.withdrawal()),
     ]
 }
 
@@ -368,6 +377,10 @@ fn responses(examples: &Examples) -> Vec<Response> {
         })),
         Response::Behind(Some(1)),
         Response::Eras(vec![first_era(examples)]),
+        Response::Withdrawn(
+            examples.channel_proof(),
+            vec![authority.mint(examples.note_request(0))],
+        ),
     ]
 }
 

@@ -33,9 +33,12 @@ fn history(seed: u64) -> World {
                 1 | 2 => drop(world.act(&relay(index), world.relay_entry(index))),
                 3 => scored_in_8[index as usize] = below(9),
                 4..=8 => {
-                    let (note, key) = world.note(size(6));
-                    channels.push(key.bind(note.generation));
-                    world.submit(world.spend(&[(note, key)], Purpose::Channel(relay(index).id())));
+                    let note = [world.note(size(6))];
+                    let deposit = (size(6).value() - params().open_fee).buys();
+                    let purchase = Purchase::Channel { relay: relay(index).id(), deposit };
+                    let (payment, key) = world.pay(&purse(0), &note, purchase);
+                    channels.push(key);
+                    world.submit(payment);
                     let back = below(2) * below(channels.len().min(8) as u64);
                     let key = &channels[channels.len() - 1 - back as usize];
                     let total = [1_000, CAP / 2, CAP, 8 * CAP][below(4) as usize];

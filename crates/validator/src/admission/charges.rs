@@ -60,6 +60,8 @@ pub enum Category {
 pub struct Requester {
     pub address: IpPrefix,
     pub proof: Option<ProofOfWork>,
+    /// That work has been taken already, and covers all of the request.
+    pub has_paid: bool,
 }
 
 /// How a request was paid for.
@@ -156,7 +158,9 @@ impl Charges {
         now: Duration,
     ) -> Result<Payment, RpcError> {
         let hashes = cost_us * Challenge::HASHES_PER_US;
-        if from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now)) {
+        if from.has_paid
+            || from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now))
+        {
             return Ok(Payment::Work);
         }
         if self.categories[category as usize].is_open(from.address, now) {
@@ -169,21 +173,6 @@ impl Charges {
         }
         reserve.charge(cost_us as f64);
         Ok(Payment::Reserve)
-    }
-
-    /// Charges an allowance, unless it is used up.
-    pub fn allows(
-        &self,
-        category: Category,
-        address: IpPrefix,
-        cost_us: u64,
-        now: Duration,
-    ) -> bool {
-        let is_open = self.categories[category as usize].is_open(address, now);
-        if is_open {
-            self.charge(category, address, cost_us, now);
-        }
-        is_open
     }
 
     /// Charges an allowance, for a cost that may have become known only later.
@@ -258,6 +247,7 @@ mod tests {
         Requester {
             address: IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into()),
             proof: None,
+            has_paid: false,
         }
     }
 
@@ -291,7 +281,12 @@ mod tests {
             let address = IpPrefix::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
             let now = MINUTE * u32::from(*request) / 60_000;
             charges
-                .collect(Category::Feeless, Requester { address, proof: None }, 1_000, now)
+                .collect(
+                    Category::Feeless,
+                    Requester { address, proof: None, has_paid: false },
+                    1_000,
+                    now,
+                )
                 .is_ok()
         };
         let free_ms_per_s = (0..60_000).filter(is_free).count() / 60;

@@ -11,7 +11,7 @@ use tollgate_protocol::{
     Measurement, NetworkFile, Note, Proof, Refusal, RelayId, Sealed, Transaction, TxResult,
 };
 
-use crate::admission::charges::{Category, Requester};
+use crate::admission::charges::{Category, Payment, Requester};
 use crate::standing::Service;
 use crate::storage::epoch::{Listed, Settled};
 use crate::validator::Validator;
@@ -19,7 +19,7 @@ use crate::validator::Validator;
 impl Validator {
     /// Answers a request that came from this IP prefix, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: IpPrefix) -> Reply {
-        self.answer_from(request, Requester { address: from, proof: None }).await
+        self.answer_from(request, Requester { address: from, proof: None, has_paid: false }).await
     }
 
     /// The same, for a request that may have come with a proof of work.
@@ -223,32 +223,39 @@ impl Validator {
         list.members.iter().filter_map(locate).collect()
     }
 
-    async fn submit(&self, transaction: Transaction, origin: Requester) -> Result<Proof, RpcError> {
-        let lookups = Lookup::of_the_past(&transaction);
-        if !lookups.is_empty() {
-            transaction.check_shape().map_err(RpcError::NotAdmitted)?;
-            Box::pin(self.read_the_past(lookups, origin.address)).await?;
+    async fn submit(
+        &self,
+        transaction: Transaction,
+        mut origin: Requester,
+    ) -> Result<Proof, RpcError> {
+        if matches!(transaction, Transaction::Reclaim(_) | Transaction::Query { .. }) {
+            origin.has_paid = Box::pin(self.read_the_past(&transaction, origin)).await?;
         }
         self.admission.submit(transaction, origin).await
     }
 
-    /// Keeps a transaction out of the log while a page of a past era that it needs is not here.
-    async fn read_the_past(&self, lookups: Vec<Lookup>, from: IpPrefix) -> Result<(), RpcError> {
+    /// Keeps a transaction out of the log while a page of a past era that it needs is not here. Returns whether
+    /// work paid for it.
+    async fn read_the_past(
+        &self,
+        transaction: &Transaction,
+        origin: Requester,
+    ) -> Result<bool, RpcError> {
         /// One read, its checksum and its decoding.
         const PAGE_US: u64 = 5;
+        transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+        let lookups = Lookup::of_the_past(transaction);
         let pages = self.nullifiers.cold_pages(&lookups) as u64;
         if pages == 0 {
-            return Ok(());
+            return Ok(false);
         }
-        if !self.admission.charges.allows(
-            Category::OldNotes,
-            from,
-            pages * PAGE_US,
-            self.context.now(),
-        ) {
-            return Err(RpcError::Busy);
+        let cost_us = (transaction.cost_us() + pages * PAGE_US).min(transaction.max_cost_us());
+        let payment = self.admission.charge(Category::OldNotes, origin, cost_us)?;
+        if self.nullifiers.read_here(&lookups).await {
+            Ok(payment == Payment::Work)
+        } else {
+            Err(RpcError::CatchingUp)
         }
-        self.nullifiers.read_here(&lookups).await.then_some(()).ok_or(RpcError::CatchingUp)
     }
 
     async fn withdraw(&self, transaction: Transaction, origin: Requester) -> Reply {

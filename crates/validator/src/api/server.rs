@@ -330,7 +330,9 @@ async fn exchange(
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }
-        api.validator.answer_from(request, Requester { address: from, proof }).await
+        api.validator
+            .answer_from(request, Requester { address: from, proof, has_paid: false })
+            .await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));

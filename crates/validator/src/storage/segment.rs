@@ -588,8 +588,9 @@ mod tests {
                 file[offset(segment.pages_of(chunk).end - 1) as usize + PAGE_BYTES / 2] ^= 1;
             }
             disk.write(&SPAN.file(), &file);
-            let catalogue = Catalogue { flushed: SPAN.end, segments: vec![segment] };
-            assert_eq!(catalogue.repair(&disk), Ok(()));
+            let catalogue =
+                Catalogue { flushed: SPAN.end, segments: vec![segment], ..Default::default() };
+            assert_eq!(catalogue.repair(&disk), []);
             assert!(disk.read(&SPAN.file(), 0, usize::MAX) == Some(sound));
             assert_eq!(segment.source(&disk).flatten().count(), nullifiers.len());
             for nullifier in nullifiers.into_iter().step_by(50) {

@@ -14,8 +14,8 @@ use tokio::time::timeout;
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    BlindedMessage, Challenge, Digest, Discover, Epoch, Generation, IpPrefix, Outcome, ProofOfWork,
-    Signed, Transaction, TxResult,
+    BlindedMessage, Challenge, Digest, Discover, Epoch, EraNumber, IpPrefix, Note, Outcome,
+    ProofOfWork, Signed, Transaction, TxResult,
 };
 use tollgate_validator::RateLimits;
 
@@ -153,11 +153,10 @@ async fn a_relays_claims_are_saved_at_the_first_call_while_what_it_forwards_is_h
 async fn one_line_cannot_fill_the_queue_for_the_mint() {
     let rig = started(NonZeroU32::MAX).await;
     rig.get(0, "/v1/supply").await;
-    let notes =
-        Request::Mint(vec![(Generation(0), BlindedMessage([1; 48])); Transaction::MAX_ITEMS]);
+    let notes = Request::Mint(EraNumber::GENESIS, vec![BlindedMessage([1; 48]); Note::MAX_AT_ONCE]);
     let mut waiting = Vec::new();
     let mut refused = Vec::new();
-    for from in [FLOODER; 20].into_iter().chain([NEIGHBOUR]) {
+    for from in [FLOODER; 1000].into_iter().chain([NEIGHBOUR]) {
         // Nothing polls it again, so it keeps its place.
         let mut answer = Box::pin(rig.validator(0).answer(notes.clone(), IpPrefix::of(from)));
         match futures::poll!(&mut answer) {
@@ -165,7 +164,8 @@ async fn one_line_cannot_fill_the_queue_for_the_mint() {
             Poll::Ready(reply) => refused.push((from, reply)),
         }
     }
-    assert_eq!(refused, vec![(FLOODER, Err(RpcError::Busy)); 12]);
+    assert!(refused.len() >= 600, "only {} were refused", refused.len());
+    assert!(refused.iter().all(|refusal| *refusal == (FLOODER, Err(RpcError::MintBehind))));
     drop(waiting);
     rig.finish().await;
 }

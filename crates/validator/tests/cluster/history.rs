@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Action, BlindedNote, Denomination, Epoch, Note, NoteRequest, Params, Purpose, Refusal,
-    SecretKey, Spend, Transaction, ValidatorId,
+    Amount, Denomination, Epoch, Note, Purchase, Reclaim, SecretKey, Transaction, ValidatorId,
 };
 use tollgate_uplink::CallError;
 use tollgate_validator::wire::{Fetch, PeerMessage};
@@ -40,44 +40,77 @@ impl Interceptor for NoBackfill {
     }
 }
 
-/// A note of the present generation. Generations are short here, so it may take a few tries.
-async fn withdraw(rig: &Rig) -> (Note, SecretKey) {
-    let attempt = async || {
-        let key = SecretKey::generate();
-        let generation = rig.network.params().generation(rig.uplink.tip().await.ok()?.epoch);
-        let note = [BlindedNote::new(&key, generation)];
-        let blinded = note[0].blind(rig.network.id());
-        let request = NoteRequest { denomination: Denomination::LARGEST, blinded };
-        let withdrawal = rig.uplink.sign_order(&rig.user, Action::Withdraw(vec![request])).await;
-        rig.uplink.submit(withdrawal.ok()?).await.ok()?;
-        Some((rig.uplink.notes(&note).await.ok()?[0], key))
+/// Reclaims a note by way of one validator, and returns what that added to the user's balance.
+async fn reclaim(rig: &Rig, validator: usize, (note, key): &(Note, SecretKey)) -> Amount {
+    let balance = async || {
+        eventually("a read", async || rig.uplink.account(rig.user.id()).await.ok()).await.balance
     };
-    eventually("a note", attempt).await
+    let before = balance().await;
+    let reclaim = reclaim_of(rig, &(*note, key.clone()));
+    eventually("an answer", async || rig.through(validator).submit(reclaim.clone()).await.ok())
+        .await;
+    balance().await - before
 }
 
-/// Pays a note into a new account, by way of one validator.
-async fn deposit(rig: &Rig, validator: usize, note: &(Note, SecretKey)) -> Result<(), Refusal> {
-    let purpose = Purpose::Deposit(SecretKey::generate().id());
-    let spend =
-        Transaction::Spend(Spend::new(rig.network.id(), std::slice::from_ref(note), purpose));
-    let submit = async || match rig.through(validator).submit(spend.clone()).await {
-        Ok(_) => Some(Ok(())),
-        Err(CallError::Refused(refusal)) => Some(Err(refusal)),
-        Err(_) => None,
+fn reclaim_of(rig: &Rig, (note, key): &(Note, SecretKey)) -> Transaction {
+    Transaction::Reclaim(Reclaim::new(
+        rig.network.id(),
+        rig.user.id(),
+        &[(note.era.into(), key.clone())],
+    ))
+}
+
+/// Validators in era 1, and two notes of era 0, of which the first is spent.
+async fn with_a_past_era() -> (Rig, [(Note, SecretKey); 2]) {
+    let mut rig = Rig::new(2_000, 1);
+    for validator in 0..4 {
+        rig.start(validator);
+    }
+    let notes = [rig.note().await, rig.note().await];
+    rig.buy(&notes[0], Purchase::Pass).await;
+    rig.begin_era().await;
+    rig.flush_past_eras().await;
+    (rig, notes)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_past_eras_file_that_every_validator_has_lost_delays_only_the_reclaims_that_need_it() {
+    let (mut rig, [spent, unspent]) = with_a_past_era().await;
+    let files = |rig: &Rig, validator| {
+        let files = fs::read_dir(rig.data(validator).join("notes")).unwrap().flatten();
+        Vec::from_iter(
+            files.map(|file| file.path()).filter(|path| path.to_string_lossy().contains("/0-")),
+        )
     };
-    eventually("an answer", submit).await
+    for validator in 0..5 {
+        rig.stop(validator).await;
+    }
+    let backup =
+        Vec::from_iter(files(&rig, 0).into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    (0..5)
+        .flat_map(|validator| files(&rig, validator))
+        .for_each(|path| fs::remove_file(path).unwrap());
+    let config = rig.config(0);
+    let export = || tollgate_validator::export(&config, &config.data.join("handover")).map(drop);
+    std::thread::scope(|threads| threads.spawn(export).join().unwrap()).unwrap();
+
+    (0..5).for_each(|validator| rig.start(validator));
+    rig.buy_pass().await;
+    let waiting = rig.through(1).submit(reclaim_of(&rig, &unspent)).await;
+    assert_eq!(waiting.err(), Some(CallError::Unanswered(RpcError::CatchingUp)));
+    rig.buy_pass().await;
+
+    rig.stop(0).await;
+    backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    rig.start(0);
+    assert_eq!(reclaim(&rig, 0, &spent).await, Amount::ZERO);
+    assert_eq!(reclaim(&rig, 0, &unspent).await, Denomination::LARGEST.value());
+    rig.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifiers() {
-    let mut rig =
-        Rig::with_params(Params { generation_epochs: 2, ..Params::for_epoch_ms(2_000) }, 0);
-    for validator in 0..4 {
-        rig.start(validator);
-    }
-    let spent = withdraw(&rig).await;
-    let unspent = withdraw(&rig).await;
-    assert_eq!(deposit(&rig, 0, &spent).await, Ok(()));
+    let (mut rig, [spent, unspent]) = with_a_past_era().await;
     let is_cold = rig.validator(0).status().epoch.plus(6);
     rig.stop(3).await;
     fs::remove_dir_all(rig.data(3)).unwrap();
@@ -92,10 +125,11 @@ async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifie
     let cut = Arc::new(NoBackfill(AtomicBool::new(true)));
     rig.set_history(3, History { recent_epochs: NonZeroU64::MIN, ..History::default() });
     rig.start_with(3, Hooks { interceptor: Some(cut.clone()), ..Hooks::default() });
-    assert_eq!(deposit(&rig, 3, &spent).await, Err(Refusal::SpentNote));
-    assert_eq!(deposit(&rig, 3, &unspent).await, Ok(()));
-    assert!(rig.metric(3, "borrowed_pages_total").await > 0);
     eventually("it to answer", async || rig.validator(3).status().caught_up.then_some(())).await;
+    assert_eq!(reclaim(&rig, 0, &spent).await, Amount::ZERO);
+    assert_eq!(reclaim(&rig, 0, &unspent).await, Denomination::LARGEST.value());
+    assert_eq!(rig.get(3, "/v1/supply").await["where"]["notes"], 0);
+    assert!(rig.metric(3, "borrowed_pages_total").await > 0);
     assert!(rig.validator(3).status().backfilling);
     assert_eq!(rig.http(3, "GET /v1/epochs/0", &[]).await.0, 503);
 
@@ -104,7 +138,7 @@ async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifie
         .await;
     assert_eq!(rig.get(3, "/v1/epochs/0").await, rig.get(0, "/v1/epochs/0").await);
     let borrowed = rig.metric(3, "borrowed_pages_total").await;
-    assert_eq!(deposit(&rig, 3, &spent).await, Err(Refusal::SpentNote));
+    assert_eq!(reclaim(&rig, 3, &spent).await, Amount::ZERO);
     assert_eq!(rig.metric(3, "borrowed_pages_total").await, borrowed);
     rig.finish().await;
 }

@@ -12,9 +12,9 @@ use tollgate_engine::Founding;
 use tollgate_platform::files;
 use tollgate_platform::testing::spare_address;
 use tollgate_protocol::{
-    Action, AddressTag, Allocation, Amount, BlindedNote, ByteCount, Claims, Denomination, Endpoint,
-    Generation, Genesis, Network, NetworkFile, NoteRequest, Params, Purpose, Rate, Receipt,
-    SecretKey, Signed, Spend, Transaction,
+    AccountTx, Action, AddressTag, Allocation, Amount, BlindedNote, ByteCount, Claims,
+    Denomination, Endpoint, Genesis, Network, NetworkFile, Note, NoteRequest, Params, Pay,
+    Purchase, Rate, Receipt, SecretKey, Signed, Transaction, Withdrawal,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, StartError, Validator};
@@ -243,6 +243,31 @@ impl Rig {
         self.submit(eventually("a nonce", sign).await).await
     }
 
+    /// Begins era 1, by starting the first outsider and admitting it.
+    pub async fn begin_era(&mut self) {
+        self.start(4);
+        let stake = self.network.params().validator_stake;
+        let endpoint = self.endpoints[4].clone();
+        self.order(&self.keys[4], Action::Validator { stake, endpoint }).await;
+        for founder in &self.keys[..3] {
+            self.order(founder, Action::Approve(self.keys[4].id())).await;
+        }
+        let has_begun = async || self.uplink.tip().await.ok().filter(|_| self.network.era().0 > 0);
+        eventually("era 1", has_begun).await;
+    }
+
+    /// Waits until the founders keep only snapshots in which past eras have files of their own.
+    pub async fn flush_past_eras(&self) {
+        self.settle(0, self.validator(0).status().epoch.0 + 1).await;
+        for validator in 0..4 {
+            let before = self.metric(validator, "snapshots_total").await;
+            let are_newer = async || {
+                (self.metric(validator, "snapshots_total").await >= before + 2).then_some(())
+            };
+            eventually("newer snapshots", are_newer).await;
+        }
+    }
+
     pub async fn bond_relay(&self) {
         let stake = self.network.params().relay_stake;
         let tag = AddressTag([0; 16]);
@@ -250,22 +275,43 @@ impl Rig {
     }
 
     pub async fn open_channel(&self) -> SecretKey {
-        self.buy(Purpose::Channel(self.relay.id())).await.0.bind(Generation(0))
+        let deposit = (Denomination::LARGEST.value() - self.network.params().open_fee).buys();
+        self.buy(&self.note().await, Purchase::Channel { relay: self.relay.id(), deposit }).await.0
     }
 
-    /// Withdraws a note and spends it. Returns the note's key, and what the ledger said.
-    pub async fn buy(&self, purpose: Purpose) -> (SecretKey, Answer) {
+    /// Buys a pass. Returns its key, and what the ledger said.
+    pub async fn buy_pass(&self) -> (SecretKey, Answer) {
+        self.buy(&self.note().await, Purchase::Pass).await
+    }
+
+    /// Withdraws a note of the newest era.
+    pub async fn note(&self) -> (Note, SecretKey) {
         let key = SecretKey::generate();
+        let era = self.network.era();
+        let blinded_note = [BlindedNote::new(&key, era)];
+        let blinded = blinded_note[0].blind(self.network.id());
+        let request = NoteRequest { denomination: Denomination::LARGEST, blinded };
+        self.order(&self.user, Action::Withdraw(Withdrawal::new(era, vec![request]))).await;
+        (eventually("a note", async || self.uplink.notes(&blinded_note).await.ok()).await[0], key)
+    }
+
+    /// Puts a note into a new purse, and makes a purchase from that.
+    pub async fn buy(&self, note: &(Note, SecretKey), purchase: Purchase) -> (SecretKey, Answer) {
+        let (payment, key) = self.payment(note, purchase).await;
+        (key, self.submit(payment).await)
+    }
+
+    pub async fn payment(
+        &self,
+        note: &(Note, SecretKey),
+        purchase: Purchase,
+    ) -> (Transaction, SecretKey) {
         let id = self.network.id();
-        let blinded_note = [BlindedNote::new(&key, Generation(0))];
-        let denomination = Denomination::all().last();
-        let request =
-            NoteRequest { denomination: denomination.unwrap(), blinded: blinded_note[0].blind(id) };
-        self.order(&self.user, Action::Withdraw(vec![request])).await;
-        let notes =
-            eventually("a note", async || self.uplink.notes(&blinded_note).await.ok()).await;
-        let spend = Spend::new(id, &[(notes[0], key.clone())], purpose);
-        (key, self.submit(Transaction::Spend(spend)).await)
+        let purse = SecretKey::generate();
+        let tip = eventually("a checkpoint", async || self.uplink.tip().await.ok()).await;
+        let valid_through = tip.epoch.plus(AccountTx::LIFE_EPOCHS);
+        Pay::new(id, purse.id(), valid_through, 0, std::slice::from_ref(note), purchase)
+            .sign(id, &purse)
     }
 
     pub fn receipt(&self, channel: &SecretKey, total: u64) -> Receipt {

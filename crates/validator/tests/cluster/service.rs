@@ -6,8 +6,9 @@ use tokio::net::TcpStream;
 use tollgate_engine::{Application, Subject};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    Action, BlindedMessage, BlindedNote, ByteCount, Denomination, Epoch, Generation, IpPrefix,
-    NoteRequest, Query, Receipt, Refusal, SecretKey, Transaction, TxResult,
+    AccountTx, Action, BlindedMessage, BlindedNote, ByteCount, Consent, Denomination, Epoch,
+    EraNumber, IpPrefix, Note, NoteRequest, Query, Receipt, Refusal, SecretKey, Signed,
+    Transaction, TxResult, Withdrawal,
 };
 use tollgate_uplink::{CallError, Direct, Route};
 use tollgate_validator::{Hooks, RateLimits, Status};
@@ -230,17 +231,22 @@ async fn an_idle_log_makes_no_more_than_two_blocks_a_second() {
 async fn requests_to_the_mint_share_rounds_and_one_that_is_no_curve_point_spoils_none() {
     const WALLETS: usize = 200;
     let rig = Rig::started(600_000).await;
-    let blind = |_| BlindedNote::new(&SecretKey::generate(), Generation(0)).blind(rig.network.id());
+    let blind =
+        |_| BlindedNote::new(&SecretKey::generate(), EraNumber::GENESIS).blind(rig.network.id());
     let mut points: Vec<_> = (0..WALLETS).map(blind).collect();
     points[WALLETS / 2] = BlindedMessage([0; 48]);
     let request = |&blinded: &_| NoteRequest { denomination: Denomination::SMALLEST, blinded };
-    let paid = rig.order(&rig.user, Action::Withdraw(points.iter().map(request).collect())).await;
+    let mut height = 0;
+    for points in points.chunks(Note::MAX_AT_ONCE) {
+        let withdrawal = Withdrawal::new(EraNumber::GENESIS, points.iter().map(request).collect());
+        height = rig.order(&rig.user, Action::Withdraw(withdrawal)).await.checkpoint.height;
+    }
     let validator = rig.validator(0);
-    let has_run = |status: &Status| status.caught_up && status.height >= paid.checkpoint.height;
+    let has_run = |status: &Status| status.caught_up && status.height >= height;
     eventually("the withdrawal", async || Some(validator.status()).filter(has_run)).await;
 
     let from = IpPrefix::of([192, 0, 2, 1].into());
-    let ask = |&point: &_| validator.answer(Request::Mint(vec![(Generation(0), point)]), from);
+    let ask = |&point: &_| validator.answer(Request::Mint(EraNumber::GENESIS, vec![point]), from);
     for (wallet, reply) in join_all(points.iter().map(ask)).await.into_iter().enumerate() {
         match reply {
             Ok(Response::Minted(signatures)) => assert!(signatures[0].is_some()),
@@ -267,5 +273,41 @@ async fn reads_whose_callers_have_gone_are_not_logged() {
     rig.through(0).account(rig.user.id()).await.unwrap();
     let more = rig.metric(0, "transactions_total").await - logged;
     assert!(more < READS / 4, "{more}");
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_request_takes_a_gift_and_returns_signed_notes_and_so_does_its_repeat() {
+    let rig = Rig::started(600_000).await;
+    let id = rig.network.id();
+    let [gift, newcomer, key] = [(); 3].map(|()| SecretKey::generate());
+    let denomination = Denomination::LARGEST;
+    rig.order(&rig.user, Action::Transfer { to: gift.id(), amount: denomination.value() }).await;
+    let note = BlindedNote::new(&key, EraNumber::GENESIS);
+    let withdrawal = Withdrawal {
+        gift: Some((gift.id(), gift.sign(id, &Consent { to: newcomer.id() }))),
+        ..Withdrawal::new(
+            EraNumber::GENESIS,
+            vec![NoteRequest { denomination, blinded: note.blind(id) }],
+        )
+    };
+    let order =
+        AccountTx { nonce: 0, valid_through: Epoch(1), action: Action::Withdraw(withdrawal) };
+    let request = Request::Withdraw(Transaction::Account(Signed::new(id, &newcomer, order)));
+    for validator in [0, 1] {
+        let ask = async || match rig
+            .validator(validator)
+            .answer(request.clone(), IpPrefix::of([192, 0, 2, 1].into()))
+            .await
+        {
+            Ok(Response::Withdrawn(_, signatures)) => Some(signatures),
+            _ => None,
+        };
+        let signatures = eventually("an answer", ask).await;
+        assert_eq!(
+            Note::verify_all(&rig.network, &[note.unblind(&signatures[0]).unwrap()]),
+            [true]
+        );
+    }
     rig.finish().await;
 }

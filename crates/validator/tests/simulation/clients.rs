@@ -7,8 +7,8 @@ use std::time::Duration;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     AccountTx, Action, BlindedNote, ByteCount, Checkpoint, Claims, Denomination, Epoch,
-    EpochSummary, Generation, Note, NoteRequest, Payout, Purpose, Query, Receipt, SecretKey,
-    Signed, Spend, Transaction, TxResult,
+    EpochSummary, Note, NoteRequest, Pay, Payout, Purchase, Query, Receipt, SecretKey, Signed,
+    Transaction, TxResult, Withdrawal,
 };
 
 use crate::cluster::{Cluster, RELAY, Site, USER, key};
@@ -73,22 +73,38 @@ impl<'a> Clients<'a> {
         let number = self.channels.borrow().len();
         let channel = key(100 + number);
         let denomination = Denomination::LARGEST;
-        let blinded_note = BlindedNote::new(&channel, Generation(0));
-        let blinded = blinded_note.blind(network.id());
-        self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
-        let minted = self.cluster.insist(
-            Request::Mint(vec![(blinded_note.generation(), blinded)]),
-            |response| match response {
-                Response::Minted(signed) => Some(signed[0].expect("a paid note was called unpaid")),
-                _ => None,
-            },
-        );
-        let note = blinded_note.unblind(&minted.await).unwrap();
+        let (note, epoch) = loop {
+            let era = network.era();
+            let blinded_note = BlindedNote::new(&channel, era);
+            let blinded = blinded_note.blind(network.id());
+            let withdrawal = Withdrawal::new(era, vec![NoteRequest { denomination, blinded }]);
+            self.order(&key(USER), Action::Withdraw(withdrawal)).await;
+            let minted =
+                self.cluster.insist(Request::Mint(era, vec![blinded]), |response| match response {
+                    Response::Minted(signed) => Some(signed[0]),
+                    _ => None,
+                });
+            let minted = minted.await;
+            let (_, tip) = self.submit(Transaction::query(Query::Accounts(Vec::new()))).await;
+            if network.era() == era {
+                let signed = minted.expect("a paid note was called unpaid");
+                break (blinded_note.unblind(&signed).unwrap(), tip.epoch);
+            }
+        };
         assert_eq!(Note::verify_all(network, &[note]), [true]);
-        let spend =
-            Spend::new(network.id(), &[(note, channel.clone())], Purpose::Channel(key(RELAY).id()));
-        let (result, _) = self.submit(Transaction::Spend(spend)).await;
-        let channel = channel.bind(note.generation);
+        let deposit = (denomination.value() - network.params().open_fee).buys();
+        let purchase = Purchase::Channel { relay: key(RELAY).id(), deposit };
+        let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS);
+        let pay = Pay::new(
+            network.id(),
+            channel.id(),
+            valid_through,
+            0,
+            &[(note, channel.clone())],
+            purchase,
+        );
+        let (payment, channel) = pay.sign(network.id(), &channel);
+        let (result, _) = self.submit(payment).await;
         assert!(result.channel(channel.id()).is_some(), "{result:?}");
         self.channels.borrow_mut().push(Channel { key: channel, signed: 0, acknowledged: 0 });
     }

@@ -10,7 +10,7 @@ use tollgate_engine::Subject;
 use tollgate_engine::simulation::Simulation;
 use tollgate_engine::wire::{Interceptor, Topic, Transport, block_request, is_well_formed};
 use tollgate_protocol::{
-    BlindedMessage, Denomination, Digest, Epoch, Generation, NoteRequest, ValidatorId, codec,
+    BlindedMessage, Denomination, Digest, Epoch, EraNumber, NoteRequest, ValidatorId, codec,
 };
 use tollgate_validator::wire::{Batch, Entry, Fetch, PeerMessage, Span};
 
@@ -174,7 +174,7 @@ impl Schemer {
             wire.send(Topic::Backfill, to, block_request(simulation.roll(0..=height)));
             let blinded = BlindedMessage([simulation.roll(..=u8::MAX); _]);
             let notes = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
-            let evidence = codec::encode(&(simulation.roll(0..=2 * height), vec![Generation(0)]));
+            let evidence = codec::encode(&(simulation.roll(0..=2 * height), EraNumber::GENESIS));
             let ask = codec::encode(&(0_u8, Subject::Notes(notes), evidence));
             assert!(is_well_formed(Topic::Signing, &ask));
             wire.send(Topic::Signing, to, ask.into());

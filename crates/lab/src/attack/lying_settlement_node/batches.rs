@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    BlindedNote, Denomination, Generation, Note, PublicKey, Purpose, Signature, Spend,
-    ThresholdSignature, Transaction, codec,
+    BlindedNote, Denomination, Epoch, Note, Pay, PublicKey, Purchase, Signature,
+    ThresholdSignature, codec,
 };
 use tollgate_validator::wire::{Batch, PeerMessage};
 
@@ -19,18 +19,20 @@ const SPENDS: usize = 48;
 
 pub(super) fn forge(liar: &Liar, height: u64) -> Vec<Bytes> {
     // A real point of the curve, so that it is not thrown out as soon as it is parsed.
-    let signature =
-        ThresholdSignature(BlindedNote::new(&liar.key, Generation(0)).blind(liar.network.id()).0);
+    let signature = ThresholdSignature(
+        BlindedNote::new(&liar.key, liar.network.era()).blind(liar.network.id()).0,
+    );
     let note = |denomination| Note {
         key: PublicKey(rand::random()),
-        generation: Generation(0),
+        era: liar.network.era(),
         denomination,
         signature,
     };
     let spend = |_| {
-        let notes = Denomination::all().cycle().take(Spend::MAX_NOTES).map(note).collect();
-        let signatures = vec![Signature([0; 64]); Spend::MAX_NOTES];
-        codec::encode(&Transaction::Spend(Spend { notes, purpose: Purpose::Pass, signatures }))
+        let sizes = Denomination::all().cycle().take(Note::MAX_AT_ONCE);
+        let notes = sizes.map(|size| (note(size), Signature([0; 64]))).collect();
+        let pay = Pay { valid_through: Epoch(0), nonce: 0, notes, purchase: Purchase::Pass };
+        codec::encode(&pay.sign(liar.network.id(), &liar.key).0)
     };
     let batch = |_| {
         liar.told(Lie::ForgeBatches);
