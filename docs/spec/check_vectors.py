@@ -67,19 +67,18 @@ def check_formulas(network, vector):
     expect("wallet_account", SecretKey(raw("wallet_seed")).public, int(bits[:256], 2).to_bytes(32, "big"))
 
     # From the seed to a receipt.
-    generation = vector["note_generation"]
-    slots = [Struct(generation=generation, chain=Variant("Account"), index=index) for index in (0, 1)]
-    first, second = (BlindedNote(network, raw("wallet_seed"), slot) for slot in slots)
-    same("note_seed", first.key.seed)
+    first = BlindedNote(network, raw("note_seed"), vector["note_era"])
     same("note_request", encode("NoteRequest", Struct(denomination=6, blinded=first.blinded)))
-    theirs = decode("Transaction", raw("opening")).value
+    theirs = decode("Transaction", raw("opening")).value.statement
     note = first.unblind(decode("BlindSignature", raw("note_blind_signature")))
-    opening = Variant("Spend", network.spend([note, theirs.notes[1]], [first.key, second.key], theirs.purpose))
+    purse = SecretKey(raw("purse_seed"))
+    ours = network.pay(purse, theirs.valid_through, theirs.nonce, [(note, first.key)], theirs.purchase)
+    opening = Variant("Pay", ours)
     same("opening", encode("Transaction", opening))
     same("opening_digest", transaction_digest(opening))
-    same("channel_id", purchase_key(note))
+    same("channel_id", purchase_key(purse.public, theirs))
     total = decode("Receipt", raw("channel_receipt")).total
-    same("channel_receipt", encode("Receipt", network.receipt(SecretKey(first.key.seed, generation), total)))
+    same("channel_receipt", encode("Receipt", network.receipt(SecretKey(purse.seed, theirs), total)))
 
     same("prefix_tag", H("tollgate/tag/2", "G1", decode("Certified<RoutedPrefix>", raw("prefix")).seal.signature)[:16])
     later = Network(network.genesis)

@@ -208,26 +208,24 @@ class Ledger:
     def query(self, kind, keys):
         return self.submit(Variant("Query", Struct(nonce=little(os.urandom(16)), query=Variant(kind, keys))), kind)
 
-    def withdraw(self, account, denominations):
-        """New notes, each with its key."""
-        proof = self.query("Accounts", [account.public])
-        epoch = proof.checkpoint.statement.epoch
-        generation = epoch // self.network.genesis.params.generation_epochs
-        slot = Struct(generation=generation, chain=Variant("Account"), index=0)
-        blinded = [BlindedNote(self.network, os.urandom(32), slot) for _ in denominations]
-        requests = [Struct(denomination=size, blinded=each.blinded) for size, each in zip(denominations, blinded)]
-        tx = Struct(nonce=proof.outcome.result.value[0].next_nonce, valid_through=epoch + 6, action=Variant("Withdraw", requests))
-        self.submit(Variant("Account", self.network.sign(account, "AccountTx", tx)), "Accounts")
-        minted = self.ask(Variant("Mint", [[generation, each.blinded] for each in blinded]), "Minted")
-        notes = [(each.unblind(signed.value), each.key) for each, signed in zip(blinded, minted)]
-        for note, _ in notes:
-            self.network.verify_part("Note", note)
-        return notes
+    def withdraw(self, gift, denomination):
+        """Takes a gift into a new account and buys a note, in one request. Returns the note and its key."""
+        account, era = SecretKey(os.urandom(32)), len(self.network.eras) - 1
+        self.epoch = self.ask(Variant("Tip"), "Tip").statement.epoch
+        blinded = BlindedNote(self.network, os.urandom(32), era)
+        consent = self.network.sign(gift, "Consent", Struct(to=account.public)).signature
+        notes = [Struct(denomination=denomination, blinded=blinded.blinded)]
+        withdrawal = Struct(era=era, notes=notes, memo=Variant("None"), gift=Variant("Some", [gift.public, consent]))
+        tx = Struct(nonce=0, valid_through=self.epoch + 6, action=Variant("Withdraw", withdrawal))
+        _, signatures = self.ask(Variant("Withdraw", Variant("Account", self.network.sign(account, "AccountTx", tx))), "Withdrawn")
+        note = blinded.unblind(signatures[0])
+        self.network.verify_part("Note", note)
+        return note, blinded.key
 
-    def buy(self, note, key, purpose):
-        """The purchase key of a channel or a pass, and its proof."""
-        spend = Variant("Spend", self.network.spend([note], [key], purpose))
-        return SecretKey(key.seed, note.generation), self.submit(spend, "Pass" if purpose.name == "Pass" else "Channels")
+    def buy(self, purse, notes, purchase):
+        """The key of a channel or a pass, and its proof."""
+        pay = self.network.pay(purse, self.epoch + 6, little(os.urandom(8)), notes, purchase)
+        return SecretKey(purse.seed, pay.statement), self.submit(Variant("Pay", pay), "Pass" if purchase.name == "Pass" else "Channels")
 
 
 def request(session, url):
@@ -242,16 +240,17 @@ def main(link, url):
     first = Session(Tcp(contact), contact)
     ledger = Ledger(first, invitation.network)
     network = ledger.network
-    notes = ledger.withdraw(gift_key(invitation.gift.value), [5, 2, 5])
+    note = ledger.withdraw(gift_key(invitation.gift.value), 6)
+    purse = SecretKey(os.urandom(32))
 
-    first.attach(network, *ledger.buy(*notes.pop(), Variant("Channel", contact.relay)))
+    first.attach(network, *ledger.buy(purse, [note], Variant("Channel", Struct(relay=contact.relay, deposit=63 << 20))))
     stream = request(first, url)
     start = stream.receive()
     first.transport.resume(Tcp(contact))
     response = start + stream.read_to_end()
     print(f"One hop, resumed on the way: {len(response)} bytes, and {first.signed} signed for.")
 
-    key, proof = ledger.buy(*notes.pop(), Variant("Pass"))
+    key, proof = ledger.buy(purse, [], Variant("Pass"))
     listings = ledger.ask(Variant("Discover", network.sign(key, "Discover", Struct(**{"pass": proof}))), "Listings")
     descriptors = [listing.descriptor.statement for listing in listings]
     contact = next(each.contact for each in descriptors if each.exit.name == "Some" and each.contact.relay != contact.relay)
@@ -261,7 +260,7 @@ def main(link, url):
     host = ipaddress.ip_address(ip.value)
     authority = f"{host}:{port}" if host.version == 4 else f"[{host}]:{port}"
     second = Session(first.connect(authority, ("next-hop", encode("Contact", contact).hex())), contact)
-    second.attach(network, *ledger.buy(*notes.pop(), Variant("Channel", contact.relay)))
+    second.attach(network, *ledger.buy(purse, [], Variant("Channel", Struct(relay=contact.relay, deposit=63 << 20))))
     again = request(second, url).read_to_end()
     check(len(again) == len(response), "the second response's length")
     second.release()

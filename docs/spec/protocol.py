@@ -69,24 +69,24 @@ def little(data):
     return int.from_bytes(data, "little")
 
 
-def tweak(key, generation):
-    return little(H("tollgate/bound-key/1", "(Key, Generation)", [key, generation])) % L
+def tweak(purse, pay):
+    return little(H("tollgate/purchase-key/1", "(Key, Epoch, u64)", [purse, pay.valid_through, pay.nonce])) % L
 
 
-def purchase_key(note):
-    return compress(add(decompress(note.key), times_base(tweak(note.key, note.generation))))
+def purchase_key(purse, pay):
+    return compress(add(decompress(purse), times_base(tweak(purse, pay))))
 
 
 class SecretKey:
-    def __init__(self, seed, generation=None):
-        """The key with this seed; or, given a generation, the purchase key of a note with that key."""
+    def __init__(self, seed, pay=None):
+        """The key with this seed; or, given a payment, the key of what a purse with that seed buys by it."""
         expanded = hashlib.sha512(seed).digest()
         self.seed = seed
         self.scalar = little(expanded[:32]) & (2**254 - 8) | 2**254
         self.prefix = expanded[32:]
-        if generation is not None:
-            self.scalar += tweak(compress(times_base(self.scalar)), generation)
-            self.prefix = H("tollgate/bound-nonce/1", "([u8; 32], Generation)", [seed, generation])
+        if pay is not None:
+            self.scalar = (self.scalar + tweak(compress(times_base(self.scalar)), pay)) % L
+            self.prefix = H("tollgate/scalar-nonce/1", "[u8; 32]", self.scalar.to_bytes(32, "little"))
         self.public = compress(times_base(self.scalar))
 
     def sign(self, message):
@@ -185,6 +185,8 @@ class Network:
         match re.findall(r"\w+", text):
             case ["Signed", inner]:
                 self.verify(value.signer, inner, value.statement, value.signature)
+                for note, consent in value.statement.notes if inner == "Pay" else []:
+                    self.verify(note.key, "Consent", Struct(to=value.signer), consent)
                 for probe in value.statement.channels if inner == "Reports" else []:
                     disclosure = Struct(prober=value.signer, epoch=value.statement.epoch)
                     self.verify(probe.receipt.channel, "ProbeDisclosure", disclosure, probe.signature)
@@ -192,12 +194,15 @@ class Network:
                 self.verify_certificate(inner, value.statement, value.seal)
             case ["Note"]:
                 message = self.signed_bytes("Serial", value)
-                check(is_bls_signature(self.eras[-1].mint[value.denomination], message, value.signature), text)
+                check(is_bls_signature(self.eras[value.era].mint[value.denomination], message, value.signature), text)
             case ["Receipt"]:
                 self.verify(value.channel, "Total", value, value.signature)
-            case ["Spend"]:
-                for note, signature in zip(value.notes, value.signatures, strict=True):
-                    self.verify(note.key, "Consent", consent(value.notes, value.purpose), signature)
+            case ["Reclaim"]:
+                for note in value.notes:
+                    self.verify(note.key, "Consent", Struct(to=value.to), note.consent)
+                    if note.keyset.name == "Era":
+                        serial = hash_to_curve(self.signed_bytes("Serial", Struct(key=note.key, era=note.keyset.value)))
+                        check(multiply(serial, int.from_bytes(note.factor, "big")) == note.blinded, text)
             case ["Proof"]:
                 check(merkle_root("Outcome", value.outcome, value.path) == value.checkpoint.statement.outcomes, text)
             case ["RowProof", row]:
@@ -214,13 +219,10 @@ class Network:
         receipt.signature = self.sign(key, "Total", receipt).signature
         return receipt
 
-    def spend(self, notes, keys, purpose):
-        signatures = [self.sign(key, "Consent", consent(notes, purpose)).signature for key in keys]
-        return Struct(notes=notes, purpose=purpose, signatures=signatures)
-
-
-def consent(notes, purpose):
-    return Struct(spend=H("tollgate/spend/1", "(Vec<Note>, Purpose)", [notes, purpose]))
+    def pay(self, purse, valid_through, nonce, notes, purchase):
+        """A payment that first puts in these notes, each with its key."""
+        consents = [[note, self.sign(key, "Consent", Struct(to=purse.public)).signature] for note, key in notes]
+        return self.sign(purse, "Pay", Struct(valid_through=valid_through, nonce=nonce, notes=consents, purchase=purchase))
 
 
 def transaction_digest(transaction):
@@ -228,10 +230,10 @@ def transaction_digest(transaction):
 
 
 class BlindedNote:
-    def __init__(self, network, wallet_seed, slot):
-        self.key = SecretKey(H("tollgate/wallet/2", "([u8; 32], Digest, KeySlot)", [wallet_seed, network.id, slot]))
-        self.serial = Struct(key=self.key.public, generation=slot.generation)
-        secret = H("blinding", "([u8; 32], Generation)", [self.key.seed, slot.generation])
+    def __init__(self, network, seed, era):
+        self.key = SecretKey(seed)
+        self.serial = Struct(key=self.key.public, era=era)
+        secret = H("tollgate/blinding/2", "([u8; 32], u64)", [seed, era])
         uniform = expand_message_xmd(secret, b"tollgate/blinding/1", 48, hashlib.sha256)
         self.factor = int.from_bytes(uniform, "big") % bls.curve_order
         self.blinded = multiply(hash_to_curve(network.signed_bytes("Serial", self.serial)), self.factor)

@@ -101,8 +101,8 @@ impl Examples {
     pub fn opening(&self) -> Transaction {
         self.pay(
             7,
-            &[0, 1],
-            Purchase::Channel { relay: self.relay.id(), deposit: ByteCount(511 << 20) },
+            &[0],
+            Purchase::Channel { relay: self.relay.id(), deposit: ByteCount(63 << 20) },
         )
         .0
     }
@@ -115,7 +115,7 @@ impl Examples {
         let terms = ChannelTerms {
             id: self.channel().id(),
             relay: self.relay.id(),
-            deposit: ByteCount(511 << 20),
+            deposit: ByteCount(63 << 20),
             expires: EPOCH.plus(144),
         };
         let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
