@@ -21,7 +21,7 @@ use tollgate_protocol::{
     AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, ByteCount, Checked, Claims,
     Denomination, Digest, Epoch, Genesis, Network, Note, NoteRequest, Params, Pay, PublicKey,
     Purchase, Rate, RelayId, Signature, Signed, ThresholdSignature, Timestamp, Transaction,
-    TxResult, ValidatorId, Verified, Withdrawal, codec,
+    TxResult, Verified, Withdrawal, codec,
 };
 
 use crate::usage::{GIB, Usage};
@@ -77,9 +77,7 @@ impl Soak {
             let block = Block {
                 height: second + 1,
                 time: Timestamp(second * 1000),
-                proposer: ValidatorId([0; 32]),
-                committee: 1,
-                backlog: false,
+                drained: true,
                 transactions: &transactions,
             };
             for outcome in ledger.execute_with(&block, results).outcomes {

@@ -54,13 +54,15 @@ pub struct Change {
     pub amount: Amount,
 }
 
-/// What a good receipt did.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Claimed {
-    /// It raised the saved total, perhaps to the whole deposit.
-    Anew { payer: Payer, rise: ByteCount, closed: bool },
-    /// As much or more was saved already.
-    Before,
+/// What a receipt has added to a channel's total.
+#[must_use]
+pub struct Rise {
+    /// Whose channel it is.
+    pub payer: Payer,
+    /// How much.
+    pub bytes: ByteCount,
+    /// Whether that was the last of the deposit, which closes the channel.
+    pub is_last: bool,
 }
 
 impl Channels {
@@ -131,11 +133,11 @@ impl Channels {
         earnings: &mut Earnings,
         epoch: Epoch,
         receipt: &Receipt,
-    ) -> Result<Claimed, Refusal> {
+    ) -> Result<Option<Rise>, Refusal> {
         let position = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
         let &Channel { deposit, saved, closed, payer, .. } = self.table.at(position);
         if receipt.total <= saved {
-            return Ok(Claimed::Before);
+            return Ok(None);
         } else if receipt.total > deposit {
             return Err(Refusal::OverDeposit { deposit });
         } else if closed {
@@ -152,7 +154,7 @@ impl Channels {
         if receipt.total == deposit {
             self.mark_closed(params, epoch, position);
         }
-        Ok(Claimed::Anew { payer, rise, closed: receipt.total == deposit })
+        Ok(Some(Rise { payer, bytes: rise, is_last: receipt.total == deposit }))
     }
 
     /// Makes claims on these channels faster, and changes nothing.

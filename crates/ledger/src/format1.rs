@@ -11,7 +11,7 @@ use tollgate_protocol::{
 
 use crate::accounts::Format1Accounts;
 use crate::channels::Format1Channels;
-use crate::clock::Clock;
+use crate::clock::{Clock, OldClock};
 use crate::earnings::Earnings;
 use crate::ledger::State;
 use crate::measurement::Scorer;
@@ -31,7 +31,7 @@ struct OldState {
     /// Of the last settled epoch.
     root: Option<Digest>,
     _upgrades: Upgrades,
-    clock: Clock,
+    clock: OldClock,
     issued: Amount,
     fees: Amount,
     burned: Amount,
@@ -48,12 +48,13 @@ struct OldState {
 
 impl State {
     fn from_format1(params: &Params, old: OldState) -> Self {
-        let keysets = Keysets::after_format1(params, old.clock.running().epoch);
-        let mut roots = vec![Digest::ZERO; old.clock.claiming().0.saturating_sub(1) as usize];
+        let clock = Clock::from(old.clock);
+        let keysets = Keysets::after_format1(params, clock.running().epoch);
+        let mut roots = vec![Digest::ZERO; clock.claiming().0.saturating_sub(1) as usize];
         roots.extend(old.root);
         Self {
             checkpoint: old.checkpoint,
-            clock: old.clock,
+            clock,
             issued: old.issued,
             fees: old.fees,
             burned: old.burned,

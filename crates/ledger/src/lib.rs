@@ -57,6 +57,7 @@ mod validators;
 
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
+pub use clock::Closing;
 pub use keysets::Keysets;
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};

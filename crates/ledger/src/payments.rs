@@ -6,7 +6,7 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::Now;
-use crate::channels::Change;
+use crate::channels::{Change, Rise};
 use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::purses::{Payer, Payment};
@@ -132,9 +132,12 @@ impl BlockRun<'_> {
     }
 
     /// Takes what a receipt has added from its purse's escrow.
-    pub fn charge(&mut self, payer: Payer, rise: ByteCount) {
+    pub fn charge(&mut self, channel: ChannelId, Rise { payer, bytes, is_last }: Rise) {
         if let Some(purse) = self.state.purses.get_mut(payer) {
-            purse.escrow -= rise.price();
+            purse.escrow -= bytes.price();
+        }
+        if is_last {
+            self.refund(Change { channel, payer, amount: Amount::ZERO });
         }
     }
 

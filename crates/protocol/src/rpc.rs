@@ -85,6 +85,8 @@ message! {
         Eras(EraNumber),
         /// Shows a validator eras that it lacks, or a witness's approval of a restart.
         ShowEras(Vec<EraProof>),
+        /// The validator's clock. It answers at once, and only if it would take claims.
+        Clock,
         /// Like `Submit`, for a [`Withdrawal`](crate::Withdrawal). It waits for the notes' signatures too.
         Withdraw(Transaction),
     }
@@ -125,6 +127,7 @@ message! {
         Behind(Option<u64>),
         /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
         Eras(Vec<EraProof>),
+        Clock(Timestamp),
         /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
         Withdrawn(Proof, Vec<BlindSignature>),
     }
@@ -202,6 +205,7 @@ impl Response {
             | Self::Holdings(_)
             | Self::Nonce(_)
             | Self::Behind(_)
+            | Self::Clock(_)
             | Self::Eras(_) => EraNumber::GENESIS,
         }
     }

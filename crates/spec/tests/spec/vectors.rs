@@ -267,6 +267,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Testify(examples.sign(&examples.relay, testimony(examples)).into()),
         Request::Eras(EraNumber(18)),
         Request::ShowEras(vec![restart(examples)]),
+        Request::Clock,
         Request::Withdraw(examples.withdrawal()),
     ]
 }
@@ -377,6 +378,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         })),
         Response::Behind(Some(1)),
         Response::Eras(vec![first_era(examples)]),
+        Response::Clock(Timestamp(14)),
         Response::Withdrawn(
             examples.channel_proof(),
             vec![authority.mint(examples.note_request(0))],

@@ -43,6 +43,7 @@ impl Chain {
                 }
                 Response::Tip(self.tip(state))
             }
+            Request::Clock => Response::Clock(self.time(&self.state.lock())),
             Request::Submit(transaction) => Response::Proof(self.include(transaction).await?),
             Request::Withdraw(transaction) => {
                 let proof = self.include(transaction.clone()).await?;

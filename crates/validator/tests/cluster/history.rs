@@ -128,7 +128,7 @@ async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifie
     eventually("it to answer", async || rig.validator(3).status().caught_up.then_some(())).await;
     assert_eq!(reclaim(&rig, 0, &spent).await, Amount::ZERO);
     assert_eq!(reclaim(&rig, 0, &unspent).await, Denomination::LARGEST.value());
-    assert_eq!(rig.get(3, "/v1/supply").await["where"]["notes"], 0);
+    assert_eq!(rig.get(3, "/v1/supply").await.unwrap()["where"]["notes"], 0);
     assert!(rig.metric(3, "borrowed_pages_total").await > 0);
     assert!(rig.validator(3).status().backfilling);
     assert_eq!(rig.http(3, "GET /v1/epochs/0", &[]).await.0, 503);
