@@ -19,7 +19,6 @@ use crate::output::Output;
 use crate::owner::{self, Owner};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
-use crate::sweep::sweep_notes;
 use crate::wallet;
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
@@ -171,7 +170,6 @@ async fn serve(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         () = client.finish_uploads() => {}
         () = second_stop => {}
     }
-    sweep_notes(client.wallet()).await;
     Ok(client.stop().await?)
 }
 

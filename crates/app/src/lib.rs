@@ -8,7 +8,6 @@ pub mod output;
 pub mod owner;
 mod site;
 pub mod status;
-pub mod sweep;
 pub mod wallet;
 
 use std::process::ExitCode;

@@ -182,7 +182,8 @@ impl Client {
             }
         }
         let (tasks, running) = Tasks::new();
-        let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
+        let treasury =
+            Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes, config.hops));
         let roster = access.roster.clone();
         let links = access.links.clone();
         let paths = Arc::new(Paths::new(&config, wallet.network(), roster, links, &hooks));
@@ -272,6 +273,7 @@ impl Client {
     /// How things stand.
     pub fn status(&self) -> Status {
         let mut status = self.dialer.paths.status(self.wallet());
+        status.balance = self.wallet().known_balance();
         if self.has_heard_of_restart.load(Relaxed) && !status.ready {
             status.is_restarted = true;
             status.trouble = Some(ConnectError::Restarted.to_string());

@@ -40,7 +40,7 @@ pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use error::{ConnectError, StartError};
 pub use path::Route;
-pub use path::budget::TopUpPolicy;
+pub use path::budget::{Means, TopUp, TopUpPolicy};
 pub use relays::FailureReason;
 pub use relays::access::Access;
 pub use relays::membership::hears_of_restart;

@@ -5,7 +5,7 @@ use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_transport::{
     Funding, Rejection, RelayConnection, Target, Tunnel, TunnelError, TunnelOptions,
 };
-use tollgate_wallet::{ChangeTo, Wallet};
+use tollgate_wallet::Wallet;
 
 /// A tunnel whose totals its wallet hears of. Clones share it.
 #[derive(Clone)]
@@ -43,31 +43,27 @@ impl Session {
         match &resumed {
             Ok(total) => self.wallet.resume(id, *total),
             Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {
-                self.wallet.give_back(id, ChangeTo::Notes);
+                self.wallet.give_back(id);
             }
             Err(_) => {}
         }
         resumed
     }
 
-    /// Has the relay close one channel, and the wallet collect its change.
-    pub async fn release_channel(
-        &self,
-        id: ChannelId,
-        change: ChangeTo,
-    ) -> Result<(), TunnelError> {
-        self.wallet.give_back(id, change);
+    /// Has the relay close one channel, so that its change returns to its purse.
+    pub async fn release_channel(&self, id: ChannelId) -> Result<(), TunnelError> {
+        self.wallet.give_back(id);
         self.tunnel.release(id).await
     }
 
     /// Pays what is owed, gives every channel back, and hangs up. If the relay is not there to be
     /// told, the channels stay open for another time.
-    pub async fn release(&self, change: ChangeTo) {
+    pub async fn release(&self) {
         // The answer brings the last acknowledgement of uploads, which is paid like any other.
         if self.tunnel.ping().await.is_ok() {
             let open = self.tunnel.status().channels.into_iter().map(|channel| channel.terms.id);
             let open = open.filter(|id| self.wallet.funding(*id).is_some());
-            futures::future::join_all(open.map(|id| self.release_channel(id, change))).await;
+            futures::future::join_all(open.map(|id| self.release_channel(id))).await;
         }
         self.tunnel.close().await;
     }

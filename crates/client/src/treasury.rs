@@ -5,8 +5,9 @@ use std::time::Duration;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{Amount, ByteCount};
+use tollgate_session::paths::Hops;
 use tollgate_uplink::Backoff;
-use tollgate_wallet::{ChannelSize, Gift, Wallet, WalletError};
+use tollgate_wallet::{ChannelSize, Gift, Lane, Usage, Wallet, WalletError};
 
 use crate::path::budget::TopUpPolicy;
 
@@ -15,6 +16,7 @@ pub struct Treasury {
     /// The wallet.
     pub wallet: Wallet,
     first_channel_bytes: ByteCount,
+    has_two_lanes: bool,
     /// Cancelled once any gift has been taken. Until then the wallet may look empty.
     is_open: CancellationToken,
     /// Makes sessions that start together read the account once.
@@ -23,10 +25,11 @@ pub struct Treasury {
 
 impl Treasury {
     /// Spends nothing until it is [opened](Self::open).
-    pub fn new(wallet: Wallet, first_channel_bytes: ByteCount) -> Self {
+    pub fn new(wallet: Wallet, first_channel_bytes: ByteCount, hops: Hops) -> Self {
         Self {
             wallet,
             first_channel_bytes,
+            has_two_lanes: hops == Hops::Two,
             is_open: CancellationToken::new(),
             counting: Default::default(),
         }
@@ -34,7 +37,13 @@ impl Treasury {
 
     /// Lets spending begin.
     pub fn open(&self) {
+        self.expect();
         self.is_open.cancel();
+    }
+
+    /// Whose purses pay a relay.
+    pub fn lane(&self, is_behind_first_hop: bool) -> Lane {
+        if self.has_two_lanes && is_behind_first_hop { Lane::Hidden } else { Lane::Direct }
     }
 
     /// The size of a first channel to a relay.
@@ -50,10 +59,8 @@ impl Treasury {
             self.wallet.refresh().await?;
         }
         let balance = self.wallet.balance();
-        self.expect(balance.total());
-        Ok(self
-            .first_size()
-            .min(ChannelSize::within(balance.free()).unwrap_or(ChannelSize::SMALLEST)))
+        let most = balance.free().min(TopUpPolicy::room(balance));
+        Ok(self.first_size().min(ChannelSize::within(most).unwrap_or(ChannelSize::SMALLEST)))
     }
 
     fn size_for(&self, funds: Amount) -> ChannelSize {
@@ -61,10 +68,8 @@ impl Treasury {
             .max(self.wallet.least_size())
     }
 
-    /// Keeps notes for two paths of two hops, and for a pass or two.
-    fn expect(&self, funds: Amount) {
-        self.wallet.expect(self.wallet.pass_size(), 2);
-        self.wallet.expect(self.size_for(funds), 4);
+    fn expect(&self) {
+        self.wallet.expect(Usage::Client { has_two_lanes: self.has_two_lanes });
     }
 
     /// Only a newcomer that has nothing else to pay with depends on its gift. Any other client waits a moment for
@@ -77,7 +82,7 @@ impl Treasury {
         if has_credit() && self.wallet.knows(gift) {
             return Ok(());
         }
-        self.expect(self.wallet.balance().total().saturating_add(gift.amount()));
+        self.expect();
         let taking = async {
             let mut backoff = Backoff::default();
             let mut outcome = self.wallet.redeem(gift).await;

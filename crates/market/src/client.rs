@@ -166,6 +166,7 @@ impl Client {
                 rendezvous: None,
                 weight: 1.0,
                 is_displaced: false,
+                is_foreign: [false; 2],
                 score: Some(score),
             };
             (candidate, self.pool.history(id).unwrap_or_default())

@@ -13,14 +13,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Checkpoint, Draw, Epoch, Lottery, Rate, RelayId, Report, Reports, RosterRelay, Signed,
+    Amount, Checkpoint, Draw, Epoch, Lottery, Rate, RelayId, Report, Reports, RosterRelay, Signed,
     Timestamp, Transaction, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError};
-use tollgate_wallet::{ChangeTo, ChannelSize};
+use tollgate_wallet::{ChannelSize, Lane, Usage};
 
 use crate::round::ProbeRound;
-use crate::state::{ChannelUse, ProberState};
+use crate::state::ProberState;
 use crate::timers;
 use crate::{Disclosures, Plan, UndisclosedChannels, census, probe};
 
@@ -29,7 +29,7 @@ pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
     let epoch = draw.roster().epoch;
     let window = census::join(&prober, &draw).await;
     // A probe would otherwise take up an earlier epoch's channel, which has that epoch's allowance.
-    if let Err(error) = prober.wallet.finish_spends().await {
+    if let Err(error) = prober.wallet.finish_purchases().await {
         tracing::debug!(%error, "a channel is still being opened");
     }
     prober.spawn(prober.clone().disclose_earlier(epoch, epoch));
@@ -76,10 +76,8 @@ async fn pass(
     let plan = Plan::around(census_ms, network.params(), draw, &prober.key, now_ms, wanted);
     prober.status.planned(tip.epoch, network.params().epoch_ms, &plan);
     let round = Arc::new(ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan));
-    round
-        .prober
-        .wallet
-        .expect(ChannelSize::FIRST, plan.probes.iter().map(|probe| probe.relays.len()).sum());
+    let channels: u64 = plan.probes.iter().map(|probe| probe.relays.len() as u64).sum();
+    prober.wallet.expect(Usage::Prober(Amount(channels * ChannelSize::FIRST.value().0)));
 
     let (deliver, mut delivered) = mpsc::channel(plan.probes.len().max(1));
     let counts = Arc::new(Mutex::new(ProbeCounts::default()));
@@ -232,11 +230,10 @@ impl ProberState {
                 continue;
             }
             // A channel to a first hop has paid for a service, unless that hop was itself being probed.
-            let is_to_hop = self
-                .parity_for(channel.relay, ChannelUse::FirstHop)
-                .is_some_and(|parity| self.wallet.parity_of(channel.id) == Some(parity));
+            let is_to_hop = self.first_hops.iter().any(|hop| hop.relay == channel.relay)
+                && self.wallet.lane_of(channel.id) == Some(Lane::Direct);
             if is_to_hop || opened.plus(Reports::LATE_EPOCHS) < now {
-                self.wallet.give_back(channel.id, ChangeTo::Notes);
+                self.wallet.give_back(channel.id);
                 disclosed.insert(channel.id);
             } else if let Some(key) = self.wallet.channel_key(channel.id) {
                 left.entry(opened).or_default().add(key, channel.signed_bytes, None);
@@ -263,9 +260,8 @@ impl ProberState {
                     if self.stop.is_cancelled() {
                         return true;
                     }
-                    // They are linked to the prober now anyway, so their change needs no blinding.
                     for id in disclosures.ids() {
-                        wallet.give_back(id, ChangeTo::Account);
+                        wallet.give_back(id);
                     }
                     status.acknowledged(epoch, count.saturating_sub(refused.len()));
                     return true;

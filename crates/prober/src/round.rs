@@ -123,11 +123,10 @@ impl ProbeRound {
         size: ChannelSize,
         used_for: ChannelUse,
     ) -> Option<Funding> {
-        let parity = self.prober.parity_for(relay, used_for);
         let is_allowed = |epoch| matches!(used_for, ChannelUse::FirstHop) || epoch == self.epoch();
         let mut backoff = Backoff::default();
         while self.prober.uplink.latest().is_none_or(|tip| is_allowed(tip.epoch)) {
-            let opening = self.prober.wallet.open_channel_with(relay, size, parity);
+            let opening = self.prober.wallet.open_channel_in(used_for.lane(), relay, size);
             let opened = timeout_at(self.ends, opening).await.ok()?;
             self.prober.status.set_wallet_problem(opened.as_ref().err().map(ToString::to_string));
             match opened {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{ChannelId, Contact, ProberId, RelayId, SecretKey};
+use tollgate_protocol::{ChannelId, Contact, ProberId, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Parity, Wallet};
+use tollgate_wallet::{Lane, Wallet};
 
 use crate::Conduct;
 use crate::pool::MeasurerPool;
@@ -38,15 +38,17 @@ pub(crate) enum ChannelUse {
     FirstHop,
 }
 
-impl ProberState {
-    /// A first hop gets channels of both uses. Their parity tells them apart, even after a lost disk.
-    pub fn parity_for(&self, relay: RelayId, used_for: ChannelUse) -> Option<Parity> {
-        self.first_hops.iter().any(|hop| hop.relay == relay).then_some(match used_for {
-            ChannelUse::Probe => Parity::Even,
-            ChannelUse::FirstHop => Parity::Odd,
-        })
+impl ChannelUse {
+    /// A first hop gets channels of both uses. Their lane tells them apart, even after a lost disk.
+    pub fn lane(self) -> Lane {
+        match self {
+            Self::Probe => Lane::Probe,
+            Self::FirstHop => Lane::Direct,
+        }
     }
+}
 
+impl ProberState {
     /// Runs a task until the prober stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));

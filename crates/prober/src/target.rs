@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Reports, RosterRelay, Signed,
 };
 use tollgate_transport::Funding;
-use tollgate_wallet::{ChangeTo, ChannelSize};
+use tollgate_wallet::ChannelSize;
 
 use crate::measurer::{
     ChannelUsage, ClaimWhen, Fetched, Flow, Limits, MeasurerLost, ProbeJob, RelayChannel,
@@ -104,7 +104,7 @@ impl<'a> ProbeTarget<'a> {
         let Ok(flow) = machine.measurer.begin(job).await else {
             machine.note_lost();
             if let Some(id) = hop_channel {
-                prober.wallet.give_back(id, ChangeTo::Notes);
+                prober.wallet.give_back(id);
             }
             channel.disclose(&round.undisclosed);
             return None;
@@ -313,7 +313,7 @@ impl<'a> ProbeTarget<'a> {
                 channel.disclose(&round.undisclosed);
             }
             if let Some(id) = paid.hop_channel {
-                round.prober.wallet.give_back(id, ChangeTo::Notes);
+                round.prober.wallet.give_back(id);
             }
         }
     }

@@ -92,7 +92,8 @@ impl Payer {
     const LARGEST_STEP: u64 = 4 << 20;
     const SPENT_CHANNELS_KEPT: usize = 64;
 
-    /// Adds a channel, which has `signed` on it already, after those that it has.
+    /// Adds a channel, which has `signed` on it already, after those that it has. One that has been renewed keeps
+    /// its place.
     pub fn attach(
         &mut self,
         network: NetworkId,
@@ -100,6 +101,13 @@ impl Payer {
         terms: ChannelTerms,
         signed: ByteCount,
     ) {
+        if let Some(paying) = self.channel_mut(terms.id) {
+            // The relay hands a spent channel out afresh.
+            paying.is_revoked &= paying.usage.remaining().0 > 0;
+            paying.usage.terms.deposit = paying.usage.terms.deposit.max(terms.deposit);
+            paying.usage.signed = paying.usage.signed.max(signed);
+            return;
+        }
         if self.channels().filter(|usage| usage.remaining().0 == 0).count()
             >= Self::SPENT_CHANNELS_KEPT
         {

@@ -8,7 +8,6 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use tollgate_app::output::Output;
 use tollgate_app::owner::{self, Owner};
-use tollgate_app::sweep::sweep_notes;
 use tollgate_platform::files;
 use tollgate_platform::home::Home;
 use tollgate_platform::process;
@@ -94,8 +93,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             }
             prober.stop().await?;
             drop(owner);
-            sweep_notes(&wallet).await;
-            Ok(wallet.stop().await?)
+            Ok(())
         }
         Command::Host { config } => {
             let config = HostConfig::load(&config)?;

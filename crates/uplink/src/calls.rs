@@ -9,9 +9,9 @@ use tollgate_protocol::census::{CensusReport, SinkTicket};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedMessage, BlindedNote,
-    Certified, ChannelId, ChannelState, Checkpoint, Descriptor, Epoch, Keyset, Listing, Locate,
-    Note, ProberId, Proof, Query, Refusal, RelayId, RoutedPrefix, SecretKey, Sighting, Signed,
-    Timestamp, Transaction, TxResult,
+    Certified, ChannelId, ChannelState, Checkpoint, Denomination, Descriptor, Epoch, Keyset,
+    Listing, Locate, Note, ProberId, Proof, PublicKey, PurseState, Query, Refusal, RelayId,
+    RoutedPrefix, SecretKey, Sighting, Signed, Timestamp, Transaction, TxResult,
 };
 
 use crate::Uplink;
@@ -89,17 +89,26 @@ impl Uplink {
 
     /// Logs a transaction, and returns its certified outcome.
     pub async fn submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
+        Ok(self.log(Request::Submit(transaction)).await?.0)
+    }
+
+    /// Sends a request that has a transaction. It returns any signatures of notes too, unchecked.
+    async fn log(&self, request: Request) -> Result<(Answer, Vec<BlindSignature>), CallError> {
+        let transaction = request.transaction().ok_or(CallError::Forged)?;
         let digest = transaction.digest();
         // Only a read is surely new to the ledger. Anything else may be a repeat, and get an old answer.
         let read_at = self.now().filter(|_| matches!(transaction, Transaction::Query { .. }));
-        let request = Request::Submit(transaction);
         let proven = |response| {
-            let Response::Proof(proof) = response else { return None };
+            let (proof, signatures) = match response {
+                Response::Proof(proof) => (proof, Vec::new()),
+                Response::Withdrawn(proof, signatures) => (proof, signatures),
+                _ => return None,
+            };
             let (outcome, &checkpoint) = proof.verify(self.network()).ok()?;
             let result = (outcome.transaction == digest).then(|| outcome.result.clone())?;
-            Some(Answer { result, checkpoint, proof })
+            Some((Answer { result, checkpoint, proof }, signatures))
         };
-        let answer = self.ask(&request, proven).await?;
+        let (answer, signatures) = self.ask(&request, proven).await?;
         self.memorise(|memory| memory.see_checkpoint(answer.proof.checkpoint()));
         self.observe(answer.checkpoint);
         if let Some(asked) = read_at {
@@ -107,7 +116,7 @@ impl Uplink {
         }
         match answer.result {
             TxResult::Refused(refusal) => Err(refusal.into()),
-            _ => Ok(answer),
+            _ => Ok((answer, signatures)),
         }
     }
 
@@ -206,63 +215,62 @@ impl Uplink {
         Ok(Transaction::Account(Signed::new(self.network().id(), key, order)))
     }
 
-    /// The notes of a withdrawal that the ledger has accepted: all of them, checked.
-    pub async fn notes(&self, blinded_notes: &[BlindedNote]) -> Result<Vec<Note>, CallError> {
-        if let Some(notes) = self.notes_if_whole(blinded_notes).await? {
-            return Ok(notes);
-        }
-        // A relay cannot see that its validator withholds them, and would go on asking that one.
-        let responses = self.ask_several(&self.mint_request(blinded_notes)).await?;
-        let whole = |response| {
-            let Response::Minted(signatures) = response else { return None };
-            self.unblind(blinded_notes, &signatures).into_iter().collect()
-        };
-        responses.into_iter().find_map(whole).ok_or(CallError::Forged)
+    /// Logs a withdrawal of these notes. It returns those that came with the answer, checked. A mint that is behind,
+    /// or lies, sends none: ask for them with [`Self::notes`].
+    pub async fn withdraw(
+        &self,
+        order: Signed<AccountTx>,
+        blinded_notes: &[BlindedNote],
+    ) -> Result<(Answer, Vec<Option<Note>>), CallError> {
+        let (answer, signatures) = self.log(Request::Withdraw(Transaction::Account(order))).await?;
+        Ok((answer, self.unblind(blinded_notes, &Vec::from_iter(signatures.into_iter().map(Some)))))
     }
 
-    /// Like [`Self::notes`], but `None` if the validators that answered all lacked some, as they do
-    /// for void notes. One that only says that it is busy cannot hide that.
-    pub async fn notes_if_whole(
-        &self,
-        blinded_notes: &[BlindedNote],
-    ) -> Result<Option<Vec<Note>>, CallError> {
+    /// Notes of the running era that the ledger has taken payment for: all of them, checked.
+    pub async fn notes(&self, blinded_notes: &[BlindedNote]) -> Result<Vec<Note>, CallError> {
+        let points = blinded_notes.iter().map(|note| note.blind(self.network().id()));
+        let request = Request::Mint(self.network().era(), points.collect());
         let is_answered = AtomicBool::new(false);
-        let request = self.mint_request(blinded_notes);
-        let notes = self.ask(&request, |response| {
+        let whole = |response| {
             is_answered.store(true, Relaxed);
             let Response::Minted(signatures) = response else { return None };
             self.unblind(blinded_notes, &signatures).into_iter().collect()
-        });
-        match notes.await {
-            Err(_) if is_answered.load(Relaxed) => Ok(None),
-            notes => notes.map(Some),
+        };
+        match self.ask(&request, whole).await {
+            // A relay cannot see that its validator withholds them, and would go on asking that one.
+            Err(_) if is_answered.load(Relaxed) => self
+                .ask_several(&request)
+                .await?
+                .into_iter()
+                .find_map(whole)
+                .ok_or(CallError::Forged),
+            notes => notes,
         }
     }
 
-    /// Whichever of these notes were ever paid for, checked. The ledger certifies which those are, so
-    /// a validator that withholds one can only delay it.
-    pub async fn find_notes(
+    /// The size in which each blinded note was paid for, as of some moment during this call.
+    pub async fn issued(
         &self,
-        blinded_notes: &[BlindedNote],
-    ) -> Result<Vec<Option<Note>>, CallError> {
-        let are_paid = self.are_paid_for(blinded_notes).await?;
-        let paid = blinded_notes.iter().zip(&are_paid).filter(|(_, is_paid)| **is_paid);
-        let paid: Vec<_> = paid.map(|(blinded_note, _)| blinded_note.clone()).collect();
-        let notes = if paid.is_empty() { Vec::new() } else { self.notes(&paid).await? };
-        let mut notes = notes.into_iter();
-        Ok(are_paid.into_iter().map(|is_paid| is_paid.then(|| notes.next()).flatten()).collect())
+        points: Vec<(Keyset, BlindedMessage)>,
+    ) -> Result<Vec<Option<Denomination>>, CallError> {
+        match self.submit(Transaction::query(Query::Issued(points))).await?.result {
+            TxResult::Issued(sizes) => Ok(sizes),
+            _ => Err(CallError::Forged),
+        }
     }
 
-    /// Whether each of these notes was paid for, as of some moment during this call.
-    pub async fn are_paid_for(
-        &self,
-        blinded_notes: &[BlindedNote],
-    ) -> Result<Vec<bool>, CallError> {
-        let query = Transaction::query(Query::Issued(self.blind(blinded_notes)));
-        match self.submit(query).await?.result {
-            TxResult::Issued(sizes) if sizes.len() == blinded_notes.len() => {
-                Ok(sizes.iter().map(Option::is_some).collect())
-            }
+    /// Whether each note is spent or reclaimed, likewise.
+    pub async fn spent(&self, serials: Vec<(Keyset, PublicKey)>) -> Result<Vec<bool>, CallError> {
+        match self.submit(Transaction::query(Query::Notes(serials))).await?.result {
+            TxResult::Notes(are_spent) => Ok(are_spent),
+            _ => Err(CallError::Forged),
+        }
+    }
+
+    /// Purses, likewise.
+    pub async fn purses(&self, ids: Vec<AccountId>) -> Result<Vec<PurseState>, CallError> {
+        match self.submit(Transaction::query(Query::Purses(ids))).await?.result {
+            TxResult::Purses(purses) => Ok(purses),
             _ => Err(CallError::Forged),
         }
     }
@@ -358,18 +366,6 @@ impl Uplink {
             }
         }
         found
-    }
-
-    fn mint_request(&self, blinded_notes: &[BlindedNote]) -> Request {
-        let blinded = self.blind(blinded_notes).into_iter().map(|(_, blinded)| blinded);
-        Request::Mint(self.network().era(), blinded.collect())
-    }
-
-    fn blind(&self, blinded_notes: &[BlindedNote]) -> Vec<(Keyset, BlindedMessage)> {
-        let ask = |blinded_note: &BlindedNote| {
-            (blinded_note.keyset(), blinded_note.blind(self.network().id()))
-        };
-        blinded_notes.iter().map(ask).collect()
     }
 
     /// One entry for each blinded note: its note, if a genuine one came.

@@ -70,22 +70,21 @@ impl WalletError {
         matches!(self, Self::Ledger(CallError::Unanswered(_) | CallError::Forged))
     }
 
-    pub(crate) fn is_refusal(&self) -> bool {
+    /// Why the ledger, or only a validator, has said no.
+    pub fn refusal(&self) -> Option<Refusal> {
         use CallError::{Refused, Unanswered};
-        matches!(self, Self::Ledger(Refused(_) | Unanswered(RpcError::NotAdmitted(_))))
+        match self {
+            Self::Ledger(Refused(why) | Unanswered(RpcError::NotAdmitted(why))) => Some(*why),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is(&self, error: &RpcError) -> bool {
+        matches!(self, Self::Ledger(CallError::Unanswered(own)) if own == error)
     }
 
     /// Whether it says that there is nothing to take from a gift.
     pub fn is_empty_gift(&self) -> bool {
         matches!(self, Self::SpentGift | Self::UnconfirmedGift | Self::SmallGift { .. })
-    }
-
-    /// Whether any other work would fail in the same way just now.
-    pub(crate) fn is_outage(&self) -> bool {
-        use RpcError::{Busy, CatchingUp, NotYet, Unreachable};
-        matches!(
-            self,
-            Self::Ledger(CallError::Unanswered(Unreachable | Busy | CatchingUp | NotYet))
-        )
     }
 }

@@ -1,61 +1,59 @@
-//! Turns an account's balance into channels, by way of blind notes (Chaumian e-cash), and takes the change back.
+//! Turns an account's balance into channels, by way of blind notes (Chaumian e-cash) and purses.
 //!
 //! ```text
-//! account ──withdraw──▶ notes ──spend──▶ channel ──close──▶ the channel key's account
-//!                         ▲                                            │
-//!                         └──────────────────withdraw──────────────────┘
+//! account ──withdraw──▶ notes ──pay──▶ purse ──open──▶ channel
+//!    ▲                    │              ▲                │
+//!    └─reclaim, once their era is over   └─────change─────┘
 //! ```
 //!
-//! Four rules keep money safe through crashes, old backups and clones:
+//! A [`Machine`] makes every decision, with no I/O and no clock. A [`Wallet`] drives one. Four rules keep money safe
+//! through crashes, old backups and second devices:
 //!
-//! 1. Every one-time key follows from the wallet's key, a generation, a series and a counter.
+//! 1. Every key follows from the wallet's, and a memo in the account says which are in use.
 //! 2. What is about to be sent is on disk first, and every transaction is safe to repeat.
 //! 3. Only the ledger's certified word makes the wallet give anything up. Silence changes nothing.
-//! 4. When the ledger shows that a note was spent, or a one-time account emptied, by someone else, that
-//!    is another copy of the wallet, and this one reads the truth back from the ledger.
+//! 4. When one place differs from the record, the places next to it are read again before any is counted.
 //!
-//! Any call may be dropped halfway. One background task finishes what was begun, keeps notes in
-//! stock, exchanges old ones for new, and collects change.
+//! Any call may be dropped halfway.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod call;
+mod driver;
 mod error;
-mod format7;
+mod format1;
 mod gift;
 mod history;
 mod invitation;
+mod keys;
 mod link;
-mod load_test;
-mod maintenance;
+pub mod machine;
 mod outbox;
-mod park;
 mod pass;
 mod pay;
 mod phrase;
 mod record;
-mod recover;
 mod redeem;
 mod retry;
 mod size;
-mod spend;
-mod state;
 mod statement;
-mod stock;
 mod store;
 mod wallet;
-mod withdraw;
 
+pub use self::call::{Answer, Call, Ways};
 pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;
 pub use self::invitation::{Introduction, Invitation, Link};
+pub use self::keys::Keys;
 pub use self::link::BadLink;
+pub use self::machine::{Machine, Usage};
 pub use self::outbox::list::{Run, Transfer};
 pub use self::outbox::{Event, Origin, Outcome, RequestId};
 pub use self::pass::Pass;
 pub use self::pay::{Paid, Payment};
 pub use self::phrase::{BadPhrase, key_of, phrase_of};
-pub use self::record::{Balance, ChangeTo, Parity};
+pub use self::record::{Balance, ChannelRecord, Lane, Record};
 pub use self::retry::{retry, retry_while_advancing};
 pub use self::size::ChannelSize;
 pub use self::statement::{Movement, Statement};
-pub use self::wallet::{ChannelRecord, Wallet};
+pub use self::wallet::Wallet;

@@ -16,19 +16,21 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Amount, ByteCount, Digest, Epoch, NetworkId, Refusal, RelayId,
-    SecretKey, Signed, Timestamp,
+    AccountId, AccountState, AccountTx, Action, Amount, ByteCount, Digest, Epoch, NetworkId,
+    Refusal, RelayId, SecretKey, Signed, Timestamp,
 };
 use tollgate_uplink::CallError;
 
 use crate::error::PaymentError;
 use crate::gift::Gift;
-use crate::state::Reading;
 
 /// How long a payment that is asked for again may be taken for a repeat.
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub(crate) type Order = Signed<AccountTx>;
+
+/// An account, and an epoch in which it was so.
+pub(crate) type Reading = (AccountState, Epoch);
 
 /// Names something that is to be done once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -145,16 +147,14 @@ pub(crate) struct Outbox {
     damage: Option<String>,
 }
 
-/// Signs an account's next transaction, which may run until `last` at the latest. No other code chooses a nonce.
+/// Signs an account's next transaction.
 pub(crate) fn sign(
     network: NetworkId,
     key: &SecretKey,
     (account, epoch): &Reading,
     action: Action,
-    last: Option<Epoch>,
 ) -> Order {
-    let longest = epoch.plus(AccountTx::LIFE_EPOCHS);
-    let valid_through = last.map_or(longest, |last| last.min(longest));
+    let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS);
     Signed::new(network, key, AccountTx { nonce: account.next_nonce, valid_through, action })
 }
 

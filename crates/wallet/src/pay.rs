@@ -1,19 +1,25 @@
 //! Carries out what the [outbox](crate::outbox) decides: it reads the account, saves, and only then sends.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use tollgate_platform::{clock, files};
 use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Digest, Refusal, Timestamp, Transaction,
+    AccountId, AccountState, Action, Amount, Checkpoint, Digest, Refusal, Timestamp, Transaction,
 };
+use tollgate_uplink::CallError;
 
+use crate::call::{account_in, read_account};
+use crate::driver::Driver;
 use crate::error::{PaymentError, WalletError};
 use crate::gift::Gift;
+use crate::machine;
 use crate::outbox::list::{Run, Transfer};
-use crate::outbox::{self, Entry, Event, Order, Origin, Outcome, RequestId, Step};
+use crate::outbox::{self, Entry, Event, Order, Origin, Outcome, Reading, RequestId, Step};
 use crate::retry::retry;
-use crate::state::{Core, Reading};
 use crate::store::on_disk;
 use crate::wallet::Wallet;
 
@@ -22,7 +28,7 @@ const GIFTS: &str = "gifts";
 
 /// A request that someone is waiting for. Whatever it is asked to do is done at most once under its id.
 pub struct Payment<'a> {
-    core: &'a Core,
+    driver: &'a Arc<Driver>,
     request: RequestId,
     is_only_waiter: bool,
 }
@@ -39,11 +45,11 @@ pub struct Paid {
 impl Wallet {
     /// Begins a request, or takes it up again.
     pub fn payment(&self, request: RequestId) -> Payment<'_> {
-        let is_only_waiter = self.core.state.lock().outbox.add_waiter(request);
-        Payment { core: &self.core, request, is_only_waiter }
+        let is_only_waiter = self.driver.outbox.lock().add_waiter(request);
+        Payment { driver: &self.driver, request, is_only_waiter }
     }
 
-    /// Moves a gift into the account, withdraws a newcomer's first few [expected](Self::expect) notes, and
+    /// Moves a gift into the account, in one request with a newcomer's first [expected](Self::expect) notes, and
     /// returns what arrived. Taking the same one again does nothing, and returns zero. If the ledger does not
     /// answer, the wallet goes on trying by itself.
     pub async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
@@ -55,7 +61,7 @@ impl Wallet {
 
     /// Whether this wallet has been asked to [redeem](Self::redeem) a gift before, whatever came of it.
     pub fn knows(&self, gift: Gift) -> bool {
-        self.core.state.lock().outbox.get(RequestId::of_gift(gift.account())).is_some()
+        self.driver.outbox.lock().get(RequestId::of_gift(gift.account())).is_some()
     }
 
     /// Gives the requests for a list's lines. They are those of the run numbered `begun`, or of one that was cut
@@ -67,23 +73,23 @@ impl Wallet {
         again: bool,
         begun: Option<u32>,
     ) -> Result<Run, PaymentError> {
-        let core = &self.core;
+        let driver = &self.driver;
         // Any reading tells the uplink the ledger's time.
-        retry(|| core.read_account(core.key.id())).await?;
-        retry(|| core.settle()).await?;
-        let run = core.state.lock().outbox.handle_list(lines, again, begun, core.earliest_now());
-        core.save_outbox().await?;
+        retry(|| driver.read_account(driver.keys.id())).await?;
+        retry(|| driver.settle()).await?;
+        let run = driver.outbox.lock().handle_list(lines, again, begun, driver.earliest_now());
+        driver.save_outbox().await?;
         run
     }
 
     /// Learns what became of the transactions that nobody waits for, without making any run.
     pub async fn settle(&self) -> Result<(), WalletError> {
-        self.core.settle().await
+        self.driver.settle().await
     }
 
     /// The files that have the links of the gifts that were made here.
     pub fn gift_files(&self) -> Vec<PathBuf> {
-        self.core.history.iter().flat_map(|history| history.ownership.files(GIFTS)).collect()
+        self.driver.history.iter().flat_map(|history| history.ownership.files(GIFTS)).collect()
     }
 }
 
@@ -101,11 +107,11 @@ impl Payment<'_> {
 
     /// Makes a gift.
     pub async fn give(&self, amount: Amount) -> Result<Gift, PaymentError> {
-        let secret = self.core.key.derive("tollgate/gift-secret/1", &self.request.0);
+        let secret = self.driver.keys.account.derive("tollgate/gift-secret/1", &self.request.0);
         let gift = Gift::from_secret(Digest(secret).prefix(), amount);
-        let is_new = self.core.state.lock().outbox.get(self.request).is_none();
+        let is_new = self.driver.outbox.lock().get(self.request).is_none();
         // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
-        if is_new && let Some(history) = self.core.history.clone() {
+        if is_new && let Some(history) = self.driver.history.clone() {
             let line = format!("{gift} {amount}\n");
             on_disk(move || {
                 history.ownership.write(GIFTS, |it| files::append(it, line.as_bytes()))
@@ -115,7 +121,8 @@ impl Payment<'_> {
         let transfer = Action::Transfer { to: gift.account(), amount };
         match self.pay(transfer, Event::Gave { amount }, Origin::KeepsId).await {
             Err(error @ (PaymentError::Unconfirmed(_) | PaymentError::Forgotten)) => {
-                let file = self.core.history.as_ref().map(|history| history.ownership.file(GIFTS));
+                let file =
+                    self.driver.history.as_ref().map(|history| history.ownership.file(GIFTS));
                 let copy = file.map(|file| format!(", and a copy is in {}", file.display()));
                 Err(PaymentError::Unconfirmed(format!(
                     "{error}. If the gift is paid for, its link is {gift}{}",
@@ -134,17 +141,17 @@ impl Payment<'_> {
     /// Like [`Wallet::redeem`], for [the gift's own request](RequestId::of_gift). It goes on returning what
     /// arrived until that is [acknowledged](Self::acknowledge).
     pub async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
-        let arrived = self.core.redeem(gift).await?;
+        let arrived = self.driver.redeem(gift).await?;
         Ok(if self.is_only_waiter { arrived } else { Amount::ZERO })
     }
 
     /// Records that the user has been told of it, after which an equal request means another payment.
     pub async fn acknowledge(&self) -> Result<(), WalletError> {
-        let entry = self.core.state.lock().outbox.get(self.request).cloned();
+        let entry = self.driver.outbox.lock().get(self.request).cloned();
         let Some(Entry { id, is_unreported: true, .. }) = entry else { return Ok(()) };
-        let set = |to| self.core.state.lock().outbox.change(id, |entry| entry.is_unreported = to);
+        let set = |to| self.driver.outbox.lock().change(id, |entry| entry.is_unreported = to);
         set(false);
-        self.core.save_outbox().await.inspect_err(|_| set(true))
+        self.driver.save_outbox().await.inspect_err(|_| set(true))
     }
 
     async fn pay(
@@ -153,13 +160,13 @@ impl Payment<'_> {
         event: Event,
         origin: Origin,
     ) -> Result<Paid, PaymentError> {
-        let core = self.core;
+        let driver = self.driver;
         let has_signed = AtomicBool::new(false);
         let outcome = retry(|| self.attempt(&action, event, origin, &has_signed)).await;
         let outcome = outcome.unwrap_or_else(|error| Err(self.explain(error)));
         // One that is about to be acknowledged is saved with that.
         if (outcome.is_err() || origin == Origin::KeepsId)
-            && let Err(error) = core.save_outbox().await
+            && let Err(error) = driver.save_outbox().await
         {
             tracing::warn!("the history is not up to date: {error}");
         }
@@ -174,28 +181,28 @@ impl Payment<'_> {
         origin: Origin,
         has_signed: &AtomicBool,
     ) -> Result<Result<AccountState, PaymentError>, WalletError> {
-        let Self { core, request, .. } = *self;
-        let own = core.key.id();
-        let _turn = core.nonce_lock.lock().await;
-        let mut guess = core.recent_reading();
+        let Self { driver, request, .. } = *self;
+        let own = driver.keys.id();
+        let _turn = driver.nonce_lock.lock().await;
+        let mut guess = driver.machine.lock().recent_reading(Instant::now());
         loop {
             let is_guess = guess.is_some();
             let reading = match guess.take() {
                 Some(guess) => guess,
-                None => core.read_account(own).await?,
+                None => driver.read_account(own).await?,
             };
-            core.settle_by(own, &reading).await?;
-            let now = core.earliest_now();
-            let step = core.state.lock().outbox.handle_request(request, action, event, origin, now);
+            driver.settle_by(own, &reading).await?;
+            let now = driver.earliest_now();
+            let step = driver.outbox.lock().handle_request(request, action, event, origin, now);
             let (id, order) = match step {
                 Err(error) => return Ok(Err(error)),
                 Ok(Step::Report) => return Ok(Ok(reading.0)),
                 Ok(Step::Send(id, order)) => {
-                    core.save_outbox().await?;
+                    driver.save_outbox().await?;
                     (id, *order)
                 }
                 Ok(Step::Sign) => {
-                    match core.shortfall(&reading.0, action) {
+                    match driver.shortfall(&reading.0, action) {
                         Some(_) if is_guess => continue,
                         Some(refusal) => return Ok(Err(PaymentError::Short(refusal))),
                         None => has_signed.store(true, Relaxed),
@@ -203,10 +210,10 @@ impl Payment<'_> {
                     self.begin(&reading, action.clone(), event, origin).await?
                 }
             };
-            match core.send(id, order, &reading).await {
+            match driver.send(id, order, &reading).await {
                 (_, Ok(reading)) => {
                     // This took the nonce of any others. If that is not learnt now, it is later.
-                    core.settle_by(own, &reading).await.ok();
+                    driver.settle_by(own, &reading).await.ok();
                     return Ok(Ok(reading.0));
                 }
                 (Outcome::Pending, Err(error)) => return Err(error),
@@ -223,29 +230,29 @@ impl Payment<'_> {
         event: Event,
         origin: Origin,
     ) -> Result<(Digest, Order), WalletError> {
-        let core = self.core;
+        let driver = self.driver;
         // Otherwise the ledger would take another device's equal payment for a repeat.
-        let key = core.key.hedged(tollgate_runtime::random());
-        let order = outbox::sign(core.uplink.network().id(), &key, reading, action, None);
+        let key = driver.keys.account.hedged(tollgate_runtime::random());
+        let order = outbox::sign(driver.ways.anonymous.network().id(), &key, reading, action);
         let id = Transaction::Account(order.clone()).digest();
-        core.state.lock().outbox.put(Entry {
+        driver.outbox.lock().put(Entry {
             order: Some(order.clone()),
             is_unreported: origin != Origin::KeepsId,
-            ..Entry::new(id, self.request, core.latest_now(), event)
+            ..Entry::new(id, self.request, driver.latest_now(), event)
         });
         let give_up = |entry: &mut Entry| entry.outcome = Outcome::NotDone;
-        core.save_outbox().await.inspect_err(|_| core.state.lock().outbox.change(id, give_up))?;
+        driver.save_outbox().await.inspect_err(|_| driver.outbox.lock().change(id, give_up))?;
         Ok((id, order))
     }
 
     /// Says whether a request that has failed may take effect all the same.
     fn explain(&self, error: WalletError) -> PaymentError {
-        let entry = self.core.state.lock().outbox.get(self.request).cloned();
+        let entry = self.driver.outbox.lock().get(self.request).cloned();
         let order = entry.filter(|it| it.outcome != Outcome::NotDone).and_then(|it| it.order);
         let Some(order) = order else { return PaymentError::Unsent(error) };
-        let end = self.core.uplink.start_of(order.unverified().valid_through.next());
+        let end = self.driver.ways.anonymous.start_of(order.unverified().valid_through.next());
         let until = end.map(|end| format!(" until about {}", end.utc())).unwrap_or_default();
-        PaymentError::Unconfirmed(if error.is_refusal() {
+        PaymentError::Unconfirmed(if error.refusal().is_some() {
             format!(
                 "{error}; if the reason passes, it could still take effect{until}, unless another takes its place"
             )
@@ -259,39 +266,47 @@ impl Payment<'_> {
 
 impl Drop for Payment<'_> {
     fn drop(&mut self) {
-        let state = &mut *self.core.state.lock();
-        state.outbox.remove_waiter(self.request);
-        let is_in_flight = |it: &Entry| it.outcome == Outcome::Pending && it.gift.is_none();
-        if state.outbox.get(self.request).is_some_and(is_in_flight) {
-            state.unread_payments += 1;
-            self.core.wake_maintenance.notify_one();
+        let is_in_flight = {
+            let mut outbox = self.driver.outbox.lock();
+            outbox.remove_waiter(self.request);
+            outbox
+                .get(self.request)
+                .is_some_and(|it| it.outcome == Outcome::Pending && it.gift.is_none())
+        };
+        if is_in_flight {
+            self.driver.handle(machine::Event::AccountInDoubt);
+            self.driver.has_leftovers.notify_one();
         }
     }
 }
 
-impl Core {
+impl Driver {
     /// Returns once the outbox, as it is now, would survive a power cut.
     pub(crate) async fn save_outbox(&self) -> Result<(), WalletError> {
-        let entries = self.state.lock().outbox.unsaved();
+        let entries = self.outbox.lock().unsaved();
         if let Some(history) = self.history.clone().filter(|_| !entries.is_empty()) {
             // Appends may overlap or repeat each other, since each line has its version.
             let entries = entries.clone();
             on_disk(move || history.append(&entries)).await?;
         }
-        self.state.lock().outbox.handle_saved(&entries);
+        self.outbox.lock().handle_saved(&entries);
         Ok(())
     }
 
-    pub(crate) async fn settle(&self) -> Result<(), WalletError> {
-        let signers = self.state.lock().outbox.abandoned_signers();
+    pub(crate) async fn settle(self: &Arc<Self>) -> Result<(), WalletError> {
+        let signers = self.outbox.lock().abandoned_signers();
         for signer in signers {
             self.settle_by(signer, &self.read_account(signer).await?).await?;
         }
         self.save_outbox().await
     }
 
-    async fn settle_by(&self, signer: AccountId, reading: &Reading) -> Result<(), WalletError> {
-        let decided = self.state.lock().outbox.decided(signer, reading);
+    async fn settle_by(
+        self: &Arc<Self>,
+        signer: AccountId,
+        reading: &Reading,
+    ) -> Result<(), WalletError> {
+        let decided = self.outbox.lock().decided(signer, reading);
         for (id, order) in decided {
             if let (Outcome::Pending, Err(error)) = self.send(id, order, reading).await {
                 return Err(error);
@@ -301,28 +316,75 @@ impl Core {
     }
 
     async fn send(
-        &self,
+        self: &Arc<Self>,
         id: Digest,
         order: Order,
         &(_, epoch): &Reading,
     ) -> (Outcome, Result<Reading, WalletError>) {
-        let nonce = order.unverified().nonce;
-        let is_own = order.signer::<AccountId>() == self.key.id();
         let answer = self.order(order).await;
-        let state = &mut *self.state.lock();
-        if is_own && let Ok((account, checkpoint)) = &answer {
-            self.take_reading(state, account, *checkpoint, Some(nonce));
-        }
-        let outcome =
-            state.outbox.handle_answer(id, answer.as_ref().err(), epoch, self.latest_now());
+        let now = self.latest_now();
+        let outcome = self.outbox.lock().handle_answer(id, answer.as_ref().err(), epoch, now);
         let reading = answer.map(|(account, checkpoint)| (account, checkpoint.epoch));
         (outcome, reading.map_err(WalletError::from))
+    }
+
+    /// Returns the signer's account afterwards.
+    pub(crate) async fn order(
+        self: &Arc<Self>,
+        order: Order,
+    ) -> Result<(AccountState, Checkpoint), CallError> {
+        let own = self.keys.id();
+        let signer = order.signer();
+        let named = match order.unverified().action {
+            Action::Transfer { to, .. } if to == own => own,
+            _ => signer,
+        };
+        let answer = self.uplink_of(named).submit(Transaction::Account(order)).await?;
+        Ok(self.take_reading(signer, account_in(answer)?))
+    }
+
+    pub(crate) async fn read_account(
+        self: &Arc<Self>,
+        id: AccountId,
+    ) -> Result<Reading, WalletError> {
+        let (account, checkpoint) =
+            self.take_reading(id, read_account(self.uplink_of(id), id).await?);
+        Ok((account, checkpoint.epoch))
+    }
+
+    fn take_reading(
+        self: &Arc<Self>,
+        id: AccountId,
+        reading: (AccountState, Checkpoint),
+    ) -> (AccountState, Checkpoint) {
+        if id == self.keys.id() {
+            self.handle(machine::Event::Account(reading.0.clone(), reading.1));
+        }
+        reading
+    }
+
+    /// Sees through the gifts that nobody waits for, and learns what became of such payments.
+    pub(crate) async fn finish_leftovers(self: &Arc<Self>) {
+        const GIFT_PAUSE: Duration = Duration::from_secs(4);
+        const PAYMENT_PAUSE: Duration = Duration::from_secs(10);
+        loop {
+            self.finish_gifts().await;
+            if let Err(error) = self.settle().await {
+                tracing::debug!("a payment is still in doubt: {error}");
+            }
+            let has_gift = || self.outbox.lock().pending().any(|entry| entry.gift.is_some());
+            if self.outbox.lock().pending().next().is_none() {
+                self.has_leftovers.notified().await;
+            }
+            let pause = if has_gift() { GIFT_PAUSE } else { PAYMENT_PAUSE };
+            sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
+        }
     }
 
     /// A transfer that is refused for want of credit could run after the next top-up, so none is signed.
     fn shortfall(&self, account: &AccountState, action: &Action) -> Option<Refusal> {
         let &Action::Transfer { amount, .. } = action else { return None };
-        let needed = amount.saturating_add(self.uplink.network().params().transfer_fee());
+        let needed = amount.saturating_add(self.ways.anonymous.network().params().transfer_fee());
         let available = account.balance;
         // Emptying an account may be free, and only the ledger knows whether it is.
         (needed > available && amount != available)
@@ -332,10 +394,10 @@ impl Core {
     /// Either the machine's clock or the ledger's may be days out. So a payment is dated by the later of the two,
     /// and aged by [the earlier](Self::earliest_now), and is never taken for older than it is.
     fn latest_now(&self) -> Timestamp {
-        clock::now().max(self.uplink.now().unwrap_or_default())
+        clock::now().max(self.ways.anonymous.now().unwrap_or_default())
     }
 
     fn earliest_now(&self) -> Timestamp {
-        self.uplink.now().map_or_else(clock::now, |ledgers| ledgers.min(clock::now()))
+        self.ways.anonymous.now().map_or_else(clock::now, |ledgers| ledgers.min(clock::now()))
     }
 }

@@ -1,36 +1,27 @@
 //! What a wallet remembers. All of it can be rebuilt from the key and the ledger, at a cost in time
 //! and privacy, so an old or missing copy loses nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch,
-    Generation, NetworkId, Note, Params, Proof, Purpose, RelayId, Reports, SecretKey, Timestamp,
+    AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Epoch, EraNumber, Memo,
+    Network, NetworkId, Note, Params, Proof, PublicKey, Purchase, RelayId, Reports, Timestamp,
 };
 
-/// The most notes in one withdrawal.
-pub(crate) const MAX_NOTES: usize = 64;
+use crate::format1::{Slot, Sweep};
+use crate::pass::Pass;
 
-/// Where a channel's change goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ChangeTo {
-    /// Into new notes, which nothing links to the channel.
-    Notes,
-    /// Openly into the wallet's account. It spares the mint, and suits a channel that its owner has
-    /// named in a report anyway.
-    Account,
-}
-
-/// One bit that an owner can attach to a channel. It is the parity of the channel key's place in the wallet's
-/// sequence, so nobody else can see it, and a lost disk does not lose it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parity {
-    /// The first place, the third, and so on.
-    Even,
-    /// The others.
-    Odd,
+/// Which of a wallet's purses pay for something. No purse serves two lanes, so the log does not link them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Lane {
+    /// Relays that may see the user's address.
+    Direct,
+    /// A two-hop user's exits.
+    Hidden,
+    /// Probes. Their purses serve for one epoch, and are then emptied into the account.
+    Probe,
 }
 
 /// Where a wallet's money is.
@@ -38,16 +29,16 @@ pub enum Parity {
 pub struct Balance {
     /// In its account, when it last looked.
     pub account: Amount,
-    /// In notes.
+    /// In notes, and in the purses that they have filled.
     pub notes: Amount,
-    /// Unspent in channels that are open, or are being opened.
+    /// Unspent in channels that are open.
     pub channels: Amount,
     /// Unspent in channels that were given back or have expired, and on its way back.
     pub returning: Amount,
 }
 
 impl Balance {
-    /// What could pay for a new channel.
+    /// What could pay for new channels.
     pub fn free(&self) -> Amount {
         self.account.saturating_add(self.notes)
     }
@@ -58,516 +49,438 @@ impl Balance {
     }
 }
 
-/// A place in the wallet's sequences of one-time keys. Its key is a note's, and if that note comes
-/// first in a spend, it goes on to be the channel's and to own the change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct KeySlot {
-    pub generation: Generation,
-    pub chain: KeyChain,
-    pub index: u32,
+/// One of a wallet's channels, as `/v1/channels` shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct ChannelRecord {
+    /// Its one-time key.
+    pub id: ChannelId,
+    /// Whom it pays.
+    pub relay: RelayId,
+    /// The most that it can pay for.
+    pub deposit_bytes: ByteCount,
+    /// The highest total signed on it.
+    pub signed_bytes: ByteCount,
+    /// The first epoch in which it is not served.
+    pub expires: Epoch,
+    /// Whether it can still be used.
+    pub open: bool,
 }
 
-impl KeySlot {
-    /// How far a recovery searches a void generation that has no [marker](crate::park).
-    const UNMARKED_REACH: u32 = 1024;
-    const MARKERS: u32 = 16;
-
-    pub fn parity(self) -> Parity {
-        if self.index.is_multiple_of(2) { Parity::Even } else { Parity::Odd }
-    }
-
-    /// A generation's markers, at the far end of its change chain. Each says to search twice as far as the last.
-    pub fn markers(generation: Generation) -> impl Iterator<Item = Self> {
-        (0..Self::MARKERS).map(move |rank| Self {
-            generation,
-            chain: KeyChain::Change,
-            index: u32::MAX - rank,
-        })
-    }
-
-    /// If this is a marker, how many slots of each chain it says to search.
-    pub fn reach(&self) -> Option<u32> {
-        let rank = u32::MAX - self.index;
-        (rank < Self::MARKERS).then(|| (2 * Self::UNMARKED_REACH) << rank)
-    }
-
-    /// The key that spends this slot's note, in the wallet that has this key.
-    pub fn note_key(self, wallet: &SecretKey, network: NetworkId) -> SecretKey {
-        SecretKey::from_seed(wallet.derive("tollgate/wallet/2", &(network, self)))
-    }
-
-    /// This slot, and those after it in its sequence.
-    pub fn onwards(self) -> impl Iterator<Item = Self> {
-        (self.index..).map(move |index| Self { index, ..self })
-    }
-}
-
-/// One of the two key sequences of a generation, like BIP-44's external and change chains.
-///
-/// A blinded point is public once it has been in a request. Keeping the sequences apart means that no
-/// point is seen both beside the wallet's account and in an order that a channel's key signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum KeyChain {
-    /// Notes paid for by the wallet's account.
-    Account,
-    /// Notes paid for by a one-time account.
-    Change,
-}
-
-impl KeyChain {
-    pub const BOTH: [Self; 2] = [Self::Account, Self::Change];
-}
-
-/// The account that pays for a withdrawal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum PayingAccount {
-    Account,
-    OneTime(KeySlot),
-}
-
-impl PayingAccount {
-    fn chain(self) -> KeyChain {
-        match self {
-            Self::Account => KeyChain::Account,
-            Self::OneTime(_) => KeyChain::Change,
-        }
-    }
-}
-
-/// A slot behind its cursor that has no note yet.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct PendingNote {
-    /// Who last ordered it. `None` if a scan passed over it.
-    pub payer: Option<PayingAccount>,
-    /// Its size, once the ledger has certified that order.
-    pub paid: Option<Denomination>,
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct WalletRecord {
-    pub owner: (NetworkId, AccountId),
-    /// The relays of channels that another copy of the wallet opened, until the client has been told.
-    pub recovered_relays: BTreeSet<RelayId>,
-    pub account: Amount,
-    /// The first slot of each sequence that has never been in a withdrawal.
-    pub cursors: BTreeMap<(Generation, KeyChain), u32>,
-    /// Those that are not known to be paid for may have been, so they are used again: the ledger
-    /// refuses to sell a note twice, and that refusal is the proof that it is there to collect.
-    pub blinded_notes: BTreeMap<KeySlot, PendingNote>,
-    pub notes: BTreeMap<KeySlot, Note>,
-    /// Notes that another copy of the wallet may have spent. They are neither counted nor used until
-    /// the ledger has said that they are unspent.
-    pub unchecked: BTreeMap<KeySlot, Note>,
-    /// Notes whose serial numbers others have seen, or that are in doubt. They are exchanged, and never buy anything.
-    pub shown: BTreeSet<KeySlot>,
-    /// Spends whose outcome is not known, under their first note.
-    pub intents: BTreeMap<KeySlot, Intent>,
-    pub channels: BTreeMap<ChannelId, Channel>,
+/// All that a wallet saves.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub(crate) owner: (NetworkId, AccountId),
+    /// The log whose word all this is.
+    pub(crate) log: NetworkId,
+    /// The account and its memo, from one reading. `None` if it has never been read.
+    pub(crate) account: Option<Account>,
+    pub(crate) outline: Outline,
+    /// The last withdrawal that was signed, until a reading shows that it ran.
+    pub(crate) ordered: Option<Ordered>,
+    /// By index: every note under `outline.next` that is not known to be spent.
+    pub(crate) notes: BTreeMap<u32, NoteState>,
+    pub(crate) purses: BTreeMap<PurseId, Purse>,
+    pub(crate) channels: BTreeMap<ChannelId, Channel>,
     /// Paid for, and not yet handed out.
-    pub passes: BTreeMap<KeySlot, Proof>,
-    /// One-time accounts that may hold money, and how much it is thought to be.
-    pub one_time_accounts: BTreeMap<KeySlot, (Amount, ChangeTo)>,
-    /// The last generation in which the record was up to date. For a new record, which may be replacing
-    /// a lost one, it is the network's first.
-    pub synced: Generation,
-    /// Whether the record has to be recovered, from `synced` on.
-    pub behind: bool,
-    /// The sequences that an unfinished recovery has followed to their ends, and that can grow no more.
-    pub searched: BTreeSet<(Generation, KeyChain)>,
-    /// When it was last saved by a wallet whose notes and channels the ledger had borne out.
-    pub as_of: Option<Timestamp>,
-    pub spending: BTreeMap<Epoch, ByteCount>,
+    pub(crate) passes: Vec<(Lane, Pass)>,
+    pub(crate) doubts: Doubts,
+    /// Credit has been seen to leave one place, and the doubts about where it went are not yet settled.
+    pub(crate) may_lack_credit: bool,
+    pub(crate) sweep: Sweep,
+    /// Relays that validators can tie to one of this wallet's purses, so that no other of that lane should pay
+    /// them. The newest is last.
+    pub(crate) tied: VecDeque<(RelayId, Lane)>,
+    /// The relays of channels that another device opened, until the client has been told.
+    pub(crate) recovered_relays: BTreeSet<RelayId>,
+    /// The gift that this device's first withdrawal was to take, and what it brought once that is seen.
+    pub(crate) first_gift: Option<(AccountId, Option<Amount>)>,
+    /// When it was last saved by a wallet whose balance was known.
+    pub(crate) as_of: Option<Timestamp>,
+    pub(crate) spending: BTreeMap<Epoch, ByteCount>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Intent {
-    pub notes: Vec<(KeySlot, Note)>,
-    pub purpose: Purpose,
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Account {
+    pub balance: Amount,
+    pub next_nonce: u64,
 }
 
-impl Intent {
-    pub fn first(&self) -> KeySlot {
-        self.notes[0].0
+/// The plaintext of the account's memo: where a restore has to look.
+///
+/// A device with an old record may refill a purse that this one has seen empty. So `oldest` follows `floor` one
+/// step behind, and moves only once every note that was bought under an earlier floor is spent.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    /// That of every note from `first` on.
+    pub(crate) era: EraNumber,
+    /// Every note before this one is spent.
+    pub(crate) first: u32,
+    /// Every note before this one has been paid for.
+    pub(crate) next: u32,
+    /// No purse with a lower number holds anything, or ever will.
+    pub(crate) oldest: u32,
+    /// No note from `fence` on goes into a purse with a lower number.
+    pub(crate) floor: u32,
+    pub(crate) fence: u32,
+    /// Notes may be spent in any order, and purses emptied into the account.
+    pub(crate) is_prober: bool,
+    /// Nothing is left from format 1.
+    pub(crate) is_swept: bool,
+    /// How the account begins of the gift that the first withdrawal took, if it took one.
+    pub(crate) gift: [u8; 6],
+}
+
+impl Default for Outline {
+    /// Notes count from 1, so that purse 0 is free for format 1's credit.
+    fn default() -> Self {
+        Self {
+            era: EraNumber(0),
+            first: 1,
+            next: 1,
+            oldest: 0,
+            floor: 0,
+            fence: 0,
+            is_prober: false,
+            is_swept: false,
+            gift: [0; 6],
+        }
     }
+}
 
-    /// The account that it pays into, if it is a deposit.
-    pub fn payee(&self) -> Option<AccountId> {
-        match self.purpose {
-            Purpose::Deposit(account) => Some(account),
-            Purpose::Channel(_) | Purpose::Pass => None,
+/// A withdrawal.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Ordered {
+    pub(crate) outline: Outline,
+    pub(crate) memo: Memo,
+    pub(crate) notes: Vec<(u32, Denomination)>,
+}
+
+/// Where one note is. A note that is spent or reclaimed leaves the record.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum NoteState {
+    /// The mint has yet to sign it. Its size is known if this device bought it.
+    Paid(Option<Denomination>),
+    Held(Note),
+    /// It is in an order of this purse's.
+    Spending(Note, PurseId),
+    /// It was in an order that did not run. It goes into no other purse, or the log would link the two.
+    Shown(Note, PurseId),
+    /// The ledger has said that it is unspent, and it is going back to the account.
+    Reclaiming(Option<Denomination>),
+}
+
+impl NoteState {
+    pub fn size(self) -> Option<Denomination> {
+        match self {
+            Self::Paid(size) | Self::Reclaiming(size) => size,
+            Self::Held(note) | Self::Spending(note, _) | Self::Shown(note, _) => {
+                Some(note.denomination)
+            }
         }
     }
 
-    pub fn value(&self) -> Amount {
+    pub fn value(self) -> Amount {
+        self.size().map_or(Amount::ZERO, Denomination::value)
+    }
+
+    pub fn purse(self) -> Option<PurseId> {
+        match self {
+            Self::Spending(_, purse) | Self::Shown(_, purse) => Some(purse),
+            _ => None,
+        }
+    }
+}
+
+/// Names a purse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct PurseId {
+    pub(crate) lane: Lane,
+    /// The index of its first note. So a restore needs no gap limit, and names no purse that is yet to be used.
+    pub(crate) number: u32,
+}
+
+impl PurseId {
+    /// It takes what format 1 had outside the account.
+    pub(crate) const FORMAT_1: Self = Self { lane: Lane::Direct, number: 0 };
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Purse {
+    pub balance: Amount,
+    /// Present while it takes notes. At most one of a user's purses in each lane does.
+    pub intake: Option<Intake>,
+    /// The epoch of its last purchase.
+    pub used: Epoch,
+    /// Those that its passes have shown, and any of an invitation's that it was the first to pay.
+    pub relays: BTreeSet<RelayId>,
+    pub passes: BTreeSet<PublicKey>,
+    /// Sent, or about to be, with no answer yet.
+    pub orders: BTreeMap<Ticket, Order>,
+    /// No channel's order has a lower ticket. It moves past those that another device has used.
+    pub least_ticket: Ticket,
+    /// The last epoch in which an order that was given up could still run, and the relays of such orders.
+    pub dropped: Option<(Epoch, BTreeSet<RelayId>)>,
+    /// It must be checked before it is counted or used. The number counts the checks that have not settled it.
+    pub doubt: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Intake {
+    pub since: Epoch,
+    pub taken: Amount,
+}
+
+/// What makes a purse's payment unique, and gives the key of what it buys. Channels count nonces from 0, so that
+/// they can be searched for.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Ticket {
+    pub(crate) valid_through: Epoch,
+    pub(crate) nonce: u64,
+}
+
+/// A purchase, and the notes that go into its purse first.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub(crate) purchase: Purchase,
+    pub(crate) notes: Vec<(u32, Note)>,
+}
+
+impl Order {
+    pub(crate) fn brings(&self) -> Amount {
         self.notes.iter().map(|(_, note)| note.denomination.value()).sum()
     }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+impl Purse {
+    /// What is left if all its orders run. Their notes count only once they have.
+    pub fn available(&self, params: &Params) -> Amount {
+        let cost = |order: &Order| order.purchase.price(params).saturating_sub(order.brings());
+        self.balance.saturating_sub(self.orders.values().map(cost).sum())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Channel {
-    pub slot: KeySlot,
+    pub source: Source,
     pub terms: ChannelTerms,
     pub signed: ByteCount,
-    pub stage: ChannelStage,
+    pub stage: Stage,
+}
+
+/// What a channel's key follows from, and where its change goes.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Source {
+    Purse(PurseId, Ticket),
+    Format1(Slot),
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Stage {
+    /// Open, and its proof has yet to be fetched.
+    Unproved,
+    Open(Box<Proof>),
+    /// Of no more use, and not yet seen closed.
+    Returning,
+    Closed,
 }
 
 impl Channel {
     pub fn left(&self) -> Amount {
         self.terms.deposit.saturating_sub(self.signed).price()
     }
+
+    pub fn is_live(&self) -> bool {
+        self.stage != Stage::Closed
+    }
+
+    pub fn purse(&self) -> Option<PurseId> {
+        match self.source {
+            Source::Purse(purse, _) => Some(purse),
+            Source::Format1(_) => None,
+        }
+    }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum ChannelStage {
-    Open(Box<Proof>),
-    /// Of no more use, and not yet seen closed.
-    Returning(ChangeTo),
-    Closed,
+/// What the ledger has to be asked before the balance is known. Credit moves from the account to notes, from notes to
+/// purses, and back to the account. Whenever one place differs from the record, its neighbours are doubted.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Doubts {
+    pub account: bool,
+    pub notes: NoteDoubt,
+    /// Another device has spent notes, so any purse from `outline.oldest` on may hold them.
+    pub all_purses: bool,
+    /// Purses to be read together. Those that differ from the record are then checked.
+    pub purses: BTreeSet<PurseId>,
+    /// Channels of format 1, whose change another device may have collected.
+    pub old_channels: BTreeSet<ChannelId>,
 }
 
-impl WalletRecord {
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) enum NoteDoubt {
+    #[default]
+    None,
+    /// A user's notes are spent in order, so if the first is unspent they all are.
+    First,
+    /// A prober's are not.
+    All,
+}
+
+impl Record {
     const EPOCHS_OF_SPENDING: usize = 48;
     const CLOSED_CHANNELS: usize = 256;
 
-    pub fn new(network: NetworkId, account: AccountId) -> Self {
+    /// The record of a wallet that knows nothing yet.
+    pub fn new(network: &Network, account: AccountId) -> Self {
+        Self::of((network.genesis_hash(), account), network.log())
+    }
+
+    pub(crate) fn of(owner: (NetworkId, AccountId), log: NetworkId) -> Self {
         Self {
-            owner: (network, account),
-            recovered_relays: BTreeSet::new(),
-            account: Amount::ZERO,
-            cursors: BTreeMap::new(),
-            blinded_notes: BTreeMap::new(),
+            owner,
+            log,
+            may_lack_credit: false,
+            account: None,
+            outline: Outline::default(),
+            ordered: None,
             notes: BTreeMap::new(),
-            unchecked: BTreeMap::new(),
-            shown: BTreeSet::new(),
-            intents: BTreeMap::new(),
+            purses: BTreeMap::new(),
             channels: BTreeMap::new(),
-            passes: BTreeMap::new(),
-            one_time_accounts: BTreeMap::new(),
-            synced: Generation(0),
-            behind: false,
-            searched: BTreeSet::new(),
+            passes: Vec::new(),
+            doubts: Doubts::default(),
+            sweep: Sweep::default(),
+            tied: VecDeque::new(),
+            recovered_relays: BTreeSet::new(),
+            first_gift: None,
             as_of: None,
             spending: BTreeMap::new(),
         }
     }
 
+    /// Where the money is, if the record is right.
     pub fn balance(&self) -> Balance {
-        let in_hand = self.notes.values().map(|note| note.denomination);
-        let paid_for = self.blinded_notes.values().filter_map(|blinded_note| blinded_note.paid);
+        let in_purses: Amount = self.purses.values().map(|purse| purse.balance).sum();
         let mut balance = Balance {
-            account: self.account,
-            notes: in_hand.chain(paid_for).map(Denomination::value).sum(),
-            channels: Amount::ZERO,
-            returning: self.one_time_accounts.values().map(|(amount, _)| *amount).sum(),
+            account: self.in_account(),
+            notes: self.in_notes() + in_purses + self.sweep.unswept(),
+            ..Balance::default()
         };
-        for intent in self.intents.values() {
-            match intent.purpose {
-                Purpose::Channel(_) | Purpose::Pass => balance.channels += intent.value(),
-                Purpose::Deposit(_) => balance.notes += intent.value(),
-            }
-        }
         for channel in self.channels.values() {
             match channel.stage {
-                ChannelStage::Open(_) => balance.channels += channel.left(),
-                ChannelStage::Returning(_) => balance.returning += channel.left(),
-                ChannelStage::Closed => {}
+                Stage::Unproved | Stage::Open(_) => balance.channels += channel.left(),
+                Stage::Returning => balance.returning += channel.left(),
+                Stage::Closed => {}
             }
         }
         balance
     }
 
-    /// Records a one-time account's certified balance. Only the wallet's keys can empty one, so if
-    /// this record did not, another copy of the wallet has.
-    pub fn set_one_time_balance(&mut self, slot: KeySlot, balance: Amount) {
-        let Some((amount, _)) = self.one_time_accounts.get_mut(&slot) else { return };
-        let smallest = Denomination::SMALLEST.value();
-        let emptied = *amount >= smallest && balance < smallest;
-        *amount = balance;
-        if emptied {
-            self.fall_behind(slot);
-        }
+    /// Every channel, spent ones too, oldest first.
+    pub fn channels(&self) -> Vec<ChannelRecord> {
+        let describe = |channel: &Channel| ChannelRecord {
+            id: channel.terms.id,
+            relay: channel.terms.relay,
+            deposit_bytes: channel.terms.deposit,
+            signed_bytes: channel.signed,
+            expires: channel.terms.expires,
+            open: matches!(channel.stage, Stage::Open(_)),
+        };
+        let mut channels: Vec<_> = self.channels.values().map(describe).collect();
+        channels.sort_by_key(|channel| (channel.expires, channel.deposit_bytes));
+        channels
     }
 
-    /// Another copy has taken what this slot held. It may have done so in any generation since the slot's own,
-    /// unseen by a look at that generation's next slot, which a lost order leaves unpaid.
-    pub fn fall_behind(&mut self, slot: KeySlot) {
-        self.behind = true;
-        self.synced = self.synced.min(slot.generation);
-    }
-
-    /// The generation from which a recovery searches: the oldest in which another copy may have been at work.
-    pub fn in_doubt_since(&self) -> Generation {
-        let held = self.notes.keys().chain(self.unchecked.keys()).chain(self.intents.keys());
-        let is_live = |channel: &&Channel| !matches!(channel.stage, ChannelStage::Closed);
-        let channels = self.channels.values().filter(is_live).map(|channel| &channel.slot);
-        let slots = held.chain(self.one_time_accounts.keys()).chain(channels);
-        slots.map(|slot| slot.generation).fold(self.synced, Generation::min)
-    }
-
-    /// The deposits and the change that are on their way to the wallet's account.
-    pub fn incoming(&self) -> impl Iterator<Item = KeySlot> {
-        let deposits = self.intents.values().filter(|intent| intent.payee() == Some(self.owner.1));
-        let change = self.one_time_accounts.iter().filter(|(_, (_, to))| *to == ChangeTo::Account);
-        deposits.map(Intent::first).chain(change.map(|(slot, _)| *slot))
-    }
-
-    /// The notes that an account has ordered, and may have paid for without the record knowing.
-    pub fn ordered_by(&self, payer: PayingAccount) -> impl Iterator<Item = KeySlot> {
-        let pending = self.blinded_notes.iter();
-        let ordered =
-            pending.filter(move |(_, note)| note.payer == Some(payer) && note.paid.is_none());
-        ordered.map(|(slot, _)| *slot)
-    }
-
-    /// Has the record recovered from the network's beginning. What is already `searched` stays so.
-    pub fn require_full_recovery(&mut self) {
-        self.synced = Generation(0);
-        self.behind = true;
-    }
-
-    /// Whether a generation has become void since the record was up to date. The mint has forgotten it, and the
-    /// ledger forgets an empty account, so only a recovery can show whether the record has missed something.
-    pub fn has_missed_void(&self, current: Generation, params: &Params) -> bool {
-        is_void(self.synced, current, params)
-    }
-
-    /// The slots that another copy would have used first, since the record was up to date, and those of the
-    /// account's orders that have had no answer.
-    pub fn next_slots(&self, current: Generation, params: &Params) -> Vec<KeySlot> {
-        let mut next: Vec<_> = self.ordered_by(PayingAccount::Account).collect();
-        for generation in redeemable(self.synced, current, params) {
-            next.push(self.cursor(generation, KeyChain::Account));
-            // This generation's next change point will be in an order that a channel's key signs.
-            if generation < current {
-                next.push(self.cursor(generation, KeyChain::Change));
+    /// Has all that it says read back from the ledger, which may even have gone back. It keeps what the ledger does
+    /// not know: signed totals, and which relays go with which purse.
+    pub fn start_over(&mut self) {
+        self.account = None;
+        self.outline = Outline::default();
+        self.ordered = None;
+        self.notes.clear();
+        self.doubts.account = true;
+        self.doubts.all_purses = true;
+        for purse in self.purses.values_mut() {
+            purse.doubt = Some(0);
+            for (ticket, order) in std::mem::take(&mut purse.orders) {
+                purse.drop_order(ticket, &order);
             }
         }
-        next
     }
 
-    /// Whether only the ledger can say what this record holds.
-    pub fn needs_checking(&self) -> bool {
-        self.behind || !self.unchecked.is_empty()
+    pub(crate) fn in_account(&self) -> Amount {
+        self.account.unwrap_or_default().balance
     }
 
-    /// The marker that covers twice the slots that a generation has used, unless that takes none.
-    pub fn needed_marker(&self, generation: Generation) -> Option<KeySlot> {
-        let used = KeyChain::BOTH.map(|chain| self.cursor(generation, chain).index);
-        let needed = used.into_iter().max()?.saturating_mul(2);
-        let marker = KeySlot::markers(generation).find(|marker| marker.reach() >= Some(needed));
-        marker.filter(|_| needed > KeySlot::UNMARKED_REACH)
+    pub(crate) fn in_notes(&self) -> Amount {
+        self.notes.values().map(|note| note.value()).sum()
     }
 
-    /// How far a generation's markers say to search, if any holds credit.
-    pub fn reach_of(&self, generation: Generation) -> Option<u32> {
-        let is_funded = |marker: &KeySlot| {
-            self.one_time_accounts.get(marker).is_some_and(|(amount, _)| *amount > Amount::ZERO)
-        };
-        KeySlot::markers(generation).filter(is_funded).last()?.reach()
+    /// Whether its balance may be too low.
+    pub(crate) fn is_short(&self) -> bool {
+        let is_unsized = self.notes.values().any(|note| note.size().is_none());
+        self.may_lack_credit || self.doubts.all_purses || is_unsized
     }
 
-    /// Whether any slot of a generation has credit, besides its markers.
-    pub fn holds_any_of(&self, generation: Generation) -> bool {
-        let is_open = |channel: &&Channel| !matches!(channel.stage, ChannelStage::Closed);
-        let channels = self.channels.values().filter(is_open).map(|channel| &channel.slot);
-        let accounts = self.one_time_accounts.keys().filter(|slot| slot.reach().is_none());
-        let mut slots =
-            channels.chain(accounts).chain(self.notes.keys()).chain(self.intents.keys());
-        slots.any(|slot| slot.generation == generation)
+    /// Whether some credit may be counted twice, or not at all.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        let is_moving =
+            |note: &NoteState| matches!(note, NoteState::Paid(None) | NoteState::Reclaiming(_));
+        self.doubts != Doubts::default()
+            || self.purses.values().any(|purse| purse.doubt.is_some())
+            || self.notes.values().any(is_moving)
     }
 
-    /// The slot of the channel whose change goes to this account.
-    pub fn slot_of(&self, account: AccountId) -> Option<KeySlot> {
-        self.channels.get(&ChannelId(account.0)).map(|channel| channel.slot)
+    pub(crate) fn live_channels(&self, purse: PurseId) -> impl Iterator<Item = &Channel> {
+        self.channels.values().filter(move |it| it.is_live() && it.purse() == Some(purse))
     }
 
-    /// A spend for this purpose whose outcome is not known.
-    pub fn intent_for(&self, purpose: Purpose) -> Option<&Intent> {
-        self.intents.values().find(|intent| intent.purpose == purpose)
-    }
-
-    /// The first slot of a sequence that has never been in a withdrawal.
-    pub fn cursor(&self, generation: Generation, chain: KeyChain) -> KeySlot {
-        let index = self.cursors.get(&(generation, chain)).copied().unwrap_or(0);
-        KeySlot { generation, chain, index }
-    }
-
-    /// Slots for a withdrawal, lowest first so that a search for them meets no long gap.
-    ///
-    /// Using a pending note that another one-time account ordered would link the two, so that is done only
-    /// when the gap would otherwise grow beyond what recovery looks across.
-    pub fn allot(
-        &mut self,
-        generation: Generation,
-        payer: PayingAccount,
-        count: usize,
-        busy: &BTreeSet<KeySlot>,
-    ) -> Vec<KeySlot> {
-        let cursor = self.cursor(generation, payer.chain());
-        let behind_cursor = self.blinded_notes.range(KeySlot { index: 0, ..cursor }..cursor);
-        let mut unpaid: Vec<_> = behind_cursor
-            .filter(|(slot, blinded_note)| blinded_note.paid.is_none() && !busy.contains(slot))
-            .collect();
-        if cursor.chain == KeyChain::Change && unpaid.len() < MAX_NOTES {
-            unpaid.retain(|(_, blinded_note)| blinded_note.payer == Some(payer));
-        }
-        let reused = unpaid.into_iter().map(|(slot, _)| *slot);
-        let slots: Vec<_> = reused.chain(cursor.onwards()).take(count).collect();
-        for slot in &slots {
-            self.reach(*slot);
-            self.blinded_notes.entry(*slot).or_default().payer = Some(payer);
-        }
-        slots
-    }
-
-    /// Takes in a note whose signature has been checked, unless it has been here before.
-    pub fn receive(&mut self, slot: KeySlot, note: Note) {
-        self.reach(slot);
-        let Some(blinded_note) = self.blinded_notes.remove(&slot) else { return };
-        if blinded_note.paid.is_none() {
-            // The order's answer never came, so its payer's balance may still include this note.
-            let balance = match blinded_note.payer {
-                Some(PayingAccount::Account) => Some(&mut self.account),
-                Some(PayingAccount::OneTime(one_time)) => {
-                    self.one_time_accounts.get_mut(&one_time).map(|(amount, _)| amount)
-                }
-                None => None,
-            };
-            if let Some(balance) = balance {
-                *balance = balance.saturating_sub(note.denomination.value());
-            }
-        }
-        // Only the answer to its order shows that it was not another copy that bought it, and may have spent it.
-        if blinded_note.paid.is_some() {
-            self.notes.insert(slot, note);
-        } else {
-            self.unchecked.insert(slot, note);
-        }
-    }
-
-    /// Takes the ledger's word that an unchecked note is unspent. Asking has shown its serial number.
-    pub fn confirm(&mut self, slot: KeySlot) {
-        if let Some(note) = self.unchecked.remove(&slot) {
-            self.notes.insert(slot, note);
-            self.shown.insert(slot);
-        }
-    }
-
-    /// Has every note exchanged, so that a refusal shows whether another copy has spent any. That links them to
-    /// each other, as parking does, but none of them will buy anything.
-    pub fn doubt_notes(&mut self) {
-        self.shown.extend(self.notes.keys());
-    }
-
-    /// At a start, does the same for all that is on order, since a later run may have fetched and spent it.
-    pub fn doubt_orders(&mut self) {
-        self.shown.extend(self.blinded_notes.keys());
-    }
-
-    /// Sets notes aside for one purpose.
-    pub fn intend(&mut self, slots: &[KeySlot], purpose: Purpose) -> Intent {
-        let notes: Vec<_> = slots.iter().filter_map(|slot| self.notes.remove_entry(slot)).collect();
-        assert_eq!(notes.len(), slots.len(), "only notes in hand can be spent");
-        self.intents.entry(slots[0]).or_insert(Intent { notes, purpose }).clone()
-    }
-
-    /// Takes back the notes of a spend that the ledger refused. The log has shown them.
-    pub fn retract(&mut self, first: KeySlot) {
-        for (slot, note) in self.intents.remove(&first).into_iter().flat_map(|intent| intent.notes)
-        {
-            self.notes.insert(slot, note);
-            self.shown.insert(slot);
-        }
-    }
-
-    /// Takes the ledger's word on a channel. `proof` is needed only for one that is new here.
-    pub fn update(&mut self, slot: KeySlot, state: &ChannelState, proof: &Proof) {
-        let ChannelState { terms, saved, closed } = *state;
-        let opened = || ChannelStage::Open(Box::new(proof.clone()));
-        let new = || Channel { slot, terms, signed: saved, stage: opened() };
-        let channel = self.channels.entry(terms.id).or_insert_with(new);
-        channel.signed = channel.signed.max(saved);
-        if closed {
-            self.close(terms.id);
-        }
-    }
-
-    /// The ledger has closed a channel, so its change is in the account of its key.
-    pub fn close(&mut self, id: ChannelId) {
-        let Some(channel) = self.channels.get_mut(&id) else { return };
-        let change = match std::mem::replace(&mut channel.stage, ChannelStage::Closed) {
-            ChannelStage::Open(_) => ChangeTo::Notes,
-            ChannelStage::Returning(change) => change,
-            ChannelStage::Closed => return,
-        };
-        self.one_time_accounts.insert(channel.slot, (channel.left(), change));
+    /// A lane's purses, oldest first.
+    pub(crate) fn purses_of(&self, lane: Lane) -> impl Iterator<Item = (PurseId, &Purse)> + Clone {
+        let all = PurseId { lane, number: 0 }..=PurseId { lane, number: u32::MAX };
+        self.purses.range(all).map(|(id, purse)| (*id, purse))
     }
 
     /// Raises a channel's total, and returns by how much.
-    pub fn raise(&mut self, id: ChannelId, total: ByteCount) -> ByteCount {
+    pub(crate) fn raise(&mut self, id: ChannelId, total: ByteCount) -> ByteCount {
         let Some(channel) = self.channels.get_mut(&id) else { return ByteCount::ZERO };
         let more = total.saturating_sub(channel.signed);
         channel.signed += more;
         more
     }
 
-    /// Drops what a certified epoch has made worthless, and history beyond the limits.
-    pub fn expire(&mut self, epoch: Epoch, params: &Params) {
-        let current = params.generation(epoch);
-        let alive = |generation: Generation| !is_void(generation, current, params);
-        // A sequence whose notes are dropped here must be searched again, as a void one.
-        self.searched.retain(|sequence| alive(sequence.0) || !self.cursors.contains_key(sequence));
-        self.cursors.retain(|(generation, _), _| alive(*generation));
-        self.blinded_notes.retain(|slot, _| alive(slot.generation));
-        self.notes.retain(|slot, _| alive(slot.generation));
-        self.shown
-            .retain(|slot| self.notes.contains_key(slot) || self.blinded_notes.contains_key(slot));
+    /// Gives back the channels that have expired by a certified epoch, and drops history beyond the limits.
+    pub(crate) fn expire(&mut self, epoch: Epoch, params: &Params) {
+        let mut closed = Vec::new();
         for channel in self.channels.values_mut() {
-            if matches!(channel.stage, ChannelStage::Open(_)) && channel.terms.expires <= epoch {
-                channel.stage = ChannelStage::Returning(ChangeTo::Notes);
+            if !channel.is_live() {
+                closed.push((channel.terms.expires, channel.terms.id));
+            } else if channel.terms.expires <= epoch {
+                channel.stage = Stage::Returning;
             }
         }
-        let closed =
-            self.channels.values().filter(|channel| matches!(channel.stage, ChannelStage::Closed));
-        let mut closed: Vec<_> =
-            closed.map(|channel| (channel.terms.expires, channel.terms.id)).collect();
         closed.sort_unstable();
-        // A prober may still have to disclose the newest, however many they are.
-        let is_old = |(expires, _): &&(Epoch, _)| {
-            params.opening(*expires).plus(Reports::LATE_EPOCHS) < epoch
-        };
-        for (_, id) in closed.iter().rev().skip(Self::CLOSED_CHANNELS).filter(is_old) {
-            // A deposit's outcome is booked to its account by way of the channel.
-            if self.intent_for(Purpose::Deposit(id.account())).is_none() {
-                self.channels.remove(id);
+        for (expires, id) in closed.into_iter().rev().skip(Self::CLOSED_CHANNELS) {
+            // A prober may still have to disclose the newest, however many they are.
+            if params.opening(expires).plus(Reports::LATE_EPOCHS) < epoch {
+                self.channels.remove(&id);
             }
         }
         while self.spending.len() > Self::EPOCHS_OF_SPENDING {
             self.spending.pop_first();
         }
     }
+}
 
-    /// Moves a cursor past this slot. Those that it passes over become pending notes.
-    fn reach(&mut self, slot: KeySlot) {
-        let cursor = self.cursor(slot.generation, slot.chain);
-        for passed in cursor.onwards().take_while(|passed| *passed <= slot) {
-            self.blinded_notes.insert(passed, PendingNote::default());
-            self.cursors.insert((slot.generation, slot.chain), passed.index + 1);
+impl Purse {
+    /// Stops sending an order. Anyone who kept it can still have it run, so the purse is checked once it has expired.
+    pub fn drop_order(&mut self, ticket: Ticket, order: &Order) {
+        let (until, relays) = self.dropped.get_or_insert_default();
+        *until = ticket.valid_through.max(*until);
+        if let Purchase::Channel { relay, .. } = order.purchase {
+            relays.insert(relay);
         }
     }
-}
-
-/// Whether a generation is too old for its notes to be good. One that is later than `now` is not.
-pub(crate) fn is_void(generation: Generation, now: Generation, params: &Params) -> bool {
-    generation < now && !generation.is_redeemable_in(now, params)
-}
-
-/// The generations from `since` on whose notes are still good.
-pub(crate) fn redeemable(
-    since: Generation,
-    now: Generation,
-    params: &Params,
-) -> impl Iterator<Item = Generation> + use<> {
-    let oldest = now.0.saturating_sub(params.redeem_generations);
-    (since.min(now).0.max(oldest)..=now.0).map(Generation)
 }

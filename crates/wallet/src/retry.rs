@@ -26,7 +26,10 @@ where
             outcome => return outcome,
         };
         let now = Instant::now();
-        if matches!(error, WalletError::Ledger(CallError::Unanswered(RpcError::Busy))) {
+        if matches!(
+            error,
+            WalletError::Ledger(CallError::Unanswered(RpcError::Busy | RpcError::MintBehind))
+        ) {
             deadline = (now + TIMEOUT).min(began + RATE_LIMIT_TIMEOUT);
         }
         if now >= deadline {

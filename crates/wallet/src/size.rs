@@ -1,13 +1,13 @@
 //! The few sizes that channels come in. An odd deposit would follow its owner from relay to relay.
 
-use tollgate_protocol::{Amount, ByteCount, Denomination};
+use tollgate_protocol::{Amount, ByteCount};
 
-/// What a channel's notes are worth: a mebibyte times a power of four, up to 4 GiB.
+/// What a channel costs: a mebibyte times a power of four, up to 4 GiB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChannelSize(u8);
 
 impl ChannelSize {
-    /// One mebibyte. It buys a pass, and a channel only where the opening fee is much less.
+    /// One mebibyte. It buys a channel only where the opening fee is much less.
     pub const SMALLEST: Self = Self(0);
     /// 64 MiB: the first channel to a relay, for anyone who can afford it, and so the commonest.
     pub const FIRST: Self = Self(3);
@@ -19,7 +19,7 @@ impl ChannelSize {
         (Self::SMALLEST.0..=Self::LARGEST.0).map(Self)
     }
 
-    /// The smallest whose notes are worth this many bytes, or else the largest.
+    /// The smallest that costs this many bytes, or else the largest.
     pub fn covering(bytes: ByteCount) -> Self {
         Self::all().find(|size| size.value() >= bytes.price()).unwrap_or(Self::LARGEST)
     }
@@ -37,25 +37,5 @@ impl ChannelSize {
     /// The next size up, if there is one.
     pub fn grown(self) -> Self {
         Self(self.0 + 1).min(Self::LARGEST)
-    }
-
-    /// The fewest notes that pay for it.
-    pub fn notes(self) -> impl Iterator<Item = Denomination> {
-        Denomination::split(self.value())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tollgate_protocol::Spend;
-
-    use super::*;
-
-    #[test]
-    fn one_spend_pays_for_any_size_exactly() {
-        for size in ChannelSize::all() {
-            assert_eq!(size.notes().map(Denomination::value).sum::<Amount>(), size.value());
-            assert!(size.notes().count() <= Spend::MAX_NOTES);
-        }
     }
 }

@@ -4,20 +4,20 @@
 //! account is read afresh, and the rest is an upper bound: another device of the same key may have spent some.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tollgate_platform::files::Problem;
 use tollgate_protocol::{AccountState, Timestamp};
-use tollgate_uplink::CallError;
 
+use crate::driver::Driver;
 use crate::error::WalletError;
 use crate::outbox::{Event, Outcome};
-use crate::record::{Balance, WalletRecord};
+use crate::record::{Balance, ChannelRecord, Record};
 use crate::store::Store;
-use crate::wallet::{ChannelRecord, Wallet};
-use crate::withdraw::GAP_LIMIT;
+use crate::wallet::Wallet;
 
 /// A balance whose account has just been read. The wallet has at most the rest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,14 +49,19 @@ impl Wallet {
     pub async fn statement(&self, folder: &Path) -> Result<Statement, WalletError> {
         /// How long a running wallet gets to catch up, or to finish what it is moving.
         const TIMEOUT: Duration = Duration::from_secs(30);
-        let (account, _) = self.core.read_account(self.account()).await?;
+        let (account, _) = self.driver.read_account(self.account()).await?;
         if self.has_notes() {
             let balance = self.known_balance_within(TIMEOUT).await;
             return Ok(Statement { account, balance, is_saved: false, as_of: None });
         }
-        let record = self.saved_record(folder).await?;
-        let balance =
-            record.as_ref().map(|it| Balance { account: account.balance, ..it.balance() });
+        let record = self.saved_record(folder, &account).await?;
+        let balance = record.as_ref().map(|record| {
+            let saved = record.balance();
+            let ordered =
+                record.ordered.as_ref().filter(|ordered| Some(ordered.memo) == account.memo);
+            let bought = ordered.into_iter().flat_map(|it| &it.notes).map(|(_, size)| size.value());
+            Balance { account: account.balance, notes: saved.notes + bought.sum(), ..saved }
+        });
         Ok(Statement { account, balance, is_saved: true, as_of: record.and_then(|it| it.as_of) })
     }
 
@@ -77,8 +82,8 @@ impl Wallet {
     pub async fn is_unused(&self, folder: &Path) -> Result<bool, WalletError> {
         self.assume_new_key();
         // This comes first, since a transfer can run after the account is read and then expire.
-        let (_, epoch) = self.core.read_account(self.account()).await?;
-        if self.core.state.lock().outbox.pending().any(|it| it.live_order(epoch).is_some()) {
+        let (_, epoch) = self.driver.read_account(self.account()).await?;
+        if self.driver.outbox.lock().pending().any(|it| it.live_order(epoch).is_some()) {
             return Ok(false);
         }
         let Statement { account, balance, .. } = self.statement(folder).await?;
@@ -90,7 +95,7 @@ impl Wallet {
     pub fn history(&self, channels: &[ChannelRecord]) -> Vec<Movement> {
         let params = self.network().params();
         let mut history = Vec::new();
-        for entry in self.core.state.lock().outbox.entries() {
+        for entry in self.driver.outbox.lock().entries() {
             // A gift that waits for the ledger may turn out to be empty.
             let is_unsent = entry.outcome == Outcome::Pending && entry.order.is_none();
             if entry.event != Event::Other && entry.outcome != Outcome::NotDone && !is_unsent {
@@ -113,30 +118,26 @@ impl Wallet {
     }
 
     /// A folder's record, unless the account may have paid for notes that it lacks.
-    async fn saved_record(&self, folder: &Path) -> Result<Option<WalletRecord>, WalletError> {
-        let new = WalletRecord::new(self.network().genesis_hash(), self.account());
+    async fn saved_record(
+        &self,
+        folder: &Path,
+        account: &AccountState,
+    ) -> Result<Option<Record>, WalletError> {
+        let new = Record::new(self.network(), self.account());
         let record = match Store::read(folder) {
             Err(error) if matches!(error.problem, Problem::Damaged | Problem::Format { .. }) => {
                 return Ok(None);
             }
-            Ok(Some(record)) if record.owner != new.owner || record.needs_checking() => {
+            Ok(Some(it)) if (it.owner, it.log) != (new.owner, new.log) || it.is_short() => {
                 return Ok(None);
             }
             saved => saved?.unwrap_or(new),
         };
-        let params = self.network().params();
-        let generation = || {
-            let latest = self.uplink().latest().ok_or(CallError::Forged);
-            latest.map(|checkpoint| params.generation(checkpoint.epoch))
-        };
-        let next = self.core.blinded_notes(&record.next_slots(generation()?, params));
-        for next in next.chunks(GAP_LIMIT) {
-            if self.core.account_uplink.are_paid_for(next).await?.contains(&true) {
-                return Ok(None);
-            }
-        }
-        // This comes after the questions, since the ledger may have forgotten a generation just before them.
-        let has_missed_void = record.has_missed_void(generation()?, params);
-        Ok((!has_missed_void || self.core.state.lock().is_new_key).then_some(record))
+        let Driver { keys, ways, is_new_key, .. } = &*self.driver;
+        let outline = account.memo.and_then(|memo| keys.open(&memo)).unwrap_or_default();
+        let is_own_order = record.ordered.as_ref().is_some_and(|it| Some(it.memo) == account.memo);
+        let is_whole = (outline == record.outline || is_own_order)
+            && !record.sweep.may_lack_notes(keys, ways, is_new_key.load(Relaxed)).await?;
+        Ok(is_whole.then_some(record))
     }
 }

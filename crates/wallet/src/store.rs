@@ -10,8 +10,8 @@ use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{AccountId, Network, NetworkId};
 
 use crate::error::WalletError;
-use crate::format7;
-use crate::record::WalletRecord;
+use crate::format1;
+use crate::record::Record;
 
 #[derive(Default)]
 pub(crate) struct Store {
@@ -36,18 +36,23 @@ impl Store {
     const REQUEST: &str = "restore";
     /// Says that the key was given by its phrase. Unlike the request, it stays.
     const RESTORED: &str = "restored";
-    const FORMAT: u32 = 8;
+    const FORMAT: u32 = 9;
 
     pub fn open(
         folder: &Path,
         network: &Network,
         account: AccountId,
-    ) -> Result<(Self, WalletRecord), WalletError> {
+    ) -> Result<(Self, Record), WalletError> {
         let lock = FolderLock::take(folder).map_err(Arc::new)?;
         let genesis = network.genesis_hash();
         // A folder that was moved by a false network file can go back to a genesis that it has left.
         let mark = |genesis: NetworkId| folder.join(format!("left-{genesis}"));
         let may_move = |from| from != genesis && (network.succeeds(from) || mark(genesis).exists());
+        let lost = || {
+            let mut record = Record::new(network, account);
+            record.start_over();
+            record
+        };
         let mut record = match Self::read(folder) {
             // The new mint signs every note that was paid for, and the new ledger proves every channel.
             Ok(Some(old)) if may_move(old.owner.0) && old.owner.1 == account => {
@@ -55,9 +60,9 @@ impl Store {
                 tracing::info!(
                     "the network was restarted; reading the wallet back from the ledger"
                 );
-                WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
+                lost()
             }
-            Ok(record) => record.unwrap_or_else(|| WalletRecord::new(genesis, account)),
+            Ok(record) => record.unwrap_or_else(|| Record::new(network, account)),
             Err(error)
                 if matches!(
                     error.problem,
@@ -65,7 +70,7 @@ impl Store {
                 ) =>
             {
                 tracing::warn!("{error}; reading the wallet back from the ledger");
-                WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
+                lost()
             }
             Err(error) => return Err(error.into()),
         };
@@ -74,7 +79,7 @@ impl Store {
         }
         let request = folder.join(Self::REQUEST);
         if request.exists() {
-            record.require_full_recovery();
+            record.start_over();
             files::save(&folder.join(Self::NAME), Self::FORMAT, &record).map_err(Arc::new)?;
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }
@@ -101,19 +106,20 @@ impl Store {
         }
     }
 
-    pub fn read(folder: &Path) -> Result<Option<WalletRecord>, Arc<FileError>> {
+    pub fn read(folder: &Path) -> Result<Option<Record>, Arc<FileError>> {
         let path = folder.join(Self::NAME);
         match files::load(&path, Self::FORMAT) {
-            Err(FileError { problem: Problem::Format { found: format7::FORMAT, .. }, .. }) => {
-                Ok(format7::Record::read(&path)?.map(WalletRecord::from))
-            }
+            Err(FileError {
+                problem: Problem::Format { found: format1::File::FORMAT, .. },
+                ..
+            }) => Ok(format1::File::read(&path)?.map(format1::File::into_record)),
             record => Ok(record?),
         }
     }
 
     /// Returns once the record, as it is now or later, would survive a power cut. A failure leaves the
     /// previous file whole, so the caller has only to hold back what it was about to send.
-    pub async fn save(&self, snapshot: impl FnOnce() -> WalletRecord) -> Result<(), WalletError> {
+    pub async fn save(&self, snapshot: impl FnOnce() -> Record) -> Result<(), WalletError> {
         let Some(file) = &self.file else { return Ok(()) };
         let request = self.asked.fetch_add(1, SeqCst) + 1;
         // The guard goes with the write, so that dropping this call cannot let two writes overlap.

@@ -3,33 +3,29 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
-use serde::Serialize;
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::Instant;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::DropGuard;
 use tollgate_platform::clock;
 use tollgate_platform::home::{Home, Ownership};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, Purpose, RelayId,
+    AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, PublicKey, RelayId,
     SecretKey, Timestamp,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
-use tollgate_uplink::Uplink;
+use tollgate_uplink::{CallError, Uplink};
 
+use crate::call::Ways;
+use crate::driver::Driver;
 use crate::error::WalletError;
+use crate::format1;
 use crate::history::History;
-use crate::load_test::LoadTest;
+use crate::machine::{Event, Now, Reply, Request, Usage};
 use crate::outbox::{Outbox, Outcome};
 use crate::pass::Pass;
-use crate::record::{self, Balance, ChangeTo, ChannelStage, Parity};
+use crate::record::{Balance, ChannelRecord, Lane, Record, Source};
 use crate::size::ChannelSize;
-use crate::state::{Core, State};
 use crate::store::Store;
-use crate::{format7, maintenance, spend, withdraw};
 
 /// One key's money. Clones share it, and its background task ends with the last of them.
 ///
@@ -55,25 +51,8 @@ use crate::{format7, maintenance, spend, withdraw};
 /// ```
 #[derive(Clone)]
 pub struct Wallet {
-    pub(crate) core: Arc<Core>,
-    maintenance: Option<Arc<DropGuard>>,
-}
-
-/// One of a wallet's channels, as `/v1/channels` shows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct ChannelRecord {
-    /// Its one-time key.
-    pub id: ChannelId,
-    /// Whom it pays.
-    pub relay: RelayId,
-    /// The most that it can pay for.
-    pub deposit_bytes: ByteCount,
-    /// The highest total signed on it.
-    pub signed_bytes: ByteCount,
-    /// The first epoch in which it is not served.
-    pub expires: Epoch,
-    /// Whether it can still be used.
-    pub open: bool,
+    pub(crate) driver: Arc<Driver>,
+    running: Option<Arc<DropGuard>>,
 }
 
 impl Wallet {
@@ -100,9 +79,9 @@ impl Wallet {
             history.append(&gifts).map_err(Arc::new)?;
             outbox.handle_saved(&gifts);
         }
-        let saved = Some(Store::open(folder, uplink.network(), key.id())?);
-        let history = Some((history, outbox));
-        Ok(Self::new(key, saved, history, uplink, account_uplink, LoadTest::default()).start())
+        let (store, record) = Store::open(folder, uplink.network(), key.id())?;
+        let ways = Ways { account: account_uplink, anonymous: uplink };
+        Ok(Self::start(Driver::new(key, store, record, Some((history, outbox)), ways)))
     }
 
     /// Opens only the account and its history, which is all that a payment needs. It touches no note, does nothing
@@ -114,85 +93,32 @@ impl Wallet {
         uplink: Uplink,
     ) -> Result<Self, WalletError> {
         let history = Some(read_outbox(owner, &key, folder, uplink.network())?);
-        let wallet = Self::new(key, None, history, uplink.clone(), uplink, LoadTest::default());
-        wallet.core.stop.cancel();
-        Ok(wallet)
+        let new = Record::new(uplink.network(), key.id());
+        let saved = folder.and_then(|folder| Store::read(folder).ok()?);
+        let record = saved.filter(|saved| saved.owner == new.owner).unwrap_or(new);
+        let ways = Ways { account: uplink.clone(), anonymous: uplink };
+        let driver = Driver::new(key, Store::default(), record, history, ways);
+        driver.stop.cancel();
+        Ok(Self { driver, running: None })
+    }
+
+    /// A wallet for a load test, which has more users than a process has files. It saves nothing, and reads its
+    /// account only if it is not [told](Self::assume_new_key) that it is empty.
+    pub fn for_load_test(key: SecretKey, uplink: Uplink) -> Self {
+        let mut record = Record::new(uplink.network(), key.id());
+        record.sweep = format1::Sweep::Over;
+        let ways = Ways { account: uplink.clone(), anonymous: uplink };
+        Self::start(Driver::new(key, Store::default(), record, None, ways))
+    }
+
+    fn start(driver: Arc<Driver>) -> Self {
+        driver.start();
+        Self { running: Some(Arc::new(driver.stop.clone().drop_guard())), driver }
     }
 
     /// Whether it is more than [an account](Self::open_account).
     pub fn has_notes(&self) -> bool {
-        self.maintenance.is_some()
-    }
-
-    pub(crate) fn start(self) -> Self {
-        let stop = self.core.stop.clone();
-        tokio::spawn(stop.clone().run_until_cancelled_owned(maintenance::run(self.core.clone())));
-        Self { maintenance: Some(Arc::new(stop.drop_guard())), ..self }
-    }
-
-    pub(crate) fn new(
-        key: SecretKey,
-        saved: Option<(Store, record::WalletRecord)>,
-        history: Option<(History, Outbox)>,
-        uplink: Uplink,
-        account_uplink: Uplink,
-        load_test: LoadTest,
-    ) -> Self {
-        let empty = || record::WalletRecord::new(uplink.network().genesis_hash(), key.id());
-        let (store, mut record) = saved.unwrap_or_else(|| (Store::default(), empty()));
-        let (history, outbox) = history.unzip();
-        record.doubt_notes();
-        record.doubt_orders();
-        let generation = record.cursors.last_key_value().map(|((generation, _), _)| *generation);
-        let core = Arc::new(Core {
-            history: history.map(Arc::new),
-            key,
-            uplink,
-            account_uplink,
-            store,
-            load_test,
-            state: Mutex::new(State {
-                record,
-                outbox: outbox.unwrap_or_default(),
-                generation,
-                busy: BTreeSet::new(),
-                expected: BTreeMap::new(),
-                anticipated: None,
-                signed: ByteCount::ZERO,
-                reading: None,
-                signs: 1,
-                is_checked: false,
-                overtaken: BTreeSet::new(),
-                rises: 0,
-                opened: BTreeSet::new(),
-                transfers: BTreeSet::new(),
-                unread_payments: 0,
-                is_new_key: false,
-                unanswered: BTreeMap::new(),
-                bought: BTreeMap::new(),
-                saved_channels: Default::default(),
-                traced_channels: BTreeSet::new(),
-            }),
-            account_lock: tokio::sync::Mutex::new(()),
-            nonce_lock: tokio::sync::Mutex::new(()),
-            gift_lock: tokio::sync::Mutex::new(()),
-            recovery_lock: tokio::sync::Mutex::new(()),
-            sweep_lock: tokio::sync::Mutex::new(()),
-            withdrawals: Semaphore::new(withdraw::CONCURRENT_WITHDRAWALS),
-            account_may_have_changed: AtomicBool::new(false),
-            wake_maintenance: Notify::new(),
-            stop: CancellationToken::new(),
-        });
-        Self { core, maintenance: None }
-    }
-
-    /// The balance as last saved in a folder, with a fresh reading of the account.
-    pub fn saved_balance(folder: &Path, account: Amount) -> Result<Balance, WalletError> {
-        let Some(mut record) = Store::read(folder)? else {
-            return Ok(Balance { account, ..Balance::default() });
-        };
-        record.account = account;
-        Ok(record.balance())
+        self.running.is_some()
     }
 
     /// The genesis and the account that a folder's record is for, if it can be read.
@@ -200,9 +126,10 @@ impl Wallet {
         Some(Store::read(folder).ok()??.owner)
     }
 
-    /// Says that the key has just been made, which spares it a search of the generations that are void.
+    /// Says that the key has just been made, which spares it every question about its past.
     pub fn assume_new_key(&self) {
-        self.core.state.lock().is_new_key = true;
+        self.driver.is_new_key.store(true, Relaxed);
+        self.driver.handle(Event::NewKey);
     }
 
     /// Removes the record from a folder that is not in use, so that it can serve another key.
@@ -217,67 +144,60 @@ impl Wallet {
         network: &Network,
     ) -> Result<Vec<ChannelRecord>, WalletError> {
         let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
-        Ok(record.as_ref().map(channels_of).unwrap_or_default())
+        Ok(record.as_ref().map(Record::channels).unwrap_or_default())
     }
 
-    /// The relays at which a recovery has found channels that the record lacked. Each is told once.
+    /// The relays at which it has found channels that the record lacked. Each is told once.
     pub fn take_recovered_relays(&self) -> BTreeSet<RelayId> {
-        std::mem::take(&mut self.core.state.lock().record.recovered_relays)
+        self.driver.machine.lock().take_recovered_relays()
     }
 
-    /// Keeps notes in stock for this many channels of one size, so that opening one does not follow
-    /// a withdrawal. A pass costs [`Self::pass_size`].
-    pub fn expect(&self, size: ChannelSize, count: usize) {
-        if self.core.state.lock().expected.insert(size, count) != Some(count) {
-            self.core.wake_maintenance.notify_one();
-        }
+    /// Keeps notes in stock for this, so that a purchase does not follow a withdrawal.
+    pub fn expect(&self, usage: Usage) {
+        self.driver.handle(Event::Expect(usage));
     }
 
-    /// Keeps notes for one more channel of this size for the next few epochs, in place of whatever
-    /// was anticipated before.
-    pub fn anticipate(&self, size: ChannelSize) {
-        const EPOCHS: u32 = 3;
-        let epoch = Duration::from_millis(self.network().params().epoch_ms);
-        self.core.state.lock().anticipated = Some((size, Instant::now() + EPOCHS * epoch));
-        self.core.wake_maintenance.notify_one();
-    }
-
-    /// Opens a channel. If the ledger does not answer, the next call for the same relay and size
-    /// takes up the same spend; failing that, the channel turns up in [`Self::open_to`].
+    /// Opens a channel to a relay that may see the user's address.
     pub async fn open_channel(
         &self,
         relay: RelayId,
         size: ChannelSize,
     ) -> Result<Funding, WalletError> {
-        self.open_channel_with(relay, size, None).await
+        self.open_channel_in(Lane::Direct, relay, size).await
     }
 
-    /// The same, with this [parity](Self::parity_of) if one is given. That may take an exchange of notes.
-    pub async fn open_channel_with(
+    /// Opens a channel from one of this lane's purses. A user's last from each purse is of whatever size is left.
+    ///
+    /// If the ledger does not answer, the next call for the same relay takes up the same order; failing that, the
+    /// channel turns up in [`Self::open_to`].
+    pub async fn open_channel_in(
         &self,
+        lane: Lane,
         relay: RelayId,
         size: ChannelSize,
-        parity: Option<Parity>,
     ) -> Result<Funding, WalletError> {
-        let size = size.max(self.least_size());
-        for _ in 0..spend::ATTEMPTS {
-            let slot = self.core.spend(size, Purpose::Channel(relay), parity).await?.first();
-            let id = self.core.channel_id(slot);
-            // An old backup can repeat an opening whose channel has since been closed.
-            if let Some(funding) = self.funding(id) {
-                let State { record, opened, .. } = &mut *self.core.state.lock();
-                let slots: BTreeSet<_> = record.channels.values().map(|it| it.slot).collect();
-                opened.retain(|slot| slots.contains(slot));
-                opened.insert(slot);
-                return Ok(funding);
-            }
-        }
-        Err(WalletError::Contested)
+        self.fund(Request::Open(relay, lane, size.max(self.least_size()).value())).await
     }
 
-    /// Sees through any spend that was begun and is no longer waited for.
-    pub async fn finish_spends(&self) -> Result<(), WalletError> {
-        self.core.conclude_abandoned().await
+    /// Raises an open channel's deposit, by at most `price` less a small fee. Its relay must be shown the new proof.
+    pub async fn renew_channel(
+        &self,
+        id: ChannelId,
+        price: Amount,
+    ) -> Result<Funding, WalletError> {
+        self.fund(Request::Renew(id, price)).await
+    }
+
+    async fn fund(&self, request: Request) -> Result<Funding, WalletError> {
+        match self.driver.request(request).await? {
+            Reply::Channel(funding) => Ok(*funding),
+            _ => Err(CallError::Forged.into()),
+        }
+    }
+
+    /// Waits for the answer to every purchase that has been ordered.
+    pub async fn finish_purchases(&self) -> Result<(), WalletError> {
+        self.driver.request(Request::Settle).await.map(drop)
     }
 
     /// The open channels to one relay, oldest first.
@@ -289,57 +209,64 @@ impl Wallet {
 
     /// What it takes to use a channel, while it is open.
     pub fn funding(&self, id: ChannelId) -> Option<Funding> {
-        let channel = self.core.state.lock().record.channels.get(&id)?.clone();
-        let ChannelStage::Open(proof) = channel.stage else { return None };
-        Some(Funding { key: self.core.key_of(channel.slot), proof: *proof, signed: channel.signed })
+        self.driver.machine.lock().funding(id)
     }
 
     /// The key of one of its [channels](Self::channels), even one that is closed.
     pub fn channel_key(&self, id: ChannelId) -> Option<SecretKey> {
-        let slot = self.core.state.lock().record.channels.get(&id)?.slot;
-        Some(self.core.key_of(slot))
+        Some(self.driver.keys.channel(self.source_of(id)?))
     }
 
-    /// The parity of one of its [channels](Self::channels).
-    pub fn parity_of(&self, id: ChannelId) -> Option<Parity> {
-        Some(self.core.state.lock().record.channels.get(&id)?.slot.parity())
+    /// The lane of one of its [channels](Self::channels). A lost disk does not lose it.
+    pub fn lane_of(&self, id: ChannelId) -> Option<Lane> {
+        Some(match self.source_of(id)? {
+            Source::Purse(purse, _) => purse.lane,
+            Source::Format1(slot) => slot.lane(),
+        })
     }
 
-    /// Stops using a channel, and collects its change once it closes: soon if its relay has been
+    /// Stops using a channel. Its change comes back once it closes: soon if its relay has been
     /// asked to close it, and otherwise when it expires.
-    pub fn give_back(&self, id: ChannelId, change: ChangeTo) {
-        if let Some(channel) = self.core.state.lock().record.channels.get_mut(&id)
-            && !matches!(channel.stage, ChannelStage::Closed)
-        {
-            channel.stage = ChannelStage::Returning(change);
-        }
-        self.core.save_later();
-        self.core.wake_maintenance.notify_one();
+    pub fn give_back(&self, id: ChannelId) {
+        self.driver.store.save_later();
+        self.driver.handle(Event::GiveBack(id));
     }
 
     /// Writes the wallet's file now, rather than within the next few seconds.
     pub async fn save(&self) -> Result<(), WalletError> {
-        self.core.save().await
+        self.driver.save().await
     }
 
-    /// Buys a pass.
-    pub async fn buy_pass(&self) -> Result<Pass, WalletError> {
-        self.core.buy_pass(self.pass_size()).await
+    /// Buys a pass from one of this lane's purses. Tell it [what the pass shows](Self::learn_relays).
+    pub async fn buy_pass(&self, lane: Lane) -> Result<Pass, WalletError> {
+        match self.driver.request(Request::Pass(lane)).await? {
+            Reply::Pass(pass) => Ok(*pass),
+            _ => Err(CallError::Forged.into()),
+        }
     }
 
-    /// Has a pass proved afresh, which is free, or notes that it is too old for that.
-    pub async fn renew_pass(&self, pass: &mut Pass) -> Result<(), WalletError> {
-        self.core.renew_pass(pass).await
+    /// See [`Machine::handle_shown`](crate::Machine::handle_shown).
+    pub fn learn_relays(&self, pass: PublicKey, shown: &[RelayId], new: &[RelayId]) -> bool {
+        let is_news = self.driver.machine.lock().handle_shown(pass, shown, new);
+        if is_news {
+            self.driver.store.save_later();
+        }
+        is_news
     }
 
-    /// The smallest channel worth opening, of which the fee takes no more than half.
+    /// See [`Machine::foreign_relays`](crate::Machine::foreign_relays).
+    pub fn foreign_relays(&self, lane: Lane) -> BTreeSet<RelayId> {
+        self.driver.machine.lock().foreign_relays(lane)
+    }
+
+    /// See [`Machine::needs_pass`](crate::Machine::needs_pass).
+    pub fn needs_pass(&self, lane: Lane) -> bool {
+        self.driver.machine.lock().needs_pass(lane)
+    }
+
+    /// The smallest channel worth asking for, of which the fee takes no more than half.
     pub fn least_size(&self) -> ChannelSize {
         ChannelSize::covering(ByteCount(self.network().params().open_fee.0.saturating_mul(2)))
-    }
-
-    /// The notes that a pass takes.
-    pub fn pass_size(&self) -> ChannelSize {
-        ChannelSize::covering(self.network().params().pass_fee.buys())
     }
 
     /// Has the next wallet that is opened in this folder [restore](Self::restore) itself.
@@ -352,46 +279,49 @@ impl Wallet {
         Store::is_restored(folder)
     }
 
-    /// Reads everything back from the ledger, as far as the network's beginning.
+    /// Reads everything back from the ledger.
     pub async fn restore(&self) -> Result<Balance, WalletError> {
         self.require_restoring();
-        self.core.catch_up().await?;
-        let record = &self.core.state.lock().record;
-        if record.needs_checking() { Err(WalletError::Contested) } else { Ok(record.balance()) }
+        self.catch_up().await?;
+        Ok(self.balance())
     }
 
-    /// Has the next [catching up](Self::catch_up) do that.
+    /// Begins that, without waiting.
     pub fn require_restoring(&self) {
-        self.core.state.lock().record.require_full_recovery();
+        self.driver.handle(Event::Restore);
     }
 
-    /// Reads it back only if there is a sign that its record is out of date.
+    /// Waits until the ledger has borne the record out, or has mended it.
     pub async fn catch_up(&self) -> Result<(), WalletError> {
-        self.core.catch_up().await
+        self.driver.request(Request::Verify).await.map(drop)
     }
 
-    /// How many key sequences an unfinished recovery has searched to their ends, and will not search again.
+    /// A number that rises for as long as a recovery is getting answers.
     pub fn recovery_progress(&self) -> usize {
-        self.core.state.lock().record.searched.len()
+        self.driver.answered.load(Relaxed)
     }
 
     /// The balance, after asking the ledger about the account.
     pub async fn refresh(&self) -> Result<Balance, WalletError> {
-        self.core.read_account(self.account()).await?;
+        self.driver.read_account(self.account()).await?;
         Ok(self.balance())
     }
 
-    /// Has the account read again before long. However often this is called, it costs little.
+    /// Has the balance made [known](Self::known_balance), and the account read again before long. However often this
+    /// is called, it costs little.
     pub fn refresh_later(&self) {
-        self.core.refresh_later();
+        self.driver.handle(Event::Review);
     }
 
     /// Tells the wallet of each total that a tunnel signs, and then tells `next`.
     pub fn observer(&self, next: Option<ReceiptObserver>) -> ReceiptObserver {
-        let core = Arc::downgrade(&self.core);
+        let driver = Arc::downgrade(&self.driver);
         Arc::new(move |terms, total| {
-            if let Some(core) = core.upgrade() {
-                core.spent(terms.id, total);
+            if let Some(driver) = driver.upgrade() {
+                let epoch = Now::of(&driver.ways.anonymous).epoch;
+                let more = driver.machine.lock().handle_signed(terms.id, total, epoch);
+                driver.signed.fetch_add(more.0, Relaxed);
+                driver.store.save_later();
             }
             if let Some(next) = &next {
                 next(terms, total);
@@ -401,34 +331,41 @@ impl Wallet {
 
     /// Takes note of a total that was signed earlier, and that a relay has shown.
     pub fn resume(&self, id: ChannelId, total: ByteCount) {
-        if self.core.state.lock().record.raise(id, total) > ByteCount::ZERO {
-            self.core.save_later();
+        if self.driver.machine.lock().handle_signed(id, total, None) > ByteCount::ZERO {
+            self.driver.store.save_later();
         }
     }
 
-    /// The balance, unless it may be wrong: from the start until the ledger has borne the record out, during a
-    /// recovery, and while a change in the account has yet to be matched with the rest. This is the one to show.
+    /// The balance to show, which is an upper bound. There is none until the ledger has borne the record out, which
+    /// the first call of this sets going, nor while another device's work is being read.
     pub fn known_balance(&self) -> Option<Balance> {
-        self.core.state.lock().known_balance()
+        let (balance, is_verifying) = {
+            let machine = self.driver.machine.lock();
+            (machine.known_balance(), machine.is_verifying())
+        };
+        if !is_verifying {
+            self.refresh_later();
+        }
+        balance
     }
 
     /// Where the money is, going by the record.
     pub fn balance(&self) -> Balance {
-        self.core.state.lock().record.balance()
+        self.driver.machine.lock().record().balance()
     }
 
     /// Every channel, spent ones too, oldest first.
     pub fn channels(&self) -> Vec<ChannelRecord> {
-        channels_of(&self.core.state.lock().record)
+        self.driver.machine.lock().record().channels()
     }
 
     /// The same, once the file has them all, so that a kill takes none away that was shown.
     pub async fn channels_once_saved(&self) -> Vec<ChannelRecord> {
         let channels = self.channels();
         let ids = channels.iter().map(|channel| channel.id).collect();
-        let is_saved = self.core.state.lock().saved_channels.is_superset(&ids);
-        if !is_saved && self.core.save().await.is_ok() {
-            self.core.state.lock().saved_channels = ids;
+        let is_saved = self.driver.saved_channels.lock().is_superset(&ids);
+        if !is_saved && self.driver.save().await.is_ok() {
+            *self.driver.saved_channels.lock() = ids;
         }
         channels
     }
@@ -437,86 +374,87 @@ impl Wallet {
     pub fn is_running_low(&self) -> bool {
         let lately: ByteCount = self.spending().into_values().sum();
         let low = lately.price().max(Amount(100_000_000));
-        self.known_balance().is_some_and(|balance| balance.total() < low)
+        self.balance().total() < low && self.known_balance().is_some()
     }
 
     /// When all that is in channels will have come back, if their relays never close them.
     pub fn locked_until(&self) -> Option<Timestamp> {
-        let state = self.core.state.lock();
-        let live =
-            state.record.channels.values().filter(|it| !matches!(it.stage, ChannelStage::Closed));
-        let last = live.map(|channel| channel.terms.expires).max()?;
+        let last = {
+            let machine = self.driver.machine.lock();
+            let live = machine.record().channels.values().filter(|channel| channel.is_live());
+            live.map(|channel| channel.terms.expires).max()?
+        };
         self.uplink().start_of(last.plus(self.network().params().claim_epochs).next())
     }
 
     /// What was signed in each recent epoch.
     pub fn spending(&self) -> BTreeMap<Epoch, ByteCount> {
-        self.core.state.lock().record.spending.clone()
+        self.driver.machine.lock().record().spending.clone()
     }
 
     /// What has been signed since the wallet was opened.
     pub fn signed_since_opening(&self) -> ByteCount {
-        self.core.state.lock().signed
+        ByteCount(self.driver.signed.load(Relaxed))
     }
 
     /// The epoch that it should be by now, if the ledger has kept its schedule since it last spoke.
     pub fn epoch(&self) -> Option<Epoch> {
-        self.core.likely_epoch()
+        Now::of(self.uplink()).epoch
     }
 
     /// Where to send this wallet credit.
     pub fn account(&self) -> AccountId {
-        self.core.key.id()
+        self.driver.keys.id()
     }
 
     /// The key from which all its others follow.
     pub fn key(&self) -> &SecretKey {
-        &self.core.key
+        &self.driver.keys.account
     }
 
     /// Its way to the ledger.
     pub fn uplink(&self) -> &Uplink {
-        &self.core.uplink
+        &self.driver.ways.anonymous
     }
 
     /// Its way to the ledger for whatever names the account.
     pub fn account_uplink(&self) -> &Uplink {
-        &self.core.account_uplink
+        &self.driver.ways.account
     }
 
     /// The network that it is on.
     pub fn network(&self) -> &Network {
-        self.core.uplink.network()
+        self.uplink().network()
     }
 
-    /// Ends the background task, and leaves the notes in one-time accounts, where they cannot expire.
-    /// For before a long absence: the wallet takes them out again when it is next opened.
-    pub async fn sweep_to_accounts(&self) -> Result<(), WalletError> {
-        self.core.park(ChangeTo::Notes).await
-    }
-
-    /// The same, into the wallet's own account, from which they can be sent.
-    pub async fn sweep_to_own_account(&self) -> Result<(), WalletError> {
-        self.core.park(ChangeTo::Account).await
+    /// Moves all notes and purses into the account, from which they can be sent. That shows whose they were, so it
+    /// is for a prober that has stopped.
+    pub async fn collect(&self) -> Result<(), WalletError> {
+        self.expect(Usage::Idle);
+        self.driver.request(Request::Collect).await.map(drop)
     }
 
     /// Resolves once the disk has failed a save. The wallet keeps trying, and opens no channel meanwhile.
     pub async fn failed(&self) -> WalletError {
-        self.core.store.failed().await
+        self.driver.store.failed().await
     }
 
     /// Ends the background task and saves the newest totals. Without it nothing is lost but time.
     pub async fn stop(&self) -> Result<(), WalletError> {
-        self.core.stop.cancel();
-        self.core.save().await?;
-        self.core.save_outbox().await
+        self.driver.stop.cancel();
+        self.driver.save().await?;
+        self.driver.save_outbox().await
     }
 
     /// Stops, and removes the record, so that the folder can serve another key. Whatever this key owns
     /// can still be [restored](Self::restore).
     pub async fn discard(&self) -> Result<(), WalletError> {
-        self.core.stop.cancel();
-        Ok(self.core.store.remove().await.map_err(Arc::new)?)
+        self.driver.stop.cancel();
+        Ok(self.driver.store.remove().await.map_err(Arc::new)?)
+    }
+
+    fn source_of(&self, id: ChannelId) -> Option<Source> {
+        Some(self.driver.machine.lock().record().channels.get(&id)?.source)
     }
 }
 
@@ -529,7 +467,7 @@ fn read_outbox(
 ) -> Result<(History, Outbox), WalletError> {
     let history = History { ownership: owner.clone(), network: network.clone(), account: key.id() };
     let mut outbox = history.read().map_err(Arc::new)?;
-    let old = folder.and_then(|folder| format7::Record::read(&folder.join(Store::NAME)).ok()?);
+    let old = folder.and_then(|folder| format1::File::read(&folder.join(Store::NAME)).ok()?);
     for gift in old.into_iter().flat_map(|old| old.into_gifts(network, key.id(), clock::now())) {
         // A command may have failed to take the same gift.
         let known = outbox.get(gift.request);
@@ -538,18 +476,4 @@ fn read_outbox(
         }
     }
     Ok((history, outbox))
-}
-
-fn channels_of(record: &record::WalletRecord) -> Vec<ChannelRecord> {
-    let mut channels: Vec<_> = record.channels.values().collect();
-    channels.sort_by_key(|channel| (channel.terms.expires, channel.terms.deposit, channel.slot));
-    let describe = |channel: &record::Channel| ChannelRecord {
-        id: channel.terms.id,
-        relay: channel.terms.relay,
-        deposit_bytes: channel.terms.deposit,
-        signed_bytes: channel.signed,
-        expires: channel.terms.expires,
-        open: matches!(channel.stage, ChannelStage::Open(_)),
-    };
-    channels.into_iter().map(describe).collect()
 }

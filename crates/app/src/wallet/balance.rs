@@ -90,7 +90,7 @@ fn describe(
     ];
     let parts = [
         (balance.account, "in the account, which is what can be sent"),
-        (balance.notes, "in anonymous notes"),
+        (balance.notes, "in anonymous notes and purses"),
         (balance.channels, "prepaid at relays"),
         (balance.returning, "coming back from relays"),
     ];

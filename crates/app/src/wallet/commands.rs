@@ -250,7 +250,7 @@ impl Session {
         self.output.show(&json!({ "validator": validator, "vote": verb }), text)
     }
 
-    /// Moves what a prober has in notes and closed channels to its account, unless it is running.
+    /// Moves what a prober has in notes and purses to its account, unless it is running.
     async fn collect_float(&self, data: &Path) -> anyhow::Result<Option<Balance>> {
         const TIMEOUT: Duration = Duration::from_secs(300);
         self.owner.finish().await;
@@ -263,7 +263,7 @@ impl Session {
         let _progress = spinner("Collecting notes and change");
         let collect = async {
             while wallet.known_balance_within(TIMEOUT).await.is_none() {}
-            wallet.sweep_to_own_account().await
+            wallet.collect().await
         };
         let collected = tokio::time::timeout(TIMEOUT, collect).await;
         wallet.stop().await?;
@@ -350,8 +350,6 @@ pub async fn restore(files: Files, output: Output) -> anyhow::Result<()> {
             let access = Access::find(&ownership, &config, None, None).await?;
             let (wallet, _owner) = Owner::with_wallet(&ownership, key, &data, access.uplink())?;
             owner::search(&wallet).await?;
-            // The client may not be started for a long time.
-            crate::sweep::sweep_notes(&wallet).await;
             wallet.stop().await?;
         }
     }

@@ -3,12 +3,12 @@
 //! The reserve has two jobs. It must outlast the opening of a successor at the speed of the moment,
 //! so that a download never stalls. And it should carry the usual traffic through a few epochs
 //! without the ledger. Against both, money in a channel is stuck for two days if its relay dies, so
-//! a relay is trusted with more only as it carries more.
+//! a relay is trusted with more only as it carries more, and all relays together with a fifth of the wallet.
 
 use std::time::Duration;
 
 use tollgate_protocol::{Amount, ByteCount, Rate};
-use tollgate_wallet::ChannelSize;
+use tollgate_wallet::{Balance, ChannelSize};
 
 /// One client's spending at one relay.
 #[derive(Clone, Debug)]
@@ -22,7 +22,41 @@ pub struct TopUpPolicy {
     usual: f64,
 }
 
+/// How to add to what a session has prepaid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TopUp {
+    /// With a successor to its channel.
+    Open(ChannelSize),
+    /// By raising its channel's deposit, for this price. The fee for a small successor would be too great a part of it.
+    Renew(Amount),
+}
+
+/// What one session may have prepaid, going by the wallet.
+#[derive(Clone, Copy, Debug)]
+pub struct Means {
+    free: Amount,
+    /// The most in all.
+    cap: Amount,
+    /// The most besides what it has.
+    room: Amount,
+}
+
+impl Means {
+    /// For one of so many `sessions`, which has `prepaid` left. It may always have a channel of the `least` size.
+    pub fn new(balance: Balance, sessions: usize, prepaid: ByteCount, least: ChannelSize) -> Self {
+        let share = Amount(balance.total().0 / TopUpPolicy::LOCKED_SHARE / sessions.max(1) as u64);
+        let cap = share.min(prepaid.price() + TopUpPolicy::room(balance)).max(least.value());
+        Self {
+            free: balance.free(),
+            cap,
+            room: cap.saturating_sub(prepaid.price()).max(least.value()),
+        }
+    }
+}
+
 impl TopUpPolicy {
+    /// A wallet locks at most this part of itself at relays.
+    const LOCKED_SHARE: u64 = 5;
     /// Several times what an opening takes through a slow relay.
     const OPENING: Duration = Duration::from_secs(8);
     const EPOCHS_WITHOUT_LEDGER: f64 = 3.0;
@@ -31,6 +65,12 @@ impl TopUpPolicy {
     /// The size for a new relay: `usual`, unless that is over an eighth of what the wallet has free.
     pub fn first_size(usual: ChannelSize, free: Amount) -> ChannelSize {
         ChannelSize::within(Amount(free.0 / 8)).unwrap_or(ChannelSize::SMALLEST).min(usual)
+    }
+
+    /// How much more a wallet may lock at relays.
+    pub fn room(balance: Balance) -> Amount {
+        Amount(balance.total().0 / Self::LOCKED_SHARE)
+            .saturating_sub(balance.channels + balance.returning)
     }
 
     /// The budget of a relay that has carried nothing yet.
@@ -54,25 +94,34 @@ impl TopUpPolicy {
         Rate((8.0 * self.recent) as u64)
     }
 
-    /// With less than this left, it is time for a successor.
-    pub fn reserve(&self, free: Amount) -> ByteCount {
+    /// With less than this left, it is time for a top-up.
+    pub fn reserve(&self, means: Means) -> ByteCount {
         let burst = self.recent * Self::OPENING.as_secs_f64();
         let wanted = burst.max(self.usual * Self::EPOCHS_WITHOUT_LEDGER) as u64;
-        let limit = self.used.saturating_mul(Self::TRUST).min(free.0 / 4);
-        ByteCount(
-            wanted.min(limit).min(ChannelSize::LARGEST.value().0).max(self.first.value().0 / 2),
-        )
-    }
-
-    /// Whether traffic has raised the reserve above its minimum.
-    pub fn is_busy(&self, free: Amount) -> bool {
-        self.reserve(free).0 > self.first.value().0 / 2
+        let limit = self.used.saturating_mul(Self::TRUST).min(means.free.0 / 4);
+        let reserve =
+            wanted.min(limit).min(ChannelSize::LARGEST.value().0).max(self.first.value().0 / 2);
+        ByteCount(reserve.min(means.cap.0 / 3))
     }
 
     /// The successor's size. A wallet that is running out puts half of what it has in each.
-    pub fn next_size(&self, free: Amount) -> ChannelSize {
-        let affordable = ChannelSize::within(Amount(free.0 / 2)).unwrap_or(ChannelSize::SMALLEST);
-        ChannelSize::covering(self.reserve(free)).max(self.first).min(affordable)
+    pub fn next_size(&self, means: Means) -> ChannelSize {
+        let most = means.room.min(Amount(means.free.0 / 2));
+        let affordable = ChannelSize::within(most).unwrap_or(ChannelSize::SMALLEST);
+        ChannelSize::covering(self.reserve(means)).max(self.first).min(affordable)
+    }
+
+    /// The top-up for a session whose channel is not about to expire.
+    pub fn top_up(&self, means: Means) -> TopUp {
+        let size = self.next_size(means);
+        if size >= ChannelSize::FIRST
+            || means.room >= ChannelSize::FIRST.value()
+                && means.free.0 >= 2 * ChannelSize::FIRST.value().0
+        {
+            return TopUp::Open(size);
+        }
+        let trusted = Amount(self.used.saturating_mul(Self::TRUST)).max(self.first.value());
+        TopUp::Renew(means.room.min(trusted))
     }
 }
 
@@ -80,7 +129,8 @@ impl TopUpPolicy {
 mod tests {
     use super::*;
 
-    const RICH: Amount = Amount(100_000_000_000);
+    const PLENTY: Amount = Amount(100_000_000_000);
+    const RICH: Means = Means { free: PLENTY, cap: PLENTY, room: PLENTY };
     const EPOCH: Duration = Duration::from_secs(600);
     const TICK: Duration = Duration::from_millis(100);
 

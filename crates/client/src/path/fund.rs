@@ -6,29 +6,31 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Amount, ByteCount, Epoch};
+use tollgate_protocol::{ByteCount, Epoch};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{SessionId, Shortage};
 use tollgate_transport::{
     ChannelUse, Funding, Rejection, TunnelError, TunnelStatus, waking_timeout, wire,
 };
 use tollgate_uplink::CallError;
-use tollgate_wallet::{ChangeTo, ChannelSize, Wallet, WalletError};
+use tollgate_wallet::{Lane, Wallet, WalletError};
 
 use super::Paths;
-use super::budget::TopUpPolicy;
+use super::budget::{Means, TopUp, TopUpPolicy};
 use crate::relays::FailureReason;
 use crate::session::Session;
 use crate::treasury::Treasury;
 
-/// The open channels to a session's relay that have money left and are not attached, oldest first.
+/// The open channels to a session's relay that have money left which it has not been shown, oldest first.
 fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
     let status = session.tunnel().status();
     let mut channels = wallet.channels();
     channels.retain(|channel| {
         channel.relay == session.relay()
             && channel.signed_bytes < channel.deposit_bytes
-            && status.channels.iter().all(|attached| attached.terms.id != channel.id)
+            && status.channels.iter().all(|attached| {
+                attached.terms.id != channel.id || attached.terms.deposit < channel.deposit_bytes
+            })
     });
     channels.iter().filter_map(|channel| wallet.funding(channel.id)).collect()
 }
@@ -36,7 +38,7 @@ fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
 /// Attaches whatever else the wallet has at a relay, such as a successor that is still being opened.
 /// A relay closes only what it has been shown, and the rest waits for expiry.
 pub(super) async fn gather(wallet: &Wallet, session: &Session) {
-    timeout(2 * Liveness::MAX_TIMEOUT, wallet.finish_spends()).await.ok();
+    timeout(2 * Liveness::MAX_TIMEOUT, wallet.finish_purchases()).await.ok();
     join_all(spare_channels(wallet, session).into_iter().map(|spare| session.attach(spare))).await;
 }
 
@@ -55,6 +57,7 @@ fn newly_signed(before: &[ChannelUse], after: &[ChannelUse]) -> ByteCount {
 pub(super) struct ChannelFunder<'a> {
     id: SessionId,
     session: &'a Session,
+    lane: Lane,
     paths: &'a Paths,
     treasury: &'a Treasury,
     wallet: &'a Wallet,
@@ -77,6 +80,7 @@ impl<'a> ChannelFunder<'a> {
     pub fn new(
         id: SessionId,
         session: &'a Session,
+        is_behind_first_hop: bool,
         paths: &'a Paths,
         treasury: &'a Treasury,
     ) -> Self {
@@ -85,6 +89,7 @@ impl<'a> ChannelFunder<'a> {
         Self {
             id,
             session,
+            lane: treasury.lane(is_behind_first_hop),
             paths,
             treasury,
             wallet,
@@ -156,12 +161,17 @@ impl<'a> ChannelFunder<'a> {
         let live = || status.channels.iter().filter(|channel| channel.remaining().0 > 0);
         let lasting = live().filter(|channel| !self.is_passing(channel));
         let lasting: ByteCount = lasting.map(ChannelUse::remaining).sum();
-        let reserve = self.budget.reserve(self.wallet.balance().free());
+        let reserve = self.budget.reserve(self.means(status));
         self.has_traffic &= !live().any(|channel| self.is_passing(channel));
         let is_short = lasting.min(status.remaining) < reserve || status.credit_blocked;
         let has_room = live().count() < wire::MAX_CHANNELS - 1;
         let cause = if self.has_traffic { Shortage::Traffic } else { Shortage::Maintenance };
         (is_short && has_room).then_some(cause)
+    }
+
+    fn means(&self, status: &TunnelStatus) -> Means {
+        let sessions = self.paths.funded_sessions();
+        Means::new(self.wallet.balance(), sessions, status.remaining, self.wallet.least_size())
     }
 
     /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
@@ -183,9 +193,16 @@ impl<'a> ChannelFunder<'a> {
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
-                self.wallet.give_back(id, ChangeTo::Notes);
+                // A renewal that nobody waited for may have raised its deposit.
+                if self
+                    .wallet
+                    .funding(id)
+                    .is_none_or(|funding| deposit_of(&funding) <= channel.terms.deposit)
+                {
+                    self.wallet.give_back(id);
+                }
             } else if is_relieved && self.is_passing_in(certified, channel) {
-                self.session.release_channel(id, ChangeTo::Notes).await.ok();
+                self.session.release_channel(id).await.ok();
             }
         }
     }
@@ -215,13 +232,12 @@ impl<'a> ChannelFunder<'a> {
     }
 
     async fn add_channel(&mut self, status: &TunnelStatus) -> Result<(), FailureReason> {
-        let free = self.wallet.balance().free();
         let is_credit_top_up =
-            status.credit_blocked && status.remaining >= self.budget.reserve(free);
+            status.credit_blocked && status.remaining >= self.budget.reserve(self.means(status));
         if is_credit_top_up && self.credit_top_ups >= Self::MAX_CREDIT_TOP_UPS {
             return self.carry_on_or(FailureReason::Unfunded).await;
         }
-        // If the ledger is slow the spend goes on without us, and the next try takes it up.
+        // If the ledger is slow the order goes on without us, and the next try takes it up.
         let opened =
             waking_timeout(3 * Liveness::MAX_TIMEOUT, self.open(status, is_credit_top_up)).await;
         let opened = opened.unwrap_or(Err(WalletError::Ledger(RpcError::Unreachable.into())));
@@ -255,18 +271,24 @@ impl<'a> ChannelFunder<'a> {
         status: &TunnelStatus,
         is_credit_top_up: bool,
     ) -> Result<Funding, WalletError> {
-        let free = self.wallet.balance().free();
-        let size = if status.channels.is_empty() || is_credit_top_up {
-            self.treasury.ready().await?
-        } else {
-            self.budget.next_size(free)
-        };
-        let funding = self.wallet.open_channel(self.session.relay(), size).await?;
-        let can_grow = ChannelSize::within(Amount(free.0 / 8)) >= Some(size.grown());
-        if can_grow && size.grown() > size && self.budget.is_busy(free) {
-            self.wallet.anticipate(size.grown());
+        let relay = self.session.relay();
+        if status.channels.is_empty() || is_credit_top_up {
+            return self
+                .wallet
+                .open_channel_in(self.lane, relay, self.treasury.ready().await?)
+                .await;
         }
-        Ok(funding)
+        let means = self.means(status);
+        let lasting = status.channels.iter().rfind(|channel| !self.is_passing(channel));
+        if let (TopUp::Renew(price), Some(channel)) = (self.budget.top_up(means), lasting) {
+            match self.wallet.renew_channel(channel.terms.id, price).await {
+                // It has closed, or its purse is spent.
+                Err(error)
+                    if error.refusal().is_some() || matches!(error, WalletError::Empty { .. }) => {}
+                renewed => return renewed,
+            }
+        }
+        self.wallet.open_channel_in(self.lane, relay, self.budget.next_size(means)).await
     }
 
     /// No channel can be added for now. The session ends only if it is stuck without one.
@@ -284,6 +306,11 @@ impl<'a> ChannelFunder<'a> {
         }
         Ok(())
     }
+}
+
+fn deposit_of(funding: &Funding) -> ByteCount {
+    let state = funding.proof.unverified().result.channel(funding.key.id());
+    state.map_or(ByteCount::ZERO, |state| state.terms.deposit)
 }
 
 fn is_refusal(opened: &Result<Funding, WalletError>) -> bool {

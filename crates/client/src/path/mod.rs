@@ -7,7 +7,7 @@ pub(crate) mod budget;
 mod fund;
 mod supervisor;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -57,6 +57,8 @@ pub(crate) struct Paths {
 struct State {
     pool: Pool,
     hops: BTreeMap<SessionId, Hop>,
+    /// The relays that the wallet should not pay: if they are dialled, and if they are behind a first hop.
+    foreign: [BTreeSet<RelayId>; 2],
     /// Why the last attempt at a channel or a pass failed, unless a channel has been attached since.
     trouble: Option<ConnectError>,
     connections: u64,
@@ -121,6 +123,7 @@ impl Paths {
         let state = State {
             pool: Pool::new(settings, network.params().clone(), seed, Instant::now()),
             hops: BTreeMap::new(),
+            foreign: Default::default(),
             trouble: None,
             connections: 0,
             failed_connections: 0,
@@ -296,8 +299,8 @@ impl Paths {
         self.wake();
     }
 
+    /// It leaves out the balance, since asking for that has the wallet put questions to the ledger.
     pub fn status(&self, wallet: &Wallet) -> Status {
-        let balance = wallet.known_balance();
         let epoch = wallet.epoch();
         let trouble = self.trouble(wallet);
         let state = self.state.lock();
@@ -344,7 +347,7 @@ impl Paths {
             have_relays_failed,
             upgrade: wallet.uplink().upgrade_notice(),
             went_back: wallet.uplink().went_back(),
-            balance,
+            balance: None,
             paths,
             known_relays: relays.len(),
             avoided: avoided.map(|(id, why)| (id, why.to_string())).collect(),
@@ -359,10 +362,12 @@ impl Paths {
         let mut state = self.state.lock();
         let pull = |relay| self.hooks.weight.as_ref().map_or(1.0, |pull| pull(relay));
         let roster = self.roster.lock();
-        state.pool.set_relays(roster.known.relays.iter().map(|(&id, entry)| {
+        let State { pool, foreign, .. } = &mut *state;
+        pool.set_relays(roster.known.relays.iter().map(|(&id, entry)| {
             let candidate = Candidate {
                 score: entry.score,
                 is_displaced: entry.is_displaced(),
+                is_foreign: foreign.each_ref().map(|foreign| foreign.contains(&id)),
                 id,
                 address: entry.newest_address(),
                 exit: entry.exit.clone(),
@@ -373,6 +378,13 @@ impl Paths {
             (candidate, roster.history(entry))
         }));
         state
+    }
+
+    /// How many sessions share what may be prepaid.
+    fn funded_sessions(&self) -> usize {
+        let state = self.state.lock();
+        let statuses = state.hops.values().filter_map(Hop::status);
+        statuses.filter(|status| !status.channels.is_empty()).count()
     }
 
     /// Tells the pool whether a session is short of money, and waits until it may open a channel.

@@ -12,7 +12,6 @@ use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
-use tollgate_wallet::ChangeTo;
 use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
@@ -67,6 +66,9 @@ impl Supervisor {
         let now = Instant::now();
         let mut departures = Vec::new();
         self.keep_channels_in_their_roles();
+        let foreign =
+            |is_behind| self.treasury.wallet.foreign_relays(self.treasury.lane(is_behind));
+        self.paths.state.lock().foreign = [false, true].map(foreign);
         let mut state = self.paths.with_roster();
         // Actions that events have already caused come first, or the statuses would be out of date.
         while let Some(action) = state.pool.poll_action() {
@@ -131,7 +133,7 @@ impl Supervisor {
     fn give_up(&self, channels: impl IntoIterator<Item = ChannelId>) {
         let wallet = self.treasury.wallet.clone();
         for channel in channels {
-            wallet.give_back(channel, ChangeTo::Notes);
+            wallet.give_back(channel);
         }
         self.tasks.spawn(async move { drop(wallet.save().await) });
     }
@@ -318,7 +320,7 @@ impl SessionTask {
         let command = *self.commands.borrow();
         if command == Command::Release || (command == Command::Serve && tasks.is_leaving()) {
             fund::gather(&treasury.wallet, &session).await;
-            session.release(ChangeTo::Notes).await;
+            session.release().await;
         } else {
             session.tunnel().close().await;
         }
@@ -383,7 +385,9 @@ impl SessionTask {
         let Supervisor { paths, treasury, .. } = &*self.supervisor;
         let funding = async {
             self.commands.clone().wait_for(|command| *command == Command::Serve).await.ok();
-            ChannelFunder::new(self.id, session, paths, treasury).run().await
+            ChannelFunder::new(self.id, session, self.first_hop().is_some(), paths, treasury)
+                .run()
+                .await
         };
         let why = tokio::select! {
             biased;
@@ -396,7 +400,7 @@ impl SessionTask {
             && session.tunnel().receipt(id).is_some()
         {
             // If too many copies of this wallet share the channel, coming back would push one out.
-            treasury.wallet.give_back(id, ChangeTo::Notes);
+            treasury.wallet.give_back(id);
         }
         why
     }

@@ -10,7 +10,7 @@ use tollgate_protocol::rpc::{Response, RpcError};
 use tollgate_protocol::{Discover, Listing, Params, PublicKey, RelayId, Timestamp};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Discovery, PassPolicy};
-use tollgate_wallet::{Pass, Wallet};
+use tollgate_wallet::{Lane, Pass, Wallet};
 
 use crate::error::ConnectError;
 use crate::path::Paths;
@@ -49,7 +49,13 @@ impl Directory {
     }
 
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.meet_demand(), self.follow_moves(), self.survey(), self.keep_spares());
+        tokio::join!(
+            self.meet_demand(),
+            self.follow_moves(),
+            self.survey(),
+            self.keep_spares(),
+            self.keep_lanes()
+        );
     }
 
     /// Looks for relays that are not known yet, unless that was tried very lately. The first pass is
@@ -60,21 +66,14 @@ impl Directory {
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
-        let mut newest = self.paths.roster.lock().known.passes.first().cloned();
-        if let Some(pass) = &mut newest {
+        let newest = self.paths.roster.lock().known.passes.first().cloned();
+        if let Some(pass) = &newest {
             let shown = self.wallet.uplink().listings(&pass.request()).await;
             policy.handle_asked(Instant::now());
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
-            // It may have run out while the client was off, and renewing it is free.
             let shown = shown.ok().filter(|shown| !shown.is_empty());
-            if shown.is_none() && !pass.is_in_force(self.params(), self.now()) {
-                self.renew(pass).await;
-                if pass.is_renewable() {
-                    return Ok(());
-                }
-            }
-            let mut has_news = shown.as_deref().is_some_and(|shown| self.learn(shown));
+            let mut has_news = shown.as_deref().is_some_and(|shown| self.learn(pass, shown));
             // A pass that is not full has shown the whole network, unless a liar hid some.
             let mut is_exhausted = false;
             if let Some(count) = shown.map(|shown| shown.len()).filter(|&it| it < Discover::RELAYS)
@@ -91,7 +90,7 @@ impl Directory {
         }
         let is_in_force = newest.is_some_and(|pass| pass.is_in_force(self.params(), self.now()));
         if policy.may_buy(need, is_in_force, Instant::now()) {
-            self.buy_pass(&mut policy).await?;
+            self.buy_pass(self.poorer_lane(), &mut policy).await?;
         }
         Ok(())
     }
@@ -108,7 +107,7 @@ impl Directory {
         }
         for pass in passes {
             if let Ok(shown) = self.wallet.uplink().listings(&pass.request()).await {
-                self.learn(&shown);
+                self.learn(&pass, &shown);
             }
         }
         *refreshed = Some(Instant::now());
@@ -145,7 +144,7 @@ impl Directory {
         }
     }
 
-    /// Every few epochs, renews a pass and asks them all. Time before a restart counts towards the wait.
+    /// Every few epochs, asks every pass. Time before a restart counts towards the wait.
     async fn survey(&self) {
         let epoch = Duration::from_millis(self.params().epoch_ms);
         let last_listed = self.paths.roster.lock().last_listed();
@@ -153,7 +152,6 @@ impl Directory {
         loop {
             let wait = epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0));
             sleep(wait.saturating_sub(std::mem::take(&mut waited)).max(wait / 32)).await;
-            self.renew_one_pass().await;
             self.ask_every_pass().await;
         }
     }
@@ -181,7 +179,7 @@ impl Directory {
             is_whole &=
                 !is_in_force || answers.iter().any(|answer| answer.len() >= Discover::RELAYS);
             for listings in answers {
-                self.learn(&listings);
+                self.learn(pass, &listings);
                 shown.extend(listings.iter().map(|it| it.descriptor.unverified().contact.relay));
             }
         }
@@ -191,24 +189,6 @@ impl Directory {
             self.paths.roster.lock().displace_all_but(&shown);
             self.paths.roster_changed.notify_one();
             self.paths.wake();
-        }
-    }
-
-    /// Renews the pass that has been due for longest, which is free. Renewals are in the public log, so
-    /// several at once would show that they have one owner.
-    async fn renew_one_pass(&self) {
-        let renewal_age = PassPolicy::renewal_age(self.params());
-        let is_due = |pass: &Pass| pass.is_renewable() && self.age(pass.proved()) >= renewal_age;
-        let passes = self.paths.roster.lock().known.passes.clone();
-        if let Some(mut pass) = passes.into_iter().filter(is_due).min_by_key(Pass::proved) {
-            self.renew(&mut pass).await;
-        }
-    }
-
-    async fn renew(&self, pass: &mut Pass) {
-        if self.wallet.renew_pass(pass).await.is_ok() {
-            self.paths.roster.lock().update_pass(pass.clone());
-            self.paths.roster_changed.notify_one();
         }
     }
 
@@ -228,16 +208,43 @@ impl Directory {
             sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
             let mut policy = self.policy().await;
             if self.wants_spare(&policy) {
-                self.buy_pass(&mut policy).await.ok();
+                self.buy_pass(self.poorer_lane(), &mut policy).await.ok();
             }
         }
+    }
+
+    /// Buys each purse its first pass, since it pays only relays that its own passes show.
+    async fn keep_lanes(&self) {
+        let epoch = Duration::from_millis(self.params().epoch_ms);
+        let pause = Liveness::KEEPALIVE.min(epoch);
+        // The client's very first pass is bought in any case.
+        self.paths.until(|| self.paths.roster.lock().known.passes.first().map(drop)).await;
+        loop {
+            for lane in self.lanes() {
+                let mut policy = self.policy().await;
+                if self.wallet.needs_pass(lane) {
+                    self.buy_pass(lane, &mut policy).await.ok();
+                }
+            }
+            sleep(pause.mul_f32(tollgate_runtime::random_range(0.25..1.0))).await;
+        }
+    }
+
+    fn lanes(&self) -> BTreeSet<Lane> {
+        [false, true].map(|is_behind_first_hop| self.treasury.lane(is_behind_first_hop)).into()
+    }
+
+    /// The lane that may pay the fewest of the known relays.
+    fn poorer_lane(&self) -> Lane {
+        let known = self.known_relays();
+        let own = |lane: &Lane| known.difference(&self.wallet.foreign_relays(*lane)).count();
+        self.lanes().into_iter().min_by_key(own).unwrap_or(Lane::Direct)
     }
 
     fn wants_spare(&self, policy: &PassPolicy) -> bool {
         /// A spare pass never takes more than this part of the credit.
         const DIVISOR: u64 = 100;
-        let is_affordable =
-            self.wallet.pass_size().value().0 <= self.wallet.balance().free().0 / DIVISOR;
+        let is_affordable = self.params().pass_fee.0 <= self.wallet.balance().free().0 / DIVISOR;
         let epoch = self.wallet.epoch().unwrap_or_default();
         let recent = self.wallet.channels().into_iter().filter(|channel| channel.expires > epoch);
         let signed = recent.map(|channel| channel.signed_bytes).sum();
@@ -247,16 +254,16 @@ impl Directory {
     }
 
     /// Buys a pass, and learns of its relays.
-    async fn buy_pass(&self, policy: &mut PassPolicy) -> Result<(), ConnectError> {
+    async fn buy_pass(&self, lane: Lane, policy: &mut PassPolicy) -> Result<(), ConnectError> {
         self.treasury.ready().await?;
-        let pass = self.wallet.buy_pass().await?;
+        let pass = self.wallet.buy_pass(lane).await?;
         let request = pass.request();
         self.paths.roster.lock().keep_pass(pass.clone());
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();
         let shown = self.wallet.uplink().listings(&request).await;
         if let Ok(shown) = &shown {
-            self.learn(shown);
+            self.learn(&pass, shown);
             self.cross_check(&pass).await;
         }
         let revealed = shown.as_ref().ok().filter(|shown| !shown.is_empty());
@@ -278,7 +285,7 @@ impl Directory {
         let mut most = 0;
         for response in responses {
             if let Response::Listings(listings) = response {
-                has_news |= self.learn(&listings);
+                has_news |= self.learn(pass, &listings);
                 most = most.max(listings.len());
             }
         }
@@ -304,7 +311,7 @@ impl Directory {
     }
 
     /// Adds listings to the roster, and says whether any is new or has a new address.
-    fn learn(&self, listings: &[Listing]) -> bool {
+    fn learn(&self, pass: &Pass, listings: &[Listing]) -> bool {
         /// More than any pass shows, and few enough that a liar cannot flush the roster.
         const MOST: usize = 8;
         /// A proof of an older score is genuine, and no longer true.
@@ -313,6 +320,8 @@ impl Directory {
         let epoch = self.wallet.epoch().unwrap_or_default();
         let now = self.now();
         let mut has_news = false;
+        let known = self.known_relays();
+        let mut shown = Vec::new();
         for (descriptor, row) in
             listings.iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
         {
@@ -322,9 +331,14 @@ impl Directory {
             });
             let score = row.and_then(|row| row.capacity_bps);
             has_news |= self.paths.roster.lock().learn(descriptor, score, now);
+            shown.push(descriptor.contact.relay);
         }
+        let new: Vec<_> = shown.iter().filter(|relay| !known.contains(relay)).copied().collect();
+        let is_any_freed = self.wallet.learn_relays(pass.key(), &shown, &new);
         if has_news {
             self.paths.roster_changed.notify_one();
+        }
+        if has_news || is_any_freed {
             self.paths.wake();
         }
         has_news

@@ -286,13 +286,6 @@ impl RelayTable {
         self.known.passes.truncate(Self::MAX_PASSES);
     }
 
-    /// Puts a renewed pass in the place of its old self.
-    pub fn update_pass(&mut self, pass: Pass) {
-        if let Some(old) = self.known.passes.iter_mut().find(|old| old.key() == pass.key()) {
-            *old = pass;
-        }
-    }
-
     fn insert(&mut self, contact: Contact, exit: Option<ExitPolicy>) -> &mut Entry {
         let latest = self.last_listed().map(|time| time.0);
         let relays = &mut self.known.relays;

@@ -287,7 +287,7 @@ impl Pool {
     }
 
     /// Whether a hop is waiting for another channel, which may not come in time.
-    fn is_running_out(&self, path: SessionId) -> bool {
+    pub(super) fn is_running_out(&self, path: SessionId) -> bool {
         let last_bytes = self.params.open_fee.buys().0.saturating_mul(Self::LAST_FEES);
         self.hops(path).map(|hop| &self.sessions[&hop]).any(|hop| {
             hop.opening != Opening::None

@@ -41,7 +41,7 @@ impl Funds {
     const DAYS: u64 = 7;
     pub(super) const BYTES_PER_FEE_BYTE: u64 = 32;
     /// A wallet with less than this many fees free keeps them for the path that it needs.
-    const LEAST_FREE_FEES: u64 = 32;
+    const LEAST_FREE_FEES: u64 = 64;
 
     /// `epoch` is the current one, if it is known, and `free` is the credit outside channels.
     pub fn new(

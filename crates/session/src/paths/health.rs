@@ -235,7 +235,14 @@ impl Pool {
     }
 
     fn is_displaced(&self, path: SessionId) -> bool {
-        self.hops(path).any(|hop| self.relay_of(hop).candidate.is_displaced)
+        self.hops(path).any(|hop| {
+            self.relay_of(hop).candidate.is_displaced
+                || self.sessions[&hop].is_outlived && self.is_foreign(hop)
+        })
+    }
+
+    pub(super) fn is_foreign(&self, id: SessionId) -> bool {
+        self.relay_of(id).candidate.is_foreign[usize::from(self.sessions[&id].via.is_some())]
     }
 
     /// A speed as a share of the best among the paths that work, or of a sufficient one if that is less.

@@ -156,6 +156,9 @@ pub struct Candidate {
     /// The client's passes have stopped showing it. It then counts as a poor path, or a relay would keep for
     /// good the users that it was dealt for a capacity which it no longer shows.
     pub is_displaced: bool,
+    /// Whether a new channel would link two of the client's purses in the log: if it is dialled, and if it is behind
+    /// a first hop. It then gets one only if nothing else works, or to keep its connections alive.
+    pub is_foreign: [bool; 2],
 }
 
 /// What the client has learnt of a relay at first hand, and keeps across restarts.
@@ -330,6 +333,8 @@ struct Session {
     has_lost_first_hop: bool,
     /// It was resumed by another way than was planned for it, and is closed once it is idle.
     is_detour: bool,
+    /// It has asked for a channel that would link two purses, so new connections go elsewhere.
+    is_outlived: bool,
     /// Grows while exits cannot be reached through it.
     extension: Backoff,
     connections: BTreeMap<u64, Connection>,
@@ -624,6 +629,7 @@ impl Pool {
             redials: Vec::new(),
             has_lost_first_hop: false,
             is_detour: false,
+            is_outlived: false,
             extension: Backoff::default(),
             connections: BTreeMap::new(),
             stalled_since: None,

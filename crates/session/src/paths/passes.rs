@@ -1,7 +1,7 @@
 //! When a pass is worth its fee.
 //!
 //! A pass in force shows four live relays, and replaces those that leave, for nothing. So a client
-//! renews its passes and asks them again, and buys another for only two reasons:
+//! asks its passes again. Besides each purse's first, it buys another for only two reasons:
 //!
 //! - The pool wants a relay, and the passes held show no new one. These purchases back off
 //!   exponentially until one leads to a channel. New relays alone do not reset the backoff: on a
@@ -39,8 +39,6 @@ impl PassPolicy {
     const MAX_BACKOFF_EPOCHS: u32 = 36;
     /// So many fruitless passes are taken to mean that every relay is known.
     const CONCLUSIVE: u32 = 2;
-    /// The last renewal then comes within a quarter of a day of the last chance for one.
-    const RENEWALS_IN_A_LIFE: u64 = 4;
 
     /// `fruitless` is what [`Self::fruitless`] gave when the client last ran.
     pub fn new(params: Params, fruitless: u32) -> Self {
@@ -88,11 +86,6 @@ impl PassPolicy {
         let fee = self.params.pass_fee.buys().0.max(1);
         let earned = signed.0 / fee / Funds::BYTES_PER_FEE_BYTE;
         ages.filter(|age| *age < Self::SPARE_INTERVAL).count() as u64 <= earned
-    }
-
-    /// The age at which a pass's proof is renewed.
-    pub fn renewal_age(params: &Params) -> Duration {
-        Duration::from_millis(params.pass_life_ms() / Self::RENEWALS_IN_A_LIFE)
     }
 
     /// The newest pass has been asked again.

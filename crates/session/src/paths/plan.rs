@@ -246,8 +246,14 @@ impl Pool {
     /// Grants a session the channel that it has asked for, or closes it if it is no use without one.
     fn consider_opening(&mut self, id: SessionId, goals: &[Goal], clock: &Clock) {
         let Opening::Asked(shortage) = self.sessions[&id].opening else { return };
-        let is_needed = shortage == Shortage::Traffic || self.is_carrying(id);
-        let worth = goals.iter().find_map(|goal| self.worth_a_fee(id, goal, clock));
+        let mut is_needed = shortage == Shortage::Traffic || self.is_carrying(id);
+        let mut worth = goals.iter().find_map(|goal| self.worth_a_fee(id, goal, clock));
+        if self.is_foreign(id) {
+            self.update(id, |session| session.is_outlived = true);
+            is_needed = self.is_carrying(id)
+                && (shortage == Shortage::Maintenance || self.is_about_to_stall(id));
+            worth = worth.filter(|(_, tally)| tally.working + tally.committed == 0);
+        }
         if !is_needed && worth.is_none() {
             let is_spent = self.sessions[&id].status.remaining.0 == 0;
             // While openings fail, any direct session may be the one that reaches the ledger.
@@ -280,6 +286,16 @@ impl Pool {
         }
         self.update(id, |session| session.opening = Opening::Granted);
         self.actions.push_back(Action::OpenChannel(id));
+    }
+
+    /// Whether a session has no more than an opening may take at the best speed that it has shown.
+    fn is_about_to_stall(&self, id: SessionId) -> bool {
+        const OPENING_SECONDS: f64 = 2.0;
+        let status = self.sessions[&id].status;
+        let speed = self.relay_of(id).history.delivery.conclusive_speed().unwrap_or(0.0);
+        self.is_running_out(id)
+            || status.is_credit_blocked
+            || (status.remaining.0 as f64) < speed * OPENING_SECONDS
     }
 
     /// Whether a goal needs a session, which is decided alike for its first channel and for a renewal.
@@ -340,6 +356,11 @@ impl Pool {
         }
         // Relays that have not failed come first, and the rest take turns.
         let mut steps = steps?;
+        let is_own =
+            |step: &Step| !self.costs_a_link(&self.relays[&step.relay], step.via.is_some());
+        if steps.iter().any(is_own) {
+            steps.retain(is_own);
+        }
         let failed = |step: &Step| {
             self.relays[&step.relay].backoff[usize::from(step.via.is_some())].last_failure()
         };
@@ -584,6 +605,11 @@ impl Pool {
             .is_some_and(|session| self.sessions[&session].funded.is_some() || self.is_prepaid(id))
     }
 
+    /// Whether using a relay would take a channel that links two of the client's purses.
+    fn costs_a_link(&self, relay: &Relay, is_behind_first_hop: bool) -> bool {
+        relay.candidate.is_foreign[usize::from(is_behind_first_hop)] && self.fees_at(relay) > 0
+    }
+
     fn fees_at(&self, relay: &Relay) -> usize {
         usize::from(!self.is_prepaid(relay.candidate.id))
     }
@@ -628,6 +654,7 @@ impl Pool {
         relay.candidate.weight > 0.0
             && relay.banned_until.is_none_or(|until| clock.has_reached(until))
             && self.is_acceptable(relay, search)
+            && (search.tally.working == 0 || !self.costs_a_link(relay, first.is_some()))
             && (first.is_some() || self.may_dial(relay))
             && (relay.was_out_of_reach && first.is_some_and(|it| self.has_own_tries(it, search))
                 || relay.backoff[usize::from(first.is_some())].is_over(clock, cap))

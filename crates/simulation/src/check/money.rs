@@ -150,7 +150,7 @@ impl Record {
         self.epoch = executed.checkpoint.epoch;
         for (transaction, outcome) in sent.iter().zip(&executed.outcomes) {
             match (transaction, &outcome.result) {
-                (Transaction::Spend(_), TxResult::Channels(opened)) => {
+                (Transaction::Pay(_), TxResult::Channels(opened)) => {
                     opened.iter().flatten().for_each(|state| self.handle_opened(state.terms));
                 }
                 (Transaction::Claims(claims), TxResult::Saved { refused, .. }) => {
@@ -197,20 +197,23 @@ impl Record {
 
     fn handle_opened(&mut self, terms: ChannelTerms) {
         let relay = self.place_of(terms.relay);
-        self.channels.entry(terms.id).or_insert(Channel {
-            relay,
-            user: None,
-            terms,
-            signed: 0,
-            signed_at: None,
-            was_hidden: None,
-            is_held: false,
-            is_closed: false,
-            accepted: 0,
-            accepted_lately: VecDeque::new(),
-            acknowledged: 0,
-            saved: 0,
-        });
+        // A renewal raises the deposit.
+        self.channels.entry(terms.id).and_modify(|channel| channel.terms = terms).or_insert(
+            Channel {
+                relay,
+                user: None,
+                terms,
+                signed: 0,
+                signed_at: None,
+                was_hidden: None,
+                is_held: false,
+                is_closed: false,
+                accepted: 0,
+                accepted_lately: VecDeque::new(),
+                acknowledged: 0,
+                saved: 0,
+            },
+        );
     }
 
     pub fn handle_settlement(&mut self, settlement: &Settlement) {

@@ -30,6 +30,7 @@ pub struct Relay {
     pub state: State,
     pub is_known: bool,
     pub is_displaced: bool,
+    pub is_foreign: bool,
     pub port: u16,
     /// The relay that also sees each dial of this one.
     pub rendezvous: Option<usize>,
@@ -55,6 +56,7 @@ pub fn exit(mbps: f64) -> Relay {
         state: State::Up,
         is_known: true,
         is_displaced: false,
+        is_foreign: false,
         port: 443,
         rendezvous: None,
         reaches_ledger: true,
@@ -293,6 +295,7 @@ impl World {
                 rendezvous: relay.rendezvous.map(id),
                 weight: 1.0,
                 is_displaced: relay.is_displaced,
+                is_foreign: [relay.is_foreign; 2],
                 score: Some(Rate((relay.score_mbps * 1e6) as u64)),
             };
             (candidate, self.pool.history(id(number)).unwrap_or_default())

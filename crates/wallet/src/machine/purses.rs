@@ -1,0 +1,369 @@
+//! Keeping the record of each purse true: noticing change, finding what another device has done, and letting go of
+//! purses that are spent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tollgate_protocol::{
+    AccountTx, Amount, ChannelId, ChannelState, Denomination, Proof, PurseState, Transaction,
+};
+
+use super::{Job, Machine, RETRY, Request, Usage};
+use crate::call::Call;
+use crate::record::{Channel, Intake, Lane, NoteDoubt, Purse, PurseId, Source, Stage, Ticket};
+
+/// How many nonces one search tries in each epoch. It is as many channels as a probe's purse buys.
+pub(super) const NONCES: u64 = 4;
+
+/// A purse's channels that the ledger has not been seen to close.
+#[derive(Default)]
+struct Live {
+    ids: Vec<ChannelId>,
+    is_any_returning: bool,
+}
+
+impl Machine {
+    pub(super) fn plan_purses(&mut self) {
+        let mut live = BTreeMap::<PurseId, Live>::new();
+        let mut unproved = Vec::new();
+        for (id, channel) in self.record.channels.iter().filter(|(_, it)| it.is_live()) {
+            if channel.stage == Stage::Unproved {
+                unproved.push(*id);
+            }
+            if let Some(purse) = channel.purse() {
+                let live = live.entry(purse).or_default();
+                live.ids.push(*id);
+                live.is_any_returning |= channel.stage == Stage::Returning;
+            }
+        }
+        self.plan_rereading();
+        for id in Vec::from_iter(self.record.purses.keys().copied()) {
+            self.plan_purse(id, live.remove(&id).unwrap_or_default());
+        }
+        for id in unproved {
+            if self.has_room() {
+                self.start(Job::Prove(id), Call::Prove(id));
+            }
+        }
+    }
+
+    fn plan_purse(&mut self, id: PurseId, live: Live) {
+        self.review_intake(id);
+        let Some(purse) = self.record.purses.get_mut(&id) else { return };
+        if purse.dropped.as_ref().is_some_and(|(until, _)| Some(*until) < self.now.certified) {
+            purse.doubt.get_or_insert(0);
+        }
+        let is_spent = purse.balance == Amount::ZERO && purse.intake.is_none();
+        let is_idle = live.ids.is_empty() && purse.dropped.is_none();
+        let is_emptying = self.calls.contains_key(&Job::Empty(id));
+        if !purse.orders.is_empty() {
+            for (ticket, order) in purse.orders.clone() {
+                self.start(Job::Pay(id, ticket), Call::Pay(id, ticket, order));
+            }
+        } else if is_emptying {
+            // Its balance is moving.
+        } else if let Some(round) = purse.doubt {
+            self.plan_check(id, live.ids, round);
+        } else if is_spent && is_idle {
+            if self.record.notes.values().all(|note| note.purse() != Some(id)) {
+                self.record.purses.remove(&id);
+                self.polls.remove(&Job::Channels(id));
+                self.shared.remove(&id);
+            }
+        } else if self.is_for_the_account(id) && self.has_room() {
+            self.start(Job::Empty(id), Call::Empty(id));
+        } else if live.is_any_returning && self.is_poll_due(Job::Channels(id)) {
+            self.start(Job::Channels(id), Call::Channels(live.ids));
+        }
+    }
+
+    /// A purse takes notes for a day, and for at least the worth of the largest, or a small wallet would pay for a
+    /// pass and new channels each day. It is then spent to its end.
+    fn review_intake(&mut self, id: PurseId) {
+        let is_over = |intake: &mut Intake| {
+            let is_old = Some(intake.since.plus(self.params.channel_epochs)) <= self.now.epoch;
+            let is_late_probe = id.lane == Lane::Probe && Some(intake.since) < self.now.epoch;
+            is_old && intake.taken >= Denomination::LARGEST.value()
+                || is_late_probe
+                || id.number < self.record.outline.floor
+        };
+        if let Some(purse) = self.record.purses.get_mut(&id) {
+            purse.intake.take_if(is_over);
+        }
+    }
+
+    /// A probe's purse is the prober's for all to see, once the epoch's channels are disclosed.
+    fn is_for_the_account(&self, id: PurseId) -> bool {
+        let purse = &self.record.purses[&id];
+        let is_public = match id.lane {
+            Lane::Probe => Some(purse.used) < self.now.certified,
+            _ => {
+                id == PurseId::FORMAT_1
+                    && (matches!(self.usage, Usage::Prober(_)) || self.is_hidden_lane_starved())
+            }
+        };
+        purse.balance > Amount::ZERO
+            && !self.record.doubts.purses.contains(&id)
+            && (is_public
+                || self.is_collecting()
+                    && (self.record.outline.is_prober || id == PurseId::FORMAT_1))
+    }
+
+    /// A two-hop user whose credit all came from format 1 can pay her exits only by way of the account and new notes.
+    /// The sweep has shown that purse beside the account already.
+    fn is_hidden_lane_starved(&self) -> bool {
+        let is_hidden = |request| {
+            matches!(request, Request::Open(_, Lane::Hidden, _) | Request::Pass(Lane::Hidden))
+        };
+        self.requests.values().any(|waiting| waiting.has_looked && is_hidden(waiting.request))
+    }
+
+    pub(super) fn handle_emptied(&mut self, id: PurseId, moved: Amount) {
+        if let Some(purse) = self.record.purses.get_mut(&id) {
+            purse.balance = purse.balance.saturating_sub(moved);
+        }
+        if moved == Amount::ZERO {
+            // What is left may be too little to move.
+            self.pause(Job::Empty(id), 2 * self.epoch());
+        }
+        self.record.may_lack_credit = true;
+        self.reread([id]);
+        self.doubt_account();
+    }
+
+    pub(super) fn doubt_purse(&mut self, id: PurseId) {
+        if let Some(purse) = self.record.purses.get_mut(&id) {
+            purse.doubt.get_or_insert(0);
+        }
+        self.overtake(Job::Check(id));
+        self.overtake(Job::Channels(id));
+    }
+
+    /// Has purses read together, and checked only if they differ from the record.
+    pub(super) fn reread(&mut self, purses: impl IntoIterator<Item = PurseId>) {
+        for id in purses {
+            self.record.doubts.purses.insert(id);
+            if let Some(flight) = self.calls.get_mut(&Job::Purses)
+                && matches!(&flight.call, Call::Purses(asked) if asked.binary_search(&id).is_ok())
+            {
+                flight.is_overtaken = true;
+            }
+        }
+    }
+
+    /// Lanes are never in one question.
+    fn plan_rereading(&mut self) {
+        let record = &mut self.record;
+        let doubts = &mut record.doubts;
+        if doubts.all_purses && !doubts.account && doubts.notes == NoteDoubt::None {
+            doubts.all_purses = false;
+            record.may_lack_credit = true;
+            let outline = record.outline;
+            let spent = (outline.oldest..outline.next).filter(|it| !record.notes.contains_key(it));
+            let mut all: BTreeSet<_> = record.purses.keys().copied().collect();
+            for number in spent {
+                all.extend([Lane::Direct, Lane::Hidden].map(|lane| PurseId { lane, number }));
+                all.extend(outline.is_prober.then_some(PurseId { lane: Lane::Probe, number }));
+            }
+            self.reread(all);
+        }
+        let unread = self.record.doubts.purses.iter().copied();
+        let Some(first) = unread.clone().next() else { return };
+        let ids = unread.take_while(|id| id.lane == first.lane).take(Transaction::MAX_ITEMS);
+        self.start(Job::Purses, Call::Purses(ids.collect()));
+    }
+
+    pub(super) fn handle_purses(&mut self, ids: &[PurseId], states: Vec<PurseState>) {
+        let mut live = BTreeMap::<PurseId, u32>::new();
+        for channel in self.record.channels.values().filter(|channel| channel.is_live()) {
+            channel.purse().inspect(|purse| *live.entry(*purse).or_default() += 1);
+        }
+        for (&id, state) in ids.iter().zip(states).rev() {
+            self.record.doubts.purses.remove(&id);
+            let known = self.record.purses.get(&id).map(|purse| purse.balance);
+            let count = live.get(&id).copied().unwrap_or(0);
+            if (state.balance, state.channels) == (known.unwrap_or_default(), count) {
+                continue;
+            }
+            if known.is_none() {
+                // The note that was asked about then goes into a purse that was asked about too.
+                let is_taker = id.lane != Lane::Probe
+                    && id != PurseId::FORMAT_1
+                    && self.record.purses_of(id.lane).all(|(_, purse)| purse.intake.is_none());
+                let since = self.now.epoch.unwrap_or_default();
+                let intake = is_taker.then_some(Intake { since, taken: Amount::ZERO });
+                self.record.purses.insert(id, Purse { intake, doubt: Some(1), ..Purse::default() });
+            }
+            self.doubt_purse(id);
+        }
+    }
+
+    /// Round 0 reads only the channels that are known. Later rounds search blocks of nonces in the order 0; 0, 1;
+    /// 0, 1, 2, 3, and so on, since another device may open a channel at any time.
+    fn plan_check(&mut self, id: PurseId, known: Vec<ChannelId>, round: u32) {
+        let job = Job::Check(id);
+        let is_awaited = !self.requests.is_empty() || round > 0;
+        if !(is_awaited || self.is_due(job, Duration::ZERO, RETRY.1.min(self.epoch() / 8)))
+            || !self.has_room()
+        {
+            return;
+        }
+        let Some(epoch) = self.now.certified else { return self.start(Job::Tip, Call::Tip) };
+        let search = round.checked_ilog2().map(|pass| {
+            let block = u64::from(round - (1 << pass));
+            let life =
+                self.params.channel_epochs + self.params.claim_epochs + AccountTx::LIFE_EPOCHS;
+            let newest = self.now.epoch.unwrap_or(epoch).plus(AccountTx::LIFE_EPOCHS);
+            (epoch.0.saturating_sub(life)..=newest.0, block * NONCES..(block + 1) * NONCES)
+        });
+        if self.may_start(job) {
+            self.overtake(Job::Channels(id));
+            self.start(job, Call::Check { purse: id, known, search });
+        }
+    }
+
+    /// Says whether the purse is now settled. It is once its channels, which were read first, are as many as it counts.
+    pub(super) fn handle_checked(
+        &mut self,
+        id: PurseId,
+        known: Vec<(ChannelId, Option<ChannelState>)>,
+        found: Option<Vec<(Ticket, ChannelState)>>,
+        state: PurseState,
+    ) -> bool {
+        let Some(purse) = self.record.purses.get(&id) else { return true };
+        let was_searched = found.is_some();
+        let mut is_foreign = purse.doubt > Some(0);
+        let mut unseen_change = Amount::ZERO;
+        for (channel, state) in known {
+            let Some(known) = self.record.channels.get_mut(&channel) else { continue };
+            let source = known.source;
+            match state {
+                Some(state) => is_foreign |= self.update_channel(source, state),
+                None => {
+                    unseen_change += known.terms.deposit.price();
+                    known.stage = Stage::Closed;
+                }
+            }
+        }
+        for (ticket, state) in found.into_iter().flatten() {
+            is_foreign |= self.update_channel(Source::Purse(id, ticket), state);
+        }
+        let count = self.record.live_channels(id).count();
+        let Some(purse) = self.record.purses.get_mut(&id) else { return true };
+        let is_whole = count == state.channels as usize;
+        let is_expected = (purse.balance..=purse.balance + unseen_change).contains(&state.balance);
+        if !is_whole || !is_expected && !was_searched {
+            // A channel that has closed between the two readings needs no search.
+            if state.channels as usize >= count {
+                purse.doubt = purse.doubt.map(|round| round + 1);
+            }
+            purse.balance = purse.balance.max(state.balance.min(purse.balance + unseen_change));
+            return false;
+        }
+        let has_fallen = state.balance < purse.balance;
+        purse.balance = state.balance;
+        purse.doubt = None;
+        purse.dropped.take_if(|(until, _)| Some(*until) < self.now.certified);
+        if is_foreign || !is_expected {
+            // It may have taken notes, or old channels' change, or have gone to the account.
+            self.shared.insert(id);
+            self.doubt_notes(NoteDoubt::First);
+            self.record.may_lack_credit |= has_fallen;
+            if has_fallen || id.lane == Lane::Probe {
+                self.doubt_account();
+            }
+            if id == PurseId::FORMAT_1 {
+                self.doubt_old_channels();
+            }
+        }
+        self.save();
+        true
+    }
+
+    pub(super) fn handle_channels(&mut self, ids: &[ChannelId], states: Vec<Option<ChannelState>>) {
+        for (id, state) in ids.iter().zip(states) {
+            let source = self.record.channels.get(id).map(|channel| channel.source);
+            let Some(source @ Source::Purse(purse, _)) = source else { continue };
+            // One that the ledger has forgotten left change of an unknown size.
+            if state.is_none_or(|state| self.update_channel(source, state)) {
+                self.doubt_purse(purse);
+            }
+        }
+    }
+
+    pub(super) fn review_shared_purses(&mut self) {
+        for id in self.shared.clone() {
+            let ids: Vec<_> = self.record.live_channels(id).map(|it| it.terms.id).collect();
+            let is_quiet = |purse: &Purse| purse.doubt.is_none() && purse.orders.is_empty();
+            if id.lane != Lane::Probe
+                && !ids.is_empty()
+                && self.record.purses.get(&id).is_some_and(is_quiet)
+            {
+                self.start(Job::Channels(id), Call::Channels(ids));
+            }
+        }
+    }
+
+    /// Takes the ledger's word on a channel, and adds any change to its purse. It says whether that shows a purchase
+    /// that the record lacked.
+    pub(super) fn update_channel(&mut self, source: Source, state: ChannelState) -> bool {
+        let ChannelState { terms, saved, closed } = state;
+        let mut purse = match source {
+            Source::Purse(id, _) => self.record.purses.get_mut(&id),
+            Source::Format1(_) => None,
+        };
+        let Some(channel) = self.record.channels.get_mut(&terms.id) else {
+            let dropped = purse.as_ref().and_then(|purse| purse.dropped.as_ref());
+            if dropped.is_none_or(|(_, relays)| !relays.contains(&terms.relay)) {
+                self.record.recovered_relays.insert(terms.relay);
+            }
+            if let Some(purse) = &mut purse {
+                purse.used = purse.used.max(self.params.opening(terms.expires));
+                purse.relays.insert(terms.relay);
+            }
+            let stage = if closed { Stage::Closed } else { Stage::Unproved };
+            self.record.channels.insert(terms.id, Channel { source, terms, signed: saved, stage });
+            if let Source::Purse(id, _) = source {
+                self.tie(terms.relay, id.lane);
+            }
+            return true;
+        };
+        let is_renewed = channel.terms != terms;
+        channel.terms = terms;
+        channel.signed = channel.signed.max(saved);
+        if closed && channel.is_live() {
+            channel.stage = Stage::Closed;
+            let left = terms.deposit.saturating_sub(saved).price();
+            let change = Amount(left.0 - left.0 % Denomination::SMALLEST.value().0);
+            purse.into_iter().for_each(|purse| purse.balance += change);
+            self.save();
+        } else if !closed && (!channel.is_live() || is_renewed && channel.stage != Stage::Returning)
+        {
+            // A closed one is open again only if the ledger has gone back.
+            channel.stage = Stage::Unproved;
+        }
+        is_renewed
+    }
+
+    pub(super) fn handle_proof(
+        &mut self,
+        id: ChannelId,
+        state: Option<ChannelState>,
+        proof: Box<Proof>,
+    ) {
+        let Some(channel) = self.record.channels.get_mut(&id) else { return };
+        if channel.stage != Stage::Unproved {
+            return;
+        }
+        if state.is_some_and(|state| !state.closed && state.terms == channel.terms) {
+            channel.stage = Stage::Open(proof);
+            self.hand_out_found_channel(id);
+        } else if let (Some(purse), Some(false)) = (channel.purse(), state.map(|it| it.closed)) {
+            self.pause(Job::Prove(id), RETRY.1);
+            self.doubt_purse(purse);
+        } else {
+            channel.stage = Stage::Returning;
+        }
+        self.save();
+    }
+}
