@@ -4,7 +4,6 @@
 use std::future::ready;
 
 use tollgate_directory::{Directory, DirectorySecret};
-use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::*;
 
@@ -29,7 +28,9 @@ pub fn request(bytes: &[u8]) {
             drop(futures::executor::block_on(answer));
         }
         Request::Mint(_, notes) => notes.iter().for_each(|note| _ = note.point()),
-        Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
+        Request::Announce(it) | Request::Heartbeat(it) => {
+            drop(directory().announce(*it, |_| true, Timestamp(0)))
+        }
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
         Request::Locate(it) => drop(directory().locate(&it, |_, _, _| true)),
         _ => {}
@@ -53,8 +54,11 @@ pub fn reply(bytes: &[u8]) {
         }
         Ok(Response::Payout(row)) => _ = row.verify(network(), key(0).id()),
         Ok(Response::Measurement(row)) => _ = row.verify(network(), key(0).id()),
-        Ok(Response::Payouts(_, rows)) => _ = Tree::new(&rows).root(),
-        Ok(Response::Measurements(_, rows)) => rows.iter().for_each(|row| _ = row.remedy()),
+        Ok(Response::Payouts(summary, piece)) => drop(piece.verify(summary.unverified(), 0)),
+        Ok(Response::DrawChanges(changes)) => {
+            drop(changes.apply(&crate::ledger::sample().draw.expect("it draws").roster))
+        }
+        Ok(Response::Measurements(_, piece)) => piece.rows.iter().for_each(|row| _ = row.remedy()),
         Ok(Response::Draw(draw)) => drop(draw.verify(network())),
         Ok(Response::Listings(all)) => all.iter().for_each(|listing| _ = listing.verify(network())),
         Ok(_) => {}
@@ -77,11 +81,11 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Sighting(relay),
         Request::Inquire(Box::new(Inquiry { nonce: 1, pass: None })),
         Request::ShowValidators(AUTHORITY.certify(Default::default())),
-        Request::Announce(descriptor()),
-        Request::Announce(signed(
-            0,
-            Descriptor { prefix: None, ..descriptor().unverified().clone() },
-        )),
+        Request::Announce(descriptor().into()),
+        Request::Heartbeat(descriptor().into()),
+        Request::Announce(
+            signed(0, Descriptor { prefix: None, ..descriptor().unverified().clone() }).into(),
+        ),
         Request::Discover(signed(1, Discover { pass: proof(TxResult::Pass(key(1).public())) })),
         Request::Locate(signed(1, Locate { epoch, relays: vec![relay] })),
     ];
@@ -107,8 +111,9 @@ pub fn replies() -> Vec<Vec<u8>> {
         Response::Proof(channel_proof(1)),
         Response::Minted(Denomination::all().take(2).map(mint).collect()),
         Response::Payout(Box::new(RowAnswer::Row(row.clone()))),
-        Response::Payouts(summary.clone(), settled.payouts),
-        Response::Measurements(summary, settled.measurements),
+        Response::Payouts(summary.clone(), tollgate_protocol::testing::piece(&settled.payouts)),
+        Response::Measurements(summary, tollgate_protocol::testing::piece(&settled.measurements)),
+        Response::DrawChanges(tollgate_protocol::DrawChanges::between(&draw.roster, &draw).into()),
         Response::Draw(draw),
         Response::Sighting(signed(1, crate::punch::sighting()), Timestamp(1)),
         Response::Listings(vec![Listing { descriptor: descriptor(), payout: Some(row) }]),

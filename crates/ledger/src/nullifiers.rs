@@ -62,7 +62,7 @@ pub(crate) enum Fact {
 /// What the flushed nullifiers say to each of a block's [`Lookup`]s.
 pub type LookupResults = BTreeMap<Lookup, Option<Denomination>>;
 
-/// Nullifiers that a snapshot has given up.
+/// Nullifiers that a snapshot has given up, and the idle channels that go to disk with them.
 #[derive(Debug)]
 pub struct FlushedNullifiers {
     /// It has none from before this epoch any more.
@@ -71,6 +71,8 @@ pub struct FlushedNullifiers {
     pub nullifiers: BTreeMap<Epoch, Vec<Nullifier>>,
     /// The snapshot's.
     pub keysets: Keysets,
+    /// Every run that it no longer has in memory, oldest first.
+    pub runs: Vec<crate::FlushedRun>,
 }
 
 impl Lookup {
@@ -182,7 +184,7 @@ impl Nullifiers {
         let nullifiers =
             flushed.map(|(epoch, table)| (*epoch, table.iter().copied().collect())).collect();
         self.drop_before(before);
-        FlushedNullifiers { before, nullifiers, keysets }
+        FlushedNullifiers { before, nullifiers, keysets, runs: Vec::new() }
     }
 
     /// The same, for nullifiers that somebody has already.

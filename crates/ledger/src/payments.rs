@@ -126,8 +126,8 @@ impl BlockRun<'_> {
     }
 
     fn renew(&mut self, purse: AccountId, id: ChannelId, amount: ByteCount) {
-        let State { accounts, channels, purses, .. } = self.state;
-        channels.raise_deposit(id, amount);
+        let State { accounts, channels, purses, clock, .. } = self.state;
+        channels.raise_deposit(clock.claiming(), id, amount);
         purses.get_mut(accounts.payer(purse)).expect("it has a channel").escrow += amount.price();
     }
 

@@ -9,6 +9,7 @@ mod purses;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -46,6 +47,8 @@ pub struct Machine {
     params: Params,
     random: StdRng,
     usage: Usage,
+    /// How many times sooner than usual it looks for change.
+    haste: u32,
     now: Now,
     /// Whether this run has had the ledger bear out its record, or has begun to. A file may be an old one.
     is_verifying: bool,
@@ -152,6 +155,8 @@ pub enum Event {
     Expect(Usage),
     /// A channel is of no more use.
     GiveBack(ChannelId),
+    /// In a load test it stands for so many users, and looks for change that many times sooner.
+    StandFor(NonZeroU32),
     /// All must be read back from the ledger.
     Restore,
     /// The key has just been made, and so has no past.
@@ -242,6 +247,7 @@ impl Machine {
             params,
             random: StdRng::from_seed(seed),
             usage: Usage::Idle,
+            haste: 1,
             now,
             is_verifying: false,
             reading: None,
@@ -284,6 +290,7 @@ impl Machine {
                 self.wants_review |= !self.record.doubts.account;
             }
             Event::Expect(usage) => self.usage = usage,
+            Event::StandFor(users) => self.haste = users.get(),
             Event::GiveBack(id) => self.give_back(id),
             Event::Restore => self.start_over(),
             Event::NewKey => self.assume_new_key(),
@@ -622,7 +629,8 @@ impl Machine {
     /// Whether to ask again if channels have closed. The first pause is about what a relay takes to close one.
     fn is_poll_due(&mut self, job: Job) -> bool {
         let polls = self.polls.get(&job).copied().unwrap_or(0);
-        let pause = (self.epoch() / 8 * (1 << polls.min(8))).min(EPOCHS_UNASKED * self.epoch());
+        let pause = (self.epoch() / 8 * (1 << polls.min(8))).min(EPOCHS_UNASKED * self.epoch())
+            / self.haste;
         let is_due = self.is_due(job, pause, 2 * pause) && self.may_start(job) && self.has_room();
         if is_due {
             self.polls.insert(job, polls + 1);

@@ -1,6 +1,7 @@
 //! The wallet's public interface.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -124,6 +125,11 @@ impl Wallet {
     /// The genesis and the account that a folder's record is for, if it can be read.
     pub fn saved_owner(folder: &Path) -> Option<(NetworkId, AccountId)> {
         Some(Store::read(folder).ok()??.owner)
+    }
+
+    /// Has a load test's wallet look for change as often as so many users' would together.
+    pub fn stand_for(&self, users: NonZeroU32) {
+        self.driver.handle(Event::StandFor(users));
     }
 
     /// Says that the key has just been made, which spares it every question about its past.

@@ -11,8 +11,8 @@ use rayon::prelude::*;
 use tollgate_checker::{Entry, Recorder};
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    AddressTag, ByteCount, ChannelId, ChannelState, ChannelTerms, Claims, Digest, Epoch, NetworkId,
-    Rate, Receipt, RelayId, SecretKey, SignatureBatch, Signed, Transaction,
+    AccountId, AddressTag, ByteCount, ChannelId, ChannelState, ChannelTerms, Claims, Digest, Epoch,
+    NetworkId, Rate, Receipt, RelayId, SecretKey, SignatureBatch, Signed, Transaction,
 };
 
 use crate::rig::Keys;
@@ -40,6 +40,7 @@ struct Channel {
 }
 
 impl Workload {
+    const CHANNELS_TO_A_PURSE: usize = 4;
     const DEPOSIT: ByteCount = ByteCount(1 << 32);
 
     pub fn new(keys: &Keys, channels: usize, relays: usize, receipts: Option<usize>) -> Self {
@@ -89,7 +90,10 @@ impl Workload {
         let mut channels: Vec<_> = channels.collect();
         channels.par_sort_unstable_by_key(|(channel, _)| channel.index);
         for (channel, relay) in channels {
-            preload.channel(channel.terms(relay));
+            // Each receipt also changes a purse's record.
+            let purse =
+                AccountId(Digest::of("purse", &(channel.index / Self::CHANNELS_TO_A_PURSE)).0);
+            preload.purse_channel(purse, channel.terms(relay));
         }
     }
 

@@ -14,14 +14,14 @@ use tollgate_client::Treasury;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Challenge, ChannelTerms, Network, ProofOfWork, RelayId, SecretKey};
 use tollgate_uplink::{Backoff, CallError, GatewayKeys, Route, Uplink};
-use tollgate_wallet::{ChannelSize, Gift, Pass, Wallet, WalletError};
+use tollgate_wallet::{ChannelSize, Gift, Lane, Pass, Wallet, WalletError};
 
 /// The wallet of one user, or of several.
 pub struct UserWallet {
     treasury: Treasury,
     users: NonZeroU32,
     /// Whether its pass has shown its relays. Until then, one validator's word for them is not enough.
-    knows_relays: Arc<AtomicBool>,
+    knows_relays: AtomicBool,
 }
 
 /// A relay that carries a user's request.
@@ -49,18 +49,18 @@ impl UserWallet {
         hop: impl Fn(usize) -> Option<Hop> + Clone + Send + Sync + 'static,
         wrap: impl FnOnce(Routes) -> Routes,
     ) -> Self {
-        let knows_relays = Arc::new(AtomicBool::new(false));
-        let knows = knows_relays.clone();
-        let gateway_keys = GatewayKeys::new(network.clone()).knowing(move |_| knows.load(Relaxed));
+        let knows_relays = AtomicBool::new(false);
+        let gateway_keys = GatewayKeys::new(network.clone());
         let route = |place| {
             let hop = hop.clone();
             Arc::new(gateway_keys.through(RelayRoute(move || hop(place)))) as _
         };
         let uplink = Uplink::new(network.clone(), Vec::new());
         uplink.set_ranked_routes(wrap((0..Self::ROUTES).map(route).collect()));
-        let wallet = Wallet::for_load_test(key, uplink, users);
-        let first_channel_bytes = tollgate_client::Config::default().first_channel_bytes;
-        Self { treasury: Treasury::new(wallet, first_channel_bytes), users, knows_relays }
+        let wallet = Wallet::for_load_test(key, uplink);
+        wallet.stand_for(users);
+        let tollgate_client::Config { first_channel_bytes, hops, .. } = Default::default();
+        Self { treasury: Treasury::new(wallet, first_channel_bytes, hops), users, knows_relays }
     }
 
     pub fn wallet(&self) -> &Wallet {
@@ -75,6 +75,7 @@ impl UserWallet {
 
     /// Begins as a newcomer.
     pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
+        self.wallet().assume_new_key();
         insist(|| self.treasury.take_gift(gift, false)).await?;
         self.treasury.open();
         Ok(())
@@ -87,22 +88,20 @@ impl UserWallet {
         size: Option<ChannelSize>,
     ) -> Result<(SecretKey, ChannelTerms), WalletError> {
         let first_size = insist(|| self.treasury.ready()).await?;
-        open_channel(self.wallet(), relay, size.unwrap_or(first_size)).await
+        open_channel(self.wallet(), Lane::Direct, relay, size.unwrap_or(first_size)).await
     }
 
-    /// Buys a pass. A newcomer then asks for its relays, and has several validators confirm them.
+    /// Buys a pass. A newcomer then asks for its relays.
     /// Returns it, and how many relays it showed.
     pub async fn buy_pass(&self) -> Result<(Pass, usize), WalletError> {
         insist(|| self.treasury.ready()).await?;
-        let pass = insist(|| self.wallet().buy_pass()).await?;
+        let pass = insist(|| self.wallet().buy_pass(Lane::Direct)).await?;
         if self.knows_relays.load(Relaxed) {
             return Ok((pass, 0));
         }
         let uplink = self.wallet().uplink();
-        let request = pass.request();
-        let listings = insist(|| async { Ok(uplink.listings(&request).await?) }).await?;
+        let listings = insist(|| async { Ok(uplink.deal(pass.signed()).await?) }).await?;
         self.knows_relays.store(true, Relaxed);
-        uplink.ask_several(&request).await.ok();
         Ok((pass, listings.len()))
     }
 
@@ -118,10 +117,11 @@ impl UserWallet {
 /// Opens a channel, however long the ledger takes, and returns its key and terms.
 pub async fn open_channel(
     wallet: &Wallet,
+    lane: Lane,
     relay: RelayId,
     size: ChannelSize,
 ) -> Result<(SecretKey, ChannelTerms), WalletError> {
-    let funding = insist(|| wallet.open_channel(relay, size)).await?;
+    let funding = insist(|| wallet.open_channel_in(lane, relay, size)).await?;
     let opened = funding.proof.unverified().result.channel(funding.key.id());
     let terms = opened.ok_or(CallError::Forged)?.terms;
     Ok((funding.key, terms))

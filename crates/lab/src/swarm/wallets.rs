@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
+use tollgate_protocol::Amount;
 use tollgate_uplink::{Backoff, Uplink};
-use tollgate_wallet::{ChannelSize, Wallet};
+use tollgate_wallet::{ChannelSize, Lane, Usage, Wallet};
 
 use super::batch::{Context, Event, Role};
 
@@ -19,9 +20,8 @@ pub(super) async fn run_user(context: Arc<Context>, index: usize) -> anyhow::Res
     sleep(context.epoch().mul_f64(rand::random_range(0.02..1.5))).await;
     let began = Instant::now();
     let wallet = open(&context, Role::User, index)?;
-    wallet.expect(wallet.pass_size(), 2);
-    wallet.expect(ChannelSize::FIRST, 4);
-    let pass = insist(|| wallet.buy_pass()).await.request();
+    wallet.expect(Usage::Client { has_two_lanes: false });
+    let pass = insist(|| wallet.buy_pass(Lane::Direct)).await.request();
     let listings = insist(|| wallet.uplink().listings(&pass)).await;
     let relay = listings[0].descriptor.signer();
     join_all([(); 2].map(|()| insist(|| wallet.open_channel(relay, ChannelSize::FIRST)))).await;
@@ -34,7 +34,8 @@ pub(super) async fn run_prober(context: Arc<Context>, index: usize) -> anyhow::R
     let epoch = context.epoch();
     let wallet = open(&context, Role::Prober, index)?;
     sleep(epoch.mul_f64(rand::random_range(1.01..1.03))).await;
-    wallet.expect(ChannelSize::FIRST, PROBES_PER_EPOCH as usize);
+    wallet
+        .expect(Usage::Prober(Amount(u64::from(PROBES_PER_EPOCH) * ChannelSize::FIRST.value().0)));
     let mut due = Instant::now();
     for probe in 0.. {
         due += epoch.mul_f64(rand::random_range(0.0..2.0)) / PROBES_PER_EPOCH;
@@ -42,7 +43,7 @@ pub(super) async fn run_prober(context: Arc<Context>, index: usize) -> anyhow::R
         let wallet = wallet.clone();
         let relay = context.keys.of("relay", probe).id();
         tokio::spawn(async move {
-            insist(|| wallet.open_channel(relay, ChannelSize::FIRST)).await;
+            insist(|| wallet.open_channel_in(Lane::Probe, relay, ChannelSize::FIRST)).await;
             Event::Opened { after_s: due.elapsed().as_secs_f64() }.print();
         });
     }

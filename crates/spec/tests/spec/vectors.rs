@@ -246,11 +246,11 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Epoch(EPOCH),
         Request::Payout(EPOCH, relay),
         Request::Measurement(EPOCH, relay),
-        Request::Payouts(EPOCH),
-        Request::Measurements(EPOCH),
-        Request::Draw(EPOCH),
+        Request::Payouts(EPOCH, 0),
+        Request::Measurements(EPOCH, 0),
+        Request::Draw(EPOCH, None),
         Request::IpPrefix,
-        Request::Announce(examples.descriptor()),
+        Request::Announce(examples.descriptor().into()),
         Request::Discover(examples.discover()),
         Request::Locate(
             examples.sign(&examples.prober, Locate { epoch: EPOCH, relays: vec![relay] }),
@@ -268,6 +268,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Eras(EraNumber(18)),
         Request::ShowEras(vec![restart(examples)]),
         Request::Clock,
+        Request::Heartbeat(examples.descriptor().into()),
         Request::Withdraw(examples.withdrawal()),
     ]
 }
@@ -332,13 +333,17 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Gateway::new(&authority.certify(GatewaySecret { from: GatewayKey::period(EPOCH) }));
     let payout = examples.row_proof(examples.payout());
     let listing = Listing { descriptor: examples.descriptor(), payout: Some(payout.clone()) };
-    let attested = Inquiry { nonce: 15, pass: None }.answer(
+    let attestation = Inquiry { nonce: 15, pass: None }.question().attest(
         authority.network().id(),
         &testing::Authority::validator_key(),
         EPOCH,
-        Vec::new(),
-        validator_list(examples),
+        [&listing.descriptor],
     );
+    let attested = Attested {
+        listings: vec![listing.clone()],
+        attestations: vec![attestation],
+        validators: validator_list(examples),
+    };
     vec![
         Response::Network(Box::new(NetworkFile { genesis, endpoints })),
         Response::Tip(examples.channel_proof().checkpoint().clone()),
@@ -347,8 +352,8 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::Epoch(examples.summary()),
         Response::Payout(Box::new(RowAnswer::Row(payout))),
         Response::Measurement(Box::new(RowAnswer::Row(examples.row_proof(examples.measurement())))),
-        Response::Payouts(examples.summary(), vec![examples.payout()]),
-        Response::Measurements(examples.summary(), vec![examples.measurement()]),
+        Response::Payouts(examples.summary(), testing::piece(&[examples.payout()])),
+        Response::Measurements(examples.summary(), testing::piece(&[examples.measurement()])),
         Response::Draw(examples.draw()),
         Response::IpPrefix(IpPrefix::of(examples.address()), examples.prefix()),
         Response::Announced,
@@ -377,6 +382,9 @@ fn responses(examples: &Examples) -> Vec<Response> {
             copies: vec![(1, vec![17; 4])],
         })),
         Response::Behind(Some(1)),
+        Response::DrawChanges(
+            DrawChanges::between(&examples.draw().roster, &examples.draw()).into(),
+        ),
         Response::Eras(vec![first_era(examples)]),
         Response::Clock(Timestamp(14)),
         Response::Withdrawn(

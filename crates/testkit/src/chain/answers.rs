@@ -10,7 +10,7 @@ use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     BlindSignature, BlindedMessage, Certified, Descriptor, Epoch, EpochSummary, EraNumber,
-    IpPrefix, Listing, NetworkFile, NoteRequest, Payout, Proof, RelayId, RowAnswer, Signed,
+    IpPrefix, Listing, NetworkFile, NoteRequest, Payout, Piece, Proof, RelayId, RowAnswer, Signed,
     Timestamp, Transaction, TxResult,
 };
 
@@ -74,15 +74,18 @@ impl Chain {
                 );
                 Response::Measurement(proof.into())
             }
-            Request::Payouts(epoch) => {
+            Request::Payouts(epoch, number) => {
                 let settled = self.settled(epoch).await?;
-                Response::Payouts(self.summary(&settled), settled.tables.payouts.clone())
+                let piece = Piece::of(&settled.tables.payouts, &settled.tables.payout_tree, number);
+                Response::Payouts(self.summary(&settled), piece.ok_or(RpcError::NotFound)?)
             }
-            Request::Measurements(epoch) => {
+            Request::Measurements(epoch, number) => {
                 let settled = self.settled(epoch).await?;
-                Response::Measurements(self.summary(&settled), settled.tables.measurements.clone())
+                let tables = &settled.tables;
+                let piece = Piece::of(&tables.measurements, &tables.measurement_tree, number);
+                Response::Measurements(self.summary(&settled), piece.ok_or(RpcError::NotFound)?)
             }
-            Request::Draw(epoch) => {
+            Request::Draw(epoch, _) => {
                 let find = |state: &State| match state.draws.get(&epoch) {
                     None if state.settled.contains_key(&epoch) => Some(Err(RpcError::NotFound)),
                     draw => draw.cloned().map(Ok),
@@ -99,14 +102,13 @@ impl Chain {
             }
             Request::Sighting(relay) => self.sight(relay, from),
             Request::Announce(descriptor) => {
-                let state = &mut *self.state.lock();
-                let now = self.time(state);
-                state.directory.announce(
-                    descriptor,
-                    |relay| is_bonded(&state.ledger, relay),
-                    now,
-                )?;
+                self.announce(*descriptor)?;
                 Response::Announced
+            }
+            Request::Heartbeat(descriptor) => {
+                let relay = descriptor.signer();
+                self.announce(*descriptor)?;
+                self.sight(relay, from)
             }
             Request::Discover(pass) => {
                 self.list(|state, now| state.directory.discover(&pass, now))?
@@ -132,6 +134,12 @@ impl Chain {
     fn mint(&self, era: EraNumber, blinded: BlindedMessage) -> Option<BlindSignature> {
         let denomination = self.state.lock().ledger.issued_note(era, &blinded)?;
         Some(self.authority.mint(NoteRequest { denomination, blinded }))
+    }
+
+    fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
+        let state = &mut *self.state.lock();
+        let now = self.time(state);
+        state.directory.announce(descriptor, |relay| is_bonded(&state.ledger, relay), now)
     }
 
     async fn include(&self, transaction: Transaction) -> Result<Proof, RpcError> {

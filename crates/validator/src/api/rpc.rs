@@ -1,19 +1,21 @@
 //! Answers to [`Request`]s.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Attested, BlindedMessage, DrawProof, Endpoint, Epoch, EraNumber, EraProof, Inquiry, IpPrefix,
-    Measurement, NetworkFile, Note, Proof, Refusal, RelayId, Sealed, Transaction, TxResult,
+    Attested, BlindedMessage, Descriptor, Digest, DrawChanges, DrawProof, Endpoint, Epoch,
+    EraNumber, EraProof, Inquiry, IpPrefix, NetworkFile, Note, Piece, Refusal, RelayId, Sealed,
+    Signed, Transaction, TxResult,
 };
 
 use crate::admission::charges::{Category, Payment, Requester};
+use crate::signing::deals;
 use crate::standing::Service;
-use crate::storage::epoch::{Listed, Settled};
+use crate::storage::epoch::Listed;
+use crate::storage::epoch_files::Summary;
 use crate::validator::Validator;
 
 impl Validator {
@@ -44,7 +46,7 @@ impl Validator {
             Request::Sealed(sealed) => {
                 context.host.within(limit, Box::pin(self.open(sealed, from))).await
             }
-            request => context.host.within(limit, pin!(self.dispatch(request, from))).await,
+            _ => context.host.within(limit, pin!(self.dispatch(request, from))).await,
         };
         let reply = reply.unwrap_or(Err(RpcError::NotYet));
         context.metrics.answered(&reply);
@@ -107,7 +109,13 @@ impl Validator {
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Clock => Response::Clock(self.context.host.now()),
-            Request::Submit(sent) => Response::Proof(self.submit(sent, origin).await?),
+            Request::Submit(sent) => {
+                let has_paid = matches!(sent, Transaction::Reclaim(_) | Transaction::Query { .. })
+                    && Box::pin(self.read_the_past(&sent, origin)).await?;
+                Response::Proof(
+                    self.admission.submit(sent, Requester { has_paid, ..origin }).await?,
+                )
+            }
             Request::Withdraw(sent) => Box::pin(self.withdraw(sent, origin)).await?,
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
             Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
@@ -125,28 +133,20 @@ impl Validator {
                 Response::Holdings(self.archive.holdings())
             }
             Request::Payout(epoch, relay) => {
-                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
-                Response::Payout(payouts.prove(relay, summary).into())
+                Response::Payout(self.archive.row(self.near(epoch)?, relay).await?.into())
             }
             Request::Measurement(epoch, relay) => {
-                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
-                Response::Measurement(probes.prove(relay, summary).into())
+                Response::Measurement(self.archive.row(self.near(epoch)?, relay).await?.into())
             }
-            Request::Payouts(epoch) => {
-                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
-                self.charge_rows(from, payouts.rows().len())?;
-                Response::Payouts(summary.clone(), payouts.rows().to_vec())
+            Request::Payouts(epoch, number) => {
+                let (summary, piece) = Box::pin(self.piece(epoch, number, from)).await?;
+                Response::Payouts(summary, piece)
             }
-            Request::Measurements(epoch) => {
-                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
-                self.charge_rows(from, probes.rows().len() * Measurement::WEIGHT)?;
-                Response::Measurements(summary.clone(), probes.rows().to_vec())
+            Request::Measurements(epoch, number) => {
+                let (summary, piece) = Box::pin(self.piece(epoch, number, from)).await?;
+                Response::Measurements(summary, piece)
             }
-            Request::Draw(epoch) => {
-                let draw = self.draw(epoch).await?;
-                self.charge_rows(from, draw.roster.relays.len() + draw.roster.probers.len())?;
-                Response::Draw(DrawProof::clone(&draw))
-            }
+            Request::Draw(epoch, base) => Box::pin(self.draw(epoch, base, from)).await?,
             Request::IpPrefix => {
                 Response::IpPrefix(from, Box::pin(self.directory.certify_prefix(from)).await?)
             }
@@ -159,9 +159,10 @@ impl Validator {
                 if !self.check_bond(descriptor.signer()).await? {
                     self.barrier.join().await.map_err(|_| RpcError::NotYet)?;
                 }
-                Box::pin(self.directory.announce(descriptor, from)).await?;
+                Box::pin(self.directory.announce(*descriptor, from)).await?;
                 Response::Announced
             }
+            Request::Heartbeat(descriptor) => Box::pin(self.heartbeat(*descriptor, from)).await?,
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.directory.discover(request)).await?)
@@ -200,14 +201,30 @@ impl Validator {
         Ok(Response::Shown)
     }
 
+    async fn heartbeat(&self, descriptor: Signed<Descriptor>, from: IpPrefix) -> Reply {
+        self.charge_lookup(from)?;
+        let relay = descriptor.signer();
+        self.directory.heartbeat(descriptor, from).await?;
+        Ok(Response::Sighting(self.directory.sight(relay, from), self.context.host.now()))
+    }
+
     async fn attest(&self, inquiry: Inquiry) -> Result<Attested, RpcError> {
         let context = &self.context;
-        let list = self.list_signer.best().ok_or(RpcError::NotYet)?;
+        let validators = self.list_signer.best().ok_or(RpcError::NotYet)?;
         let listings = match inquiry.pass.clone() {
             Some(pass) => self.directory.discover(pass).await?,
             None => Vec::new(),
         };
-        Ok(inquiry.answer(context.network.id(), &context.key, context.tip().epoch, listings, list))
+        let question = inquiry.question();
+        let dealt = listings.iter().map(|listing| &listing.descriptor);
+        let own = question.attest(context.network.id(), &context.key, context.tip().epoch, dealt);
+        let attestations = match question.pass {
+            Some(_) => deals::confirm(context, &self.peers, validators.unverified(), question, own)
+                .await
+                .ok_or(RpcError::NotYet)?,
+            None => vec![own],
+        };
+        Ok(Attested { listings, attestations, validators })
     }
 
     fn network_file(&self, from: IpPrefix) -> Result<NetworkFile, RpcError> {
@@ -222,17 +239,6 @@ impl Validator {
         let known = || list.endpoints.iter().chain(&self.endpoints);
         let locate = |&member| known().find(|endpoint| endpoint.id == member).cloned();
         list.members.iter().filter_map(locate).collect()
-    }
-
-    async fn submit(
-        &self,
-        transaction: Transaction,
-        mut origin: Requester,
-    ) -> Result<Proof, RpcError> {
-        if matches!(transaction, Transaction::Reclaim(_) | Transaction::Query { .. }) {
-            origin.has_paid = Box::pin(self.read_the_past(&transaction, origin)).await?;
-        }
-        self.admission.submit(transaction, origin).await
     }
 
     /// Keeps a transaction out of the log while a page of a past era that it needs is not here. Returns whether
@@ -311,15 +317,32 @@ impl Validator {
         self.mint.sign(era, &paid).await.map(Response::Minted)
     }
 
-    async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
-        self.archive.get(self.near(epoch)?).await
+    async fn piece<R: Listed>(
+        &self,
+        epoch: Epoch,
+        number: u32,
+        from: IpPrefix,
+    ) -> Result<(Summary, Piece<R>), RpcError> {
+        let (summary, piece) = self.archive.piece::<R>(self.near(epoch)?, number).await?;
+        self.charge_rows(from, piece.rows.len() * R::WEIGHT)?;
+        Ok((summary, piece))
     }
 
-    async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {
-        match self.draws.get(self.near(epoch)?).await {
-            Some(draw) => Ok(draw),
-            None => self.settled(epoch).await?.draw.clone().ok_or(RpcError::NotFound),
+    async fn draw(&self, epoch: Epoch, base: Option<Digest>, from: IpPrefix) -> Reply {
+        const ROW_BYTES: usize = 100;
+        let current = self.draws.get(self.near(epoch)?).await;
+        if let Some((draw, base)) = current.clone().zip(base)
+            && let Some(changes) = self.archive.draw_changes(draw, base).await
+        {
+            self.charge_rows(from, changes.size().div_ceil(ROW_BYTES))?;
+            return Ok(Response::DrawChanges(DrawChanges::clone(&changes).into()));
         }
+        let draw = match current {
+            Some(draw) => draw,
+            None => self.archive.get(epoch).await?.draw.clone().ok_or(RpcError::NotFound)?,
+        };
+        self.charge_rows(from, draw.roster.relays.len() + draw.roster.probers.len())?;
+        Ok(Response::Draw(DrawProof::clone(&draw)))
     }
 
     /// Requests wait only for what could happen while they do.
@@ -342,6 +365,7 @@ fn service(request: &Request) -> Service {
         | Request::Discover(_)
         | Request::FindRendezvous(_)
         | Request::GatewayKey
+        | Request::Heartbeat(_)
         | Request::Inquire(_)
         | Request::Locate(_)
         | Request::Sealed(_) => Service::Directory,

@@ -69,7 +69,7 @@ const SIGNATURE: Duration = Duration::from_micros(60);
 
 /// Marks an answer whose body is charged.
 #[derive(Clone)]
-struct Charged;
+pub(super) struct Charged;
 
 /// Marks a request that came over TLS.
 #[derive(Clone)]
@@ -302,6 +302,9 @@ async fn show(
     let busy = StatusCode::SERVICE_UNAVAILABLE;
     let _waiting = api.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
     let (head, body) = next.run(request).await.into_parts();
+    if head.extensions.get::<Charged>().is_some() {
+        return Ok(Response::from_parts(head, body));
+    }
     let body = body.collect().await.or(Err(busy))?.to_bytes();
     Ok((head, Extension(Charged), Body::from(api.charge(to, body.into()).or(Err(busy))?))
         .into_response())
@@ -323,7 +326,11 @@ async fn exchange(
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
         if !matches!(
             request,
-            Request::IpPrefix | Request::Sighting(_) | Request::Announce(_) | Request::Validators
+            Request::IpPrefix
+                | Request::Sighting(_)
+                | Request::Announce(_)
+                | Request::Heartbeat(_)
+                | Request::Validators
         ) {
             is_regular.0.store(true, Relaxed);
         }
@@ -348,7 +355,10 @@ async fn exchange(
 fn work_elsewhere(request: &Request) -> Duration {
     match request {
         Request::Discover(_) | Request::Inquire(_) => Duration::from_micros(request.cost_us()),
-        Request::Announce(_) | Request::Locate(_) | Request::FindRendezvous(_) => SIGNATURE,
+        Request::Announce(_)
+        | Request::Heartbeat(_)
+        | Request::Locate(_)
+        | Request::FindRendezvous(_) => SIGNATURE,
         _ => Duration::ZERO,
     }
 }

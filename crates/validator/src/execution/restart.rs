@@ -30,6 +30,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
 use crate::storage::epoch_files::EpochFiles;
+use crate::storage::idle::IdleFiles;
 use crate::storage::segment::Damaged;
 use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
@@ -229,6 +230,7 @@ pub(crate) fn export(
         );
     }
     let store = BatchStore::open(disk.clone());
+    let mut idle = IdleFiles::default();
     while let Some(block) = log.peek() {
         ledger.version().check_known(Version::NEWEST)?;
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
@@ -243,6 +245,8 @@ pub(crate) fn export(
         for lookup in Lookup::all(ledger.era(), &transactions) {
             recalled.insert(lookup, carried.catalogue.find(&**disk, &lookup)?);
         }
+        let lookups = ledger.idle_lookups(&transactions);
+        ledger.provide(idle.answer(&carried.catalogue, &**disk, &lookups)?);
         let executed = executor::apply(
             &mut ledger,
             log.engine_state(),

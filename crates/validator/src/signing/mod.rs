@@ -1,9 +1,12 @@
 //! What the committee signs with its threshold keys, and when this validator adds its share.
 
 pub mod checkpoints;
+pub mod deals;
 pub mod directory;
 pub mod gateway;
+pub mod heartbeats;
 pub mod mint;
 mod mint_queue;
 mod mint_window;
+pub mod prefixes;
 pub mod validator_list;

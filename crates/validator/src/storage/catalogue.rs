@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{FlushedNullifiers, Keysets, Lookup};
+use tollgate_ledger::{FlushedNullifiers, FlushedRun, Keysets, Lookup};
 use tollgate_protocol::{Denomination, Epoch};
 
 use crate::storage::disk::Disk;
+use crate::storage::idle;
 use crate::storage::page::Counts;
 use crate::storage::segment::{Damaged, Segment, Source};
 use crate::wire::message::Span;
 
-/// The segments that hold every nullifier from before an epoch.
+/// The segments that hold every nullifier, and every run of idle channels, from before an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Catalogue {
     pub flushed: Epoch,
-    /// Oldest first. A span with no nullifiers has none.
+    /// The nullifiers' and then the runs', each oldest first. A span with no nullifiers has none.
     pub segments: Vec<Segment>,
     /// The ledger's, when it flushed them.
     pub keysets: Keysets,
@@ -26,13 +27,31 @@ pub type Found = Option<Denomination>;
 
 impl Catalogue {
     pub fn nullifiers(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.counts.all).sum()
+        self.of_nullifiers().map(|segment| segment.counts.all).sum()
+    }
+
+    pub fn of_nullifiers(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.iter().filter(|segment| !segment.span.is_run())
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().filter(|segment| segment.span.is_run())
+    }
+
+    /// The segments of these runs, of which it writes those that it lacks. It blocks.
+    pub fn with_runs(&self, disk: &dyn Disk, runs: &[FlushedRun]) -> Vec<Segment> {
+        let segment = |run: &FlushedRun| {
+            let kept = self.runs().find(|kept| kept.span.start == run.name).copied();
+            kept.or_else(|| idle::write(disk, run))
+                .expect("a run is dropped only once it is listed")
+        };
+        runs.iter().map(segment).collect()
     }
 
     /// The segments in which a lookup's nullifier could be, newest first.
     pub fn candidates(&self, lookup: &Lookup) -> impl Iterator<Item = &Segment> + use<'_> {
         let made_in = self.keysets.made_in(lookup);
-        self.segments.iter().rev().filter(move |Segment { span, .. }| {
+        self.of_nullifiers().rev().filter(move |Segment { span, .. }| {
             made_in
                 .as_ref()
                 .is_some_and(|made| span.start <= *made.end() && span.end > *made.start())
@@ -64,20 +83,21 @@ impl Catalogue {
     }
 
     /// Whether every note that is bought or spent reads this segment. Those of past eras are read only for reclaims.
+    /// Every run must be read, for its index.
     pub fn is_hot(&self, segment: &Segment) -> bool {
-        self.keysets.period(segment.span.start, self.flushed).1.is_none()
+        segment.span.is_run() || self.keysets.period(segment.span.start, self.flushed).1.is_none()
     }
 
     /// Writes the segments that a later catalogue has and this one has not.
     pub fn extend(&self, disk: &dyn Disk, batch: FlushedNullifiers) -> Result<Self, Damaged> {
-        let FlushedNullifiers { before: flushed, mut nullifiers, keysets } = batch;
+        let FlushedNullifiers { before: flushed, mut nullifiers, keysets, runs } = batch;
         let mut spans = BTreeMap::<Span, (Counts, Vec<Source>)>::new();
         let mut add = |first: Epoch, more: Counts, source| {
             let (counts, sources) = spans.entry(Span::of(&keysets, first, flushed)).or_default();
             *counts = counts.plus(more);
             sources.push(source);
         };
-        for segment in &self.segments {
+        for segment in self.of_nullifiers() {
             add(segment.span.start, segment.counts, segment.source(disk));
         }
         for (epoch, mut nullifiers) in nullifiers.split_off(&self.flushed) {
@@ -91,6 +111,7 @@ impl Catalogue {
                 None => Segment::write(disk, span, counts, sources)?,
             });
         }
+        segments.extend(self.with_runs(disk, &runs));
         Ok(Self { flushed, segments, keysets })
     }
 }
@@ -139,7 +160,8 @@ mod tests {
                 .filter(|(_, made)| !made.is_empty())
                 .collect();
             let keysets = keysets(before);
-            let batch = FlushedNullifiers { before: Epoch(before), nullifiers, keysets };
+            let batch =
+                FlushedNullifiers { before: Epoch(before), nullifiers, keysets, runs: Vec::new() };
             catalogue = catalogue.extend(&disk, batch).unwrap();
         }
         (disk, catalogue)
@@ -178,6 +200,7 @@ mod tests {
             before: Epoch(30),
             nullifiers: BTreeMap::new(),
             keysets: keysets(30),
+            runs: Vec::new(),
         };
         assert_eq!(catalogue.extend(&disk, batch).unwrap().find(&disk, &lookup), Ok(Some(size)));
     }
