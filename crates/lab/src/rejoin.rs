@@ -93,7 +93,7 @@ impl Rejoin {
         let made_up =
             |number: u64| nullifier(Fingerprint(Digest::of("nullifier", &number).prefix()));
         let spent = Transaction::check_prevalidated(network, vec![question(0)]);
-        let known = Lookup::all(network.params(), Default::default(), &spent);
+        let known = Lookup::all(EraNumber::GENESIS, &spent);
         let known = known.into_par_iter().map(|lookup| nullifier(lookup.fingerprint));
         let mut all: Vec<_> = (0..2 * self.notes as usize)
             .into_par_iter()

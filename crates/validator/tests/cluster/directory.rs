@@ -1,9 +1,7 @@
 //! Homes that pass heartbeats on, and deals that several validators sign.
 
 use tollgate_protocol::rpc::{Request, Response, RpcError};
-use tollgate_protocol::{
-    BridgeSecret, Contact, Descriptor, Digest, Discover, Generation, Purpose, Signed,
-};
+use tollgate_protocol::{BridgeSecret, Contact, Descriptor, Digest, Discover, Signed};
 
 use crate::rig::{Rig, eventually};
 
@@ -30,8 +28,8 @@ async fn relay_and_pass(
             Descriptor { contact, exit: None, prefix: Some(prefix.clone()), serial },
         )
     };
-    let (owner, pass) = rig.buy(Purpose::Pass).await;
-    (descriptor, Signed::new(id, &owner.bind(Generation(0)), Discover { pass: pass.proof }))
+    let (owner, pass) = rig.buy_pass().await;
+    (descriptor, Signed::new(id, &owner, Discover { pass: pass.proof }))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
