@@ -345,7 +345,7 @@ mod tests {
         let found = Vec::from_iter((0..CHANNELS).step_by(3).map(|number| world.deposit(number)));
         assert!(found.contains(&None) && !found.contains(&Some(None)));
         assert!(world.archive.files.index(&world.disk, segment).is_err());
-        assert_eq!(world.archive.catalogue.repair(&world.disk), Ok(()));
+        assert_eq!(world.archive.catalogue.repair(&world.disk), []);
         assert!(world.archive.files.index(&world.disk, segment).is_ok());
     }
 }
