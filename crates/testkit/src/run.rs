@@ -37,6 +37,11 @@ pub fn run_real(test: Test) {
 pub fn run_simulated(test: Test) {
     let seed = std::env::var("TOLLGATE_SEED")
         .map_or(0, |seed| seed.parse().expect("TOLLGATE_SEED should be a number"));
+    run_seeded(seed, test);
+}
+
+/// The same with a given seed, for a test that tries several.
+pub fn run_seeded(seed: u64, test: impl FnOnce() -> LocalBoxFuture<'static, ()> + Send + 'static) {
     let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
     let thread =
         thread.spawn(move || simulate(seed, test)).expect("the system has room for a thread");
@@ -45,7 +50,7 @@ pub fn run_simulated(test: Test) {
     }
 }
 
-fn simulate(seed: u64, test: Test) {
+fn simulate(seed: u64, test: impl FnOnce() -> LocalBoxFuture<'static, ()>) {
     // This seeds the thread's generator of temporary names, which must differ between tests.
     drop(tempfile::tempdir());
     libc_overrides::take_over(seed);

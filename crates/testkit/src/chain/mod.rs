@@ -192,6 +192,14 @@ impl Chain {
         self.is_cut.store(is_cut, SeqCst);
     }
 
+    /// Begins the next era, and makes its first block.
+    pub fn begin_era(&self) {
+        let state = &mut *self.state.lock();
+        self.authority.begin_era(state.ledger.boundary());
+        state.ledger.begin_era(self.network().era());
+        self.make_block(state, None);
+    }
+
     /// Runs a transaction at once, whatever the pace.
     pub fn submit(&self, transaction: Transaction) -> Proof {
         self.block((self.pace == Pace::Manual).into(), transaction)

@@ -1,6 +1,6 @@
 //! Whatever happens to a wallet's disk or to its way to the ledger, every unit is accounted for.
 //!
-//! Time is virtual, so these run through weeks of epochs.
+//! Time is virtual, so these run through many epochs and eras.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
+use tollgate_platform::files::FolderLock;
 use tollgate_platform::home::Home;
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
@@ -20,11 +21,11 @@ use tollgate_testkit::{Chain, Fate};
 use tollgate_transport::Funding;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
-    Balance, ChangeTo, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of,
+    Balance, ChannelSize, Gift, Lane, Usage, Wallet, WalletError, key_of, phrase_of, retry,
 };
 
 pub const EPOCH: Duration = Duration::from_secs(10);
-pub const GENERATION_EPOCHS: u32 = 40;
+pub const CLIENT: Usage = Usage::Client { has_two_lanes: false };
 pub const FUNDS: Amount = Amount(8 << 30);
 const GIFT: Amount = Amount(1 << 30);
 pub const SIZE: ChannelSize = ChannelSize::FIRST;
@@ -37,20 +38,31 @@ pub struct World {
     pub folder: TempDir,
 }
 
+/// A write that was under way holds the folder for a moment longer than its wallet.
+async fn until_free(folder: &Path) {
+    for _ in 0..1000 {
+        sleep(Duration::from_millis(1)).await;
+        if FolderLock::take(folder).is_ok() {
+            return;
+        }
+    }
+}
+
 impl World {
     pub async fn new(funds: Amount) -> Self {
-        let params = Params {
-            generation_epochs: GENERATION_EPOCHS.into(),
-            channel_epochs: 8,
-            claim_epochs: 2,
-            closed_epochs: 2,
-            ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
-        };
-        Self::under(params, funds).await
+        Self::under(Self::rules(), funds).await
+    }
+
+    pub fn rules() -> Params {
+        let usual = Params::for_epoch_ms(EPOCH.as_millis() as u64);
+        Params { channel_epochs: 8, claim_epochs: 2, closed_epochs: 2, ..usual }
     }
 
     pub async fn under(params: Params, funds: Amount) -> Self {
-        let key = SecretKey::generate();
+        Self::of(SecretKey::generate(), params, funds).await
+    }
+
+    pub async fn of(key: SecretKey, params: Params, funds: Amount) -> Self {
         let relay = SecretKey::generate();
         let gift = Gift::new(GIFT);
         let stake = params.relay_stake;
@@ -62,9 +74,29 @@ impl World {
         Self { chain, key, relay, gift, folder: tempfile::tempdir().unwrap() }
     }
 
+    /// Bonds one more relay, with a stake from the gift's account.
+    pub async fn another_relay(&self) -> SecretKey {
+        let relay = SecretKey::generate();
+        let stake = self.chain.network().params().relay_stake;
+        let uplink = self.chain.uplink();
+        let fund = Action::Transfer { to: relay.id(), amount: stake };
+        uplink.submit(uplink.sign_order(&self.gift.key(), fund).await.unwrap()).await.unwrap();
+        let enrol = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
+        uplink.submit(uplink.sign_order(&relay, enrol).await.unwrap()).await.unwrap();
+        relay
+    }
+
     pub fn keep_only_the_phrase(&mut self) {
         self.folder = tempfile::tempdir().unwrap();
         Wallet::restore_later(self.folder.path()).unwrap();
+    }
+
+    /// Lets so many eras begin, some epochs apart.
+    pub async fn pass_eras(&self, count: u32) {
+        for _ in 0..count {
+            sleep(10 * EPOCH).await;
+            self.chain.begin_era();
+        }
     }
 
     pub async fn wallet(&self) -> Wallet {
@@ -73,7 +105,7 @@ impl World {
 
     /// Waits for any wallet that was dropped to let go of the folder.
     pub async fn wallet_in(&self, folder: &Path, uplink: Uplink) -> Wallet {
-        sleep(Duration::from_millis(1)).await;
+        until_free(folder).await;
         Wallet::open(self.key.clone(), folder, uplink).unwrap()
     }
 
@@ -85,7 +117,7 @@ impl World {
 
     /// What `wallet balance` then gives.
     pub async fn saved_balance(&self, folder: &Path, uplink: &Uplink) -> Option<Balance> {
-        sleep(Duration::from_millis(1)).await;
+        until_free(folder).await;
         self.account_in(folder, uplink).statement(folder).await.unwrap().balance
     }
 
@@ -106,11 +138,13 @@ impl World {
             .unwrap();
     }
 
-    /// Lets every channel end, and checks that the wallet then holds every note that the ledger has
-    /// out, and that all else went to the relay or to fees. It returns what was spent so.
+    /// Lets every channel end, and checks that the wallet then holds every note and purse that the
+    /// ledger has, and that all else went to the relay or to fees. It returns what was spent so.
     pub async fn audit(&self, wallet: &Wallet) -> Amount {
+        retry(|| wallet.catch_up()).await.unwrap();
         sleep(36 * EPOCH).await;
-        let balance = wallet.refresh().await.unwrap();
+        retry(|| wallet.refresh()).await.unwrap();
+        let balance = wallet.known_balance_within(EPOCH).await.unwrap();
         let supply = self.chain.ledger(|ledger| ledger.supply());
         let account = |id| self.chain.ledger(|ledger| ledger.account(id)).balance;
         assert_eq!(
@@ -118,9 +152,10 @@ impl World {
             Default::default(),
             "{balance:?}"
         );
-        assert_eq!(balance.notes, supply.notes, "notes are lost, or counted twice");
         let others = account(self.relay.id()) + account(self.gift.account());
-        assert_eq!(balance.account + others, supply.accounts, "change was left behind");
+        assert_eq!(balance.account, account(self.key.id()));
+        let in_purses = supply.accounts - others - balance.account;
+        assert_eq!(balance.notes, supply.notes + in_purses, "credit is lost, or counted twice");
         supply.fees + supply.held + supply.burned
     }
 
@@ -142,54 +177,21 @@ impl World {
 }
 
 #[tokio::test(start_paused = true)]
-async fn change_comes_back_as_notes_and_nothing_in_the_log_joins_a_channel_to_the_account() {
-    let world = World::new(FUNDS).await;
-    let wallet = world.wallet().await;
-    let channel = world.open(&wallet).await.unwrap();
-    world.claim(&channel, 5 << 20, true).await;
-    wallet.give_back(channel.key.id(), ChangeTo::Notes);
-    assert_eq!(world.audit(&wallet).await, world.fee(1) + Amount(5 << 20));
-    assert_eq!(wallet.channels()[0].signed_bytes, ByteCount(5 << 20));
-    for transaction in world.chain.log() {
-        let bytes = codec::encode(&transaction);
-        let names = |key: &SecretKey| bytes.windows(32).any(|window| window == key.public().0);
-        assert!(!(names(&world.key) && names(&channel.key)), "{transaction:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn with_notes_in_stock_the_ledger_sees_nothing_that_the_opening_does_not_show() {
-    let world = World::new(FUNDS).await;
-    let wallet = world.wallet().await;
-    wallet.expect(SIZE, 8);
-    sleep(EPOCH).await;
-    let before = world.chain.log().len();
-    world.open(&wallet).await.unwrap();
-    sleep(EPOCH).await;
-    let mut seen = world.chain.log().split_off(before);
-    seen.retain(|tx| !matches!(tx, Transaction::Beacon(_)));
-    let [Transaction::Query { query, .. }, Transaction::Spend(spend)] = &seen[..] else {
-        panic!("{seen:?}")
-    };
-    let serials = spend.notes.iter().map(|note| (note.generation, note.key));
-    assert_eq!(*query, Query::Notes(serials.collect()));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_prober_opens_a_hundred_at_once_and_takes_the_change_into_its_account() {
     let world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
-    let opened =
-        futures::future::try_join_all((0..100).map(|_| world.open(&wallet))).await.unwrap();
+    let open = |_| wallet.open_channel_in(Lane::Probe, world.relay.id(), SIZE);
+    let opened = futures::future::try_join_all((0..100).map(open)).await.unwrap();
     assert_eq!(
         opened.iter().map(|funding| funding.key.public()).collect::<BTreeSet<_>>().len(),
         100
     );
     for channel in &opened {
         world.claim(channel, 1 << 20, true).await;
-        wallet.give_back(channel.key.id(), ChangeTo::Account);
+        wallet.give_back(channel.key.id());
     }
     assert_eq!(world.audit(&wallet).await, world.fee(100) + Amount(100 << 20));
+    assert_eq!(wallet.balance().notes, world.chain.ledger(|ledger| ledger.supply()).notes);
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,7 +200,7 @@ async fn an_opening_whose_answer_is_lost_is_paid_for_once() {
     let deaf = Arc::new(AtomicBool::new(true));
     let is_deaf = deaf.clone();
     let uplink = world.chain.uplink_with(move |request| match request {
-        Request::Submit(Transaction::Spend(_)) if is_deaf.load(Relaxed) => Fate::LoseAnswer,
+        Request::Submit(Transaction::Pay(_)) if is_deaf.load(Relaxed) => Fate::LoseAnswer,
         _ => Fate::Answer,
     });
     let wallet = world.wallet_in(world.folder.path(), uplink).await;
@@ -213,52 +215,10 @@ async fn an_opening_whose_answer_is_lost_is_paid_for_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_pass_is_renewed_for_nothing_until_the_ledger_will_not() {
-    let world = World::new(FUNDS).await;
-    let wallet = world.wallet().await;
-    let params = world.chain.network().params();
-    let life = Duration::from_millis(params.pass_life_ms());
-    let first = wallet.buy_pass().await.unwrap();
-    let mut pass = first.clone();
-    while pass.is_renewable() {
-        sleep(life / 4).await;
-        wallet.renew_pass(&mut pass).await.unwrap();
-    }
-    let gained = Duration::from_millis(pass.proved().ms_since(pass.bought()));
-    assert!((life * 3 / 4..2 * life).contains(&gained), "{gained:?}");
-    let uplink = world.chain.uplink();
-    assert!(uplink.ask_all(&first.request()).await.is_err());
-    assert!(uplink.ask_all(&pass.request()).await.is_ok());
-    assert_eq!(world.audit(&wallet).await, params.pass_fee);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_pass_that_expired_before_its_answer_came_does_not_make_the_wallet_show_all_its_notes() {
-    let world = World::new(FUNDS).await;
-    let uplink = world.chain.uplink_with(|request| match request {
-        Request::Submit(Transaction::Spend(_)) => Fate::LoseAnswer,
-        _ => Fate::Answer,
-    });
-    let wallet = world.wallet_in(world.folder.path(), uplink).await;
-    wallet.buy_pass().await.unwrap_err();
-    drop(wallet);
-    sleep(20 * EPOCH).await;
-
-    let before = world.chain.log().len();
-    let wallet = world.wallet().await;
-    wallet.buy_pass().await.unwrap();
-    sleep(EPOCH).await;
-    let shows_notes =
-        |tx: &Transaction| matches!(tx, Transaction::Query { query: Query::Notes(_), .. });
-    assert!(!world.chain.log()[before..].iter().any(shows_notes));
-    assert_eq!(world.audit(&wallet).await, Amount(2 * world.chain.network().params().pass_fee.0));
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_phrase_alone_brings_back_notes_open_channels_and_change() {
     let mut world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
-    wallet.expect(SIZE, 8);
+    wallet.expect(CLIENT);
     let open = world.open(&wallet).await.unwrap();
     let closed = world.open(&wallet).await.unwrap();
     drop(wallet);
@@ -278,10 +238,10 @@ async fn the_phrase_alone_brings_back_notes_open_channels_and_change() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn change_is_found_even_after_the_mint_has_forgotten_its_note() {
+async fn change_is_found_eras_after_its_note_was_spent() {
     let mut world = World::new(SIZE.value()).await;
     world.open(&world.wallet().await).await.unwrap();
-    sleep(5 * GENERATION_EPOCHS * EPOCH).await;
+    world.pass_eras(5).await;
     world.folder = tempfile::tempdir().unwrap();
     let wallet = world.wallet().await;
     assert_eq!(wallet.restore().await.unwrap().total(), SIZE.value() - world.fee(1));
@@ -303,7 +263,7 @@ async fn a_damaged_record_is_rebuilt() {
 async fn an_old_backup_opens_new_channels_and_finds_those_that_it_missed() {
     let world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
-    wallet.expect(SIZE, 8);
+    wallet.expect(CLIENT);
     world.open(&wallet).await.unwrap();
     let backup = world.copy_of_folder();
     for _ in 0..3 {
@@ -320,11 +280,11 @@ async fn an_old_backup_opens_new_channels_and_finds_those_that_it_missed() {
 async fn two_devices_with_one_wallet_both_work_and_lose_nothing() {
     let world = World::new(FUNDS).await;
     let first = world.wallet().await;
-    first.expect(SIZE, 4);
+    first.expect(CLIENT);
     world.open(&first).await.unwrap();
     let copy = world.copy_of_folder();
     let second = world.wallet_in(copy.path(), world.chain.uplink()).await;
-    second.expect(SIZE, 4);
+    second.expect(CLIENT);
     let larger = SIZE.grown();
     for _ in 0..3 {
         tokio::try_join!(world.open(&first), second.open_channel(world.relay.id(), larger))
@@ -335,32 +295,6 @@ async fn two_devices_with_one_wallet_both_work_and_lose_nothing() {
     drop(second);
     first.restore().await.unwrap();
     assert!(world.audit(&first).await <= world.fee(13));
-}
-
-#[tokio::test(start_paused = true)]
-async fn notes_outlive_their_generation() {
-    let world = World::new(FUNDS).await;
-    let wallet = world.wallet().await;
-    wallet.expect(SIZE, 40);
-    sleep(3 * GENERATION_EPOCHS * EPOCH).await;
-    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
-    assert!(wallet.balance().notes >= Amount(40 * SIZE.value().0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_empty_wallet_says_so_and_a_large_note_is_broken_for_a_small_need() {
-    let world = World::new(SIZE.value()).await;
-    let wallet = world.wallet().await;
-    wallet.expect(SIZE, 1);
-    sleep(EPOCH).await;
-    assert_eq!(wallet.balance().notes, SIZE.value());
-    wallet.buy_pass().await.unwrap();
-    let available = SIZE.value() - wallet.pass_size().value();
-    let error = world.open(&wallet).await.unwrap_err();
-    assert!(
-        matches!(error, WalletError::Empty { available: it, .. } if it == available),
-        "{error}"
-    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -376,7 +310,7 @@ async fn a_relay_that_the_ledger_does_not_know_costs_nothing() {
 async fn a_gift_is_taken_whole_and_once() {
     let world = World::new(Amount::ZERO).await;
     let wallet = world.wallet().await;
-    wallet.expect(SIZE, 4);
+    wallet.expect(CLIENT);
     for _ in 0..2 {
         wallet.redeem(world.gift).await.unwrap();
     }
@@ -385,7 +319,7 @@ async fn a_gift_is_taken_whole_and_once() {
 
     let folder = tempfile::tempdir().unwrap();
     let late = Wallet::open(SecretKey::generate(), folder.path(), world.chain.uplink()).unwrap();
-    late.expect(SIZE, 4);
+    late.expect(CLIENT);
     assert!(matches!(late.redeem(world.gift).await, Err(WalletError::SpentGift)));
 }
 
@@ -418,7 +352,7 @@ async fn crashes_and_a_lying_route_lose_nothing() {
                 *fates.get(rng.lock().random_range(0..12)).unwrap_or(&Fate::Answer)
             };
             let wallet = world.wallet_in(world.folder.path(), world.chain.uplink_with(fate)).await;
-            wallet.expect(SIZE, 2);
+            wallet.expect(CLIENT);
             let work = async {
                 tokio::join!(world.open(&wallet), wallet.redeem(world.gift), sleep(EPOCH))
             };
@@ -433,9 +367,7 @@ async fn crashes_and_a_lying_route_lose_nothing() {
         }
         let spent = world.audit(&world.wallet().await).await;
         let opening = |it: Transaction| match it {
-            Transaction::Spend(Spend { notes, purpose: Purpose::Channel(_), .. }) => {
-                Some(notes[0].key)
-            }
+            Transaction::Pay(pay) => Some(pay.purchase_key()),
             _ => None,
         };
         let channels: BTreeSet<_> = world.chain.log().into_iter().filter_map(opening).collect();
@@ -463,32 +395,12 @@ async fn no_route_carries_both_the_account_and_a_channel() {
     let owner = Home::within(world.folder.path()).take().unwrap();
     let wallet =
         Wallet::open_as(&owner, world.key.clone(), world.folder.path(), uplink, bank).unwrap();
-    wallet.expect(SIZE, 4);
+    wallet.expect(CLIENT);
     wallet.redeem(world.gift).await.unwrap();
     let channel = world.open(&wallet).await.unwrap();
     assert_eq!(world.audit(&wallet).await, world.fee(1));
     assert!(relay_saw(&channel.key) && !relay_saw(&world.key));
     assert!(bank_saw(&world.key) && !bank_saw(&channel.key));
-}
-
-#[tokio::test(start_paused = true)]
-async fn parked_notes_survive_a_long_absence_with_the_record_or_without() {
-    for keeps_record in [true, false] {
-        let mut world = World::new(FUNDS).await;
-        let wallet = world.wallet().await;
-        wallet.expect(SIZE, 40);
-        sleep(EPOCH).await;
-        wallet.sweep_to_accounts().await.unwrap();
-        assert_eq!(world.chain.ledger(|ledger| ledger.supply()).notes, Amount::ZERO);
-        drop(wallet);
-        sleep(6 * GENERATION_EPOCHS * EPOCH).await;
-        if !keeps_record {
-            world.keep_only_the_phrase();
-        }
-        let wallet = world.wallet().await;
-        assert_eq!(world.audit(&wallet).await, Amount::ZERO);
-        assert_eq!(wallet.balance().total(), FUNDS);
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -498,12 +410,12 @@ async fn a_killed_wallet_has_all_its_notes_after_a_long_absence_from_its_record_
         let funds = Amount(32 * SIZE.value().0);
         let mut world = World::new(funds).await;
         let wallet = world.wallet().await;
-        wallet.expect(SIZE, 32);
+        wallet.expect(Usage::Prober(funds));
         sleep(EPOCH).await;
         world.open(&wallet).await.unwrap();
         assert_eq!(wallet.balance().account, Amount::ZERO);
         drop(wallet);
-        sleep(9 * GENERATION_EPOCHS * EPOCH).await;
+        world.pass_eras(9).await;
         if !keeps_record {
             world.keep_only_the_phrase();
         }
@@ -518,39 +430,15 @@ async fn a_killed_wallet_has_all_its_notes_after_a_long_absence_from_its_record_
 async fn an_old_backup_finds_the_notes_that_a_later_copy_was_killed_with() {
     let world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
-    wallet.expect(SIZE, 8);
+    wallet.expect(CLIENT);
     sleep(3 * EPOCH).await;
     let backup = world.copy_of_folder();
-    sleep(3 * GENERATION_EPOCHS * EPOCH).await;
+    world.pass_eras(3).await;
     drop(wallet);
-    sleep(5 * GENERATION_EPOCHS * EPOCH).await;
+    world.pass_eras(5).await;
     let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
     assert_eq!(world.audit(&wallet).await, Amount::ZERO);
     assert_eq!(wallet.balance().total(), FUNDS);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_wallet_that_lost_its_data_finds_everything_after_generations_without_being_told_to() {
-    for is_parked in [true, false] {
-        let mut world = World::new(FUNDS).await;
-        let wallet = world.wallet().await;
-        wallet.expect(SIZE, 4);
-        world.open(&wallet).await.unwrap();
-        sleep(EPOCH).await;
-        if is_parked {
-            wallet.sweep_to_accounts().await.unwrap();
-        }
-        drop(wallet);
-        sleep(4 * GENERATION_EPOCHS * EPOCH).await;
-        world.folder = tempfile::tempdir().unwrap();
-        // It is killed with new notes in its book, before it has heard of the old ones.
-        let deaf = world.chain.uplink_with(|request| match request {
-            Request::Mint(asked) if asked[0].0 == Generation(0) => Fate::LoseRequest,
-            _ => Fate::Answer,
-        });
-        world.open(&world.wallet_in(world.folder.path(), deaf).await).await.unwrap();
-        assert_eq!(world.audit(&world.wallet().await).await, world.fee(2));
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -560,12 +448,14 @@ async fn an_old_backup_finds_the_change_that_a_later_copy_collected() {
     let channel = world.open(&wallet).await.unwrap();
     let backup = world.copy_of_folder();
     world.claim(&channel, 1 << 20, true).await;
-    wallet.give_back(channel.key.id(), ChangeTo::Notes);
+    wallet.give_back(channel.key.id());
     sleep(2 * EPOCH).await;
     drop(wallet);
     let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
-    sleep(EPOCH).await;
-    assert_eq!(wallet.balance().total(), FUNDS - world.fee(1) - Amount(1 << 20));
+    assert_eq!(
+        wallet.known_balance_within(EPOCH).await.unwrap().total(),
+        FUNDS - world.fee(1) - Amount(1 << 20)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -574,7 +464,7 @@ async fn a_restore_does_not_count_change_that_was_collected() {
     let wallet = world.wallet().await;
     let channel = world.open(&wallet).await.unwrap();
     world.claim(&channel, 1 << 20, true).await;
-    wallet.give_back(channel.key.id(), ChangeTo::Notes);
+    wallet.give_back(channel.key.id());
     sleep(EPOCH).await;
     assert_eq!(wallet.balance().returning, Amount::ZERO);
     drop(wallet);
@@ -602,11 +492,13 @@ async fn a_late_answer_about_the_account_does_not_replace_a_newer_one() {
 async fn a_gift_is_shown_once_all_the_way_into_the_account() {
     let world = World::new(Amount::ZERO).await;
     let wallet = world.wallet().await;
-    wallet.expect(SIZE, 4);
+    wallet.expect(CLIENT);
     wallet.redeem(world.gift).await.unwrap();
     for _ in 0..100 {
-        let account = world.chain.ledger(|ledger| ledger.account(world.key.id())).balance;
-        assert_eq!(Wallet::saved_balance(world.folder.path(), account).unwrap().total(), GIFT);
+        assert_eq!(
+            wallet.statement(world.folder.path()).await.unwrap().balance.unwrap().total(),
+            GIFT
+        );
         assert_eq!(wallet.refresh().await.unwrap().total(), GIFT);
     }
     assert_eq!(world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0, 0);
@@ -616,7 +508,7 @@ async fn a_gift_is_shown_once_all_the_way_into_the_account() {
 async fn a_wiped_wallet_that_retries_its_gift_does_not_count_the_notes_that_it_once_spent() {
     let mut world = World::new(Amount::ZERO).await;
     let wallet = world.wallet().await;
-    wallet.expect(SIZE, 4);
+    wallet.expect(CLIENT);
     wallet.redeem(world.gift).await.unwrap();
     world.open(&wallet).await.unwrap();
     sleep(EPOCH).await;
@@ -625,9 +517,67 @@ async fn a_wiped_wallet_that_retries_its_gift_does_not_count_the_notes_that_it_o
     let uplink = world.chain.uplink();
     uplink.tip().await.unwrap();
     let wallet = world.wallet_in(world.folder.path(), uplink).await;
-    wallet.expect(SIZE, 4);
+    wallet.expect(CLIENT);
     assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::SpentGift)));
     wallet.catch_up().await.unwrap();
     assert_eq!(wallet.open_to(world.relay.id()).len(), 1);
     assert_eq!(wallet.balance().total(), GIFT - world.fee(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_wallet_says_so_once_its_last_channel_has_taken_all_that_was_left() {
+    let world = World::new(Amount(70 << 20)).await;
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    wallet.buy_pass(Lane::Direct).await.unwrap();
+    for _ in 0..2 {
+        world.open(&wallet).await.unwrap();
+    }
+    let mut deposits = Vec::from_iter(wallet.channels().iter().map(|it| it.deposit_bytes.0 >> 20));
+    deposits.sort_unstable();
+    assert_eq!(deposits, [4, 63]);
+    let error = world.open(&wallet).await.unwrap_err();
+    assert!(matches!(error, WalletError::Empty { available: Amount::ZERO, .. }), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_wallet_reclaims_its_notes_in_each_new_era_and_buys_more() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    world.pass_eras(3).await;
+    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+    let before = world.chain.log().len();
+    world.open(&wallet).await.unwrap();
+    assert!(matches!(world.chain.log()[before..], [Transaction::Pay(_)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_raises_a_deposit_for_its_fee_and_a_closed_channel_takes_none() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let id = world.open(&wallet).await.unwrap().key.id();
+    let price = Amount(300 << 20);
+    let renewed = wallet.renew_channel(id, price).await.unwrap();
+    let fee = world.chain.network().params().renewal_fee();
+    let deposit = (SIZE.value() - world.fee(1) + price - fee).buys();
+    assert_eq!(renewed.proof.unverified().result.channel(id).unwrap().terms.deposit, deposit);
+    world.claim(&renewed, 100 << 20, true).await;
+    assert!(wallet.renew_channel(id, price).await.unwrap_err().refusal().is_some());
+    assert_eq!(world.audit(&wallet).await, world.fee(1) + fee + Amount(100 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prober_that_has_stopped_collects_every_note_and_purse() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(Usage::Prober(Amount(1 << 30)));
+    for lane in [Lane::Probe, Lane::Direct] {
+        let channel = wallet.open_channel_in(lane, world.relay.id(), SIZE).await.unwrap();
+        world.claim(&channel, 0, true).await;
+    }
+    drop(wallet);
+    world.wallet().await.collect().await.unwrap();
+    let account = world.chain.ledger(|ledger| ledger.account(world.key.id()));
+    assert_eq!(account.balance, FUNDS - world.fee(2));
 }

@@ -1,6 +1,6 @@
 //! Random histories of one wallet: kills, lost messages, a second device, old and empty disks, long
-//! absences, and one validator of four that lies. Any balance that is given on the way is right,
-//! and at the end every unit is found.
+//! absences, changes of era, and one validator of four that lies. Any balance that is given on the way is right,
+//! and at the end every unit is found. The seed decides everything, the wallets' own choices included.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,19 +14,21 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::*;
-use tollgate_testkit::Fate;
+use tollgate_testkit::{Fate, run_seeded};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{Balance, ChangeTo, Wallet};
+use tollgate_wallet::{Balance, Lane, Usage, Wallet};
 
-use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
+use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
 
 #[derive(Clone)]
 struct Dice {
     rng: Arc<Mutex<StdRng>>,
     /// Whether messages overtake each other, and the account is read all the time, by commands too.
     is_disorderly: bool,
-    /// Whether the liar is a [`Liar`] too, and an absence can last for over a year.
+    /// Whether the liar is a [`Liar`] too, and an absence can last for many eras.
     is_harsh: bool,
+    /// With 3 it opens probes too, whose change goes to the account.
+    lanes: u32,
 }
 
 impl Dice {
@@ -89,7 +91,9 @@ fn uplink(world: &World, dice: &Dice, losses: u32) -> Uplink {
     let validator = |place| {
         let own_dice = dice.clone();
         let fate = move |request: &Request| match own_dice.roll(16) {
-            _ if place == 0 && matches!(request, Request::Mint(_)) => Fate::HideNotes,
+            _ if place == 0 && matches!(request, Request::Mint(..) | Request::Withdraw(_)) => {
+                Fate::HideNotes
+            }
             roll if roll < losses => Fate::LoseRequest,
             roll if roll < 2 * losses => Fate::LoseAnswer,
             _ => Fate::Answer,
@@ -112,7 +116,7 @@ fn copy_of(folder: &TempDir) -> TempDir {
 }
 
 /// What the ledger has for the wallet, and in the gift.
-fn holdings(world: &World) -> (Amount, Amount) {
+pub fn holdings(world: &World) -> (Amount, Amount) {
     world.chain.ledger(|ledger| {
         let supply = ledger.supply();
         let gift = ledger.account(world.gift.account()).balance;
@@ -159,24 +163,29 @@ async fn inspect(world: &World, dice: &Dice, folder: &TempDir) {
 /// One run of a device, which may be killed at any step.
 async fn run(world: &World, dice: &Dice, folder: &TempDir) {
     let wallet = world.wallet_in(folder.path(), uplink(world, dice, dice.roll(7))).await;
-    wallet.expect(wallet.pass_size(), 2);
-    wallet.expect(SIZE, 2);
+    wallet.expect([CLIENT, Usage::Client { has_two_lanes: true }][dice.roll(2) as usize]);
     let work = async {
         for _ in 0..=dice.roll(3) {
-            match dice.roll(5) {
+            match dice.roll(6) {
                 0 => drop(wallet.redeem(world.gift).await),
-                1 => drop(wallet.buy_pass().await),
+                1 => drop(wallet.buy_pass(Lane::Direct).await),
                 2 => sleep(dice.roll(5) * EPOCH).await,
+                3 if dice.roll(3) == 0 => world.chain.begin_era(),
                 _ => {
-                    let Ok(channel) = world.open(&wallet).await else { continue };
+                    let lane =
+                        [Lane::Direct, Lane::Hidden, Lane::Probe][dice.roll(dice.lanes) as usize];
+                    let size = [SIZE, SIZE.grown()][dice.roll(2) as usize];
+                    let opened = wallet.open_channel_in(lane, world.relay.id(), size).await;
+                    let Ok(channel) = opened else { continue };
+                    if dice.roll(4) == 0 {
+                        wallet.renew_channel(channel.key.id(), SIZE.value()).await.ok();
+                    }
                     world.claim(&channel, u64::from(dice.roll(30)) << 19, dice.roll(2) == 0).await;
-                    let change = [ChangeTo::Notes, ChangeTo::Account][dice.roll(2) as usize];
-                    wallet.give_back(channel.key.id(), change);
+                    wallet.give_back(channel.key.id());
                 }
             }
         }
         if dice.roll(2) == 0 {
-            wallet.sweep_to_accounts().await.ok();
             wallet.stop().await.unwrap();
         }
     };
@@ -208,7 +217,6 @@ async fn run(world: &World, dice: &Dice, folder: &TempDir) {
 
 async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
     let params = Params {
-        generation_epochs: GENERATION_EPOCHS.into(),
         channel_epochs: 8,
         claim_epochs: 2,
         closed_epochs: 2,
@@ -217,7 +225,7 @@ async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
     };
     let mut world = World::under(params, FUNDS).await;
     let rng = Arc::new(Mutex::new(StdRng::seed_from_u64(seed)));
-    let dice = Dice { rng, is_disorderly, is_harsh };
+    let dice = Dice { rng, is_disorderly, is_harsh, lanes: 2 + u32::from(seed.is_multiple_of(3)) };
     let mut folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut backup = copy_of(&folders[0]);
     for _ in 0..8 {
@@ -233,9 +241,12 @@ async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
         } else {
             run(&world, &dice, &folders[device]).await;
         }
-        sleep([0, 1, 12, 2 * GENERATION_EPOCHS][dice.roll(4) as usize] * EPOCH).await;
+        sleep([0, 1, 12, 20][dice.roll(4) as usize] * EPOCH).await;
+        if dice.roll(3) == 0 {
+            world.chain.begin_era();
+        }
         if is_harsh && dice.roll(8) == 0 {
-            sleep(54 * GENERATION_EPOCHS * EPOCH).await;
+            world.pass_eras(3).await;
         }
         if is_disorderly {
             // What was sent just before a kill has its block.
@@ -254,7 +265,6 @@ async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
     if seed.is_multiple_of(2) {
         world.folder = copy_of(&folders[0]);
         let wallet = world.wallet_in(world.folder.path(), uplink(&world, &dice, 0)).await;
-        sleep(GENERATION_EPOCHS * EPOCH).await;
         world.audit(&wallet).await;
     }
     world.keep_only_the_phrase();
@@ -262,26 +272,26 @@ async fn history(seed: u64, is_disorderly: bool, is_harsh: bool) {
 }
 
 /// `SEEDS=100..200` runs others.
-async fn histories(is_disorderly: bool, is_harsh: bool) {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
+fn histories(is_disorderly: bool, is_harsh: bool) {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        history(seed, is_disorderly, is_harsh).await;
+        run_seeded(seed, move || Box::pin(history(seed, is_disorderly, is_harsh)));
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn every_unit_is_found_after_any_history() {
-    histories(false, false).await;
+#[test]
+fn every_unit_is_found_after_any_history() {
+    histories(false, false);
 }
 
-#[tokio::test(start_paused = true)]
-async fn every_unit_is_found_after_years_away_and_whatever_one_validator_says() {
-    histories(false, true).await;
+#[test]
+fn every_unit_is_found_after_years_away_and_whatever_one_validator_says() {
+    histories(false, true);
 }
 
-#[tokio::test(start_paused = true)]
-async fn every_balance_is_right_in_whatever_order_answers_come() {
-    histories(true, false).await;
+#[test]
+fn every_balance_is_right_in_whatever_order_answers_come() {
+    histories(true, false);
 }

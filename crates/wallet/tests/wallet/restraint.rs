@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::sleep;
-use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{Amount, Params};
 use tollgate_uplink::{Route, Uplink};
+use tollgate_wallet::Usage;
 
-use crate::accounting::{EPOCH, FUNDS, SIZE, World};
+use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
 
 /// What all validators' mints have in common.
 #[derive(Default)]
@@ -26,13 +27,16 @@ impl Route for Validator {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let Self(ledger, mint) = self;
         let request = rpc::decode_request(&request).unwrap();
-        if let Request::Mint(notes) = &request {
+        if let Request::Mint(_, notes) = &request {
             if mint.is_busy.load(Relaxed) {
                 return Err(RpcError::Busy);
             }
             mint.asked_notes.fetch_add(notes.len(), Relaxed);
         }
-        let reply: Reply = ledger.ask(&request, Some).await.or(Err(RpcError::NotYet));
+        let mut reply: Reply = ledger.ask(&request, Some).await.or(Err(RpcError::NotYet));
+        if let Ok(Response::Withdrawn(_, signatures)) = &mut reply {
+            signatures.retain(|_| !mint.is_busy.load(Relaxed));
+        }
         Ok(rpc::encode(&reply).into())
     }
 }
@@ -47,13 +51,13 @@ async fn notes_that_a_busy_mint_turned_away_are_then_asked_of_one_validator() {
     sleep(EPOCH).await;
 
     mint.is_busy.store(true, Relaxed);
-    wallet.expect(SIZE, 8);
+    wallet.expect(CLIENT);
     sleep(EPOCH).await;
     mint.asked_notes.store(0, Relaxed);
     mint.is_busy.store(false, Relaxed);
     sleep(EPOCH).await;
     assert_eq!(wallet.balance().notes, Amount(8 * SIZE.value().0));
-    assert_eq!(mint.asked_notes.load(Relaxed), 8);
+    assert_eq!(mint.asked_notes.load(Relaxed), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,8 +68,8 @@ async fn a_large_stock_is_bought_no_faster_than_a_few_times_its_use() {
     let world = World::under(params, Amount(1 << 40)).await;
     let wallet = world.wallet().await;
     let stock = || wallet.balance().notes.0 / SIZE.value().0;
-    wallet.expect(SIZE, COUNT as usize);
-    // There are 8 withdrawals to make, up to 43 s apart.
+    wallet.expect(Usage::Prober(Amount(COUNT * SIZE.value().0)));
+    // There are 8 withdrawals to make, up to 86 s apart.
     sleep(epoch / 100).await;
     assert!((1..COUNT / 2).contains(&stock()), "{}", stock());
     sleep(epoch).await;
@@ -73,24 +77,15 @@ async fn a_large_stock_is_bought_no_faster_than_a_few_times_its_use() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_validator_that_is_always_busy_cannot_stop_a_wallet_that_is_owed_void_notes() {
-    let epoch_ms = EPOCH.as_millis() as u64;
-    let params =
-        Params { generation_epochs: 2, redeem_generations: 2, ..Params::for_epoch_ms(epoch_ms) };
-    let world = World::under(params, FUNDS).await;
-    let honest = Arc::new(Mint::default());
-    let liar = Arc::new(Mint { is_busy: true.into(), ..Mint::default() });
-    let routes = [&liar, &honest, &honest, &honest]
-        .map(|mint| Arc::new(Validator(world.chain.uplink(), mint.clone())) as _);
-    let uplink = Uplink::new(world.chain.network().clone(), routes.into());
+async fn a_wallet_whose_notes_the_mint_never_signed_in_their_era_has_them_back_in_the_next() {
+    let world = World::new(FUNDS).await;
+    let mint = Arc::new(Mint { is_busy: true.into(), ..Mint::default() });
+    let route = Arc::new(Validator(world.chain.uplink(), mint.clone()));
+    let uplink = Uplink::new(world.chain.network().clone(), vec![route]);
     let wallet = world.wallet_in(world.folder.path(), uplink).await;
-    sleep(EPOCH).await;
-
-    honest.is_busy.store(true, Relaxed);
-    wallet.expect(SIZE, 2);
-    sleep(12 * EPOCH).await;
-    let before = wallet.balance();
-    honest.is_busy.store(false, Relaxed);
-    sleep(2 * EPOCH).await;
-    assert!(wallet.balance().account < before.account, "it bought no notes in their place");
+    wallet.expect(CLIENT);
+    world.pass_eras(1).await;
+    mint.is_busy.store(false, Relaxed);
+    world.open(&wallet).await.unwrap();
+    assert_eq!(world.audit(&wallet).await, world.fee(1));
 }

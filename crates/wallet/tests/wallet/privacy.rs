@@ -1,0 +1,123 @@
+//! What somebody who reads the whole log can link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::time::sleep;
+use tollgate_protocol::*;
+use tollgate_wallet::{Lane, Usage};
+
+use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
+
+/// Whether any chain of transactions leads from one key to the other, each sharing a key or a note with the next.
+fn are_linked(world: &World, from: PublicKey, to: PublicKey) -> bool {
+    let names = |transaction: &Transaction| -> Vec<PublicKey> {
+        match transaction {
+            Transaction::Pay(pay) => {
+                let notes = pay.unverified().notes.iter().map(|(note, _)| note.key);
+                notes.chain([pay.signer(), pay.purchase_key()]).collect()
+            }
+            Transaction::Reclaim(reclaim) => {
+                reclaim.notes.iter().map(|note| note.key).chain([reclaim.to.key()]).collect()
+            }
+            Transaction::Account(order) => match order.unverified().action {
+                Action::Transfer { to, .. } => vec![order.signer(), to.key()],
+                _ => Vec::new(),
+            },
+            Transaction::Query { query, .. } => match query {
+                Query::Accounts(ids) | Query::Purses(ids) => {
+                    ids.iter().map(|id| id.key()).collect()
+                }
+                Query::Channels(ids) => ids.iter().map(|id| id.key()).collect(),
+                Query::Notes(notes) => notes.iter().map(|(_, key)| *key).collect(),
+                _ => Vec::new(),
+            },
+            _ => Vec::new(),
+        }
+    };
+    let groups: Vec<_> = world.chain.log().iter().map(names).collect();
+    let mut reached = BTreeSet::from([from]);
+    while let Some(group) = groups.iter().find(|group| {
+        group.iter().any(|key| reached.contains(key))
+            && !group.iter().all(|key| reached.contains(key))
+    }) {
+        reached.extend(group);
+    }
+    reached.contains(&to)
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_in_the_log_joins_a_channel_to_the_account_or_a_first_hop_to_an_exit() {
+    let world = World::new(FUNDS).await;
+    let mut opened = BTreeMap::<Lane, Vec<PublicKey>>::new();
+    for run in 0..6 {
+        let wallet = world.wallet().await;
+        wallet.expect(Usage::Client { has_two_lanes: true });
+        wallet.catch_up().await.unwrap();
+        // A refused order has shown its note, which the other lane would be the next to use.
+        wallet.open_channel_in(Lane::Direct, RelayId([1; 32]), SIZE.grown()).await.unwrap_err();
+        for lane in [Lane::Hidden, Lane::Direct] {
+            let channel =
+                wallet.open_channel_in(lane, world.relay.id(), SIZE.grown()).await.unwrap();
+            world.claim(&channel, 200 << 20, true).await;
+            wallet.give_back(channel.key.id());
+            opened.entry(lane).or_default().push(channel.key.public());
+        }
+        world.pass_eras(run % 2).await;
+        sleep(EPOCH).await;
+    }
+    let [direct, hidden] = [&opened[&Lane::Direct], &opened[&Lane::Hidden]];
+    assert!(are_linked(&world, direct[0], direct[1]), "one purse pays for both");
+    for channel in direct.iter().chain(hidden) {
+        assert!(!are_linked(&world, *channel, world.key.public()));
+    }
+    for first_hop in direct {
+        assert!(hidden.iter().all(|exit| !are_linked(&world, *first_hop, *exit)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_opening_from_stock_is_one_payment_and_a_start_names_no_account_until_somebody_looks() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    sleep(EPOCH).await;
+    world.open(&wallet).await.unwrap();
+    sleep(3 * EPOCH).await;
+    drop(wallet);
+    let before = world.chain.log().len();
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    world.open(&wallet).await.unwrap();
+    sleep(3 * EPOCH).await;
+    let mut seen = world.chain.log().split_off(before);
+    seen.retain(|tx| !matches!(tx, Transaction::Beacon(_)));
+    assert!(matches!(seen[..], [Transaction::Pay(_)]), "{seen:?}");
+}
+
+/// The scenario of journal/bugs/bug-n130-restore-shows-live-notes.md.
+#[tokio::test(start_paused = true)]
+async fn a_restore_shows_one_unspent_note_and_that_goes_into_a_purse_which_it_has_shown() {
+    let mut world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    let first = world.open(&wallet).await.unwrap();
+    sleep(2 * EPOCH).await;
+    drop(wallet);
+    world.keep_only_the_phrase();
+    let before = world.chain.log().len();
+    let wallet = world.wallet().await;
+    wallet.catch_up().await.unwrap();
+    let mut shown = BTreeSet::new();
+    for transaction in world.chain.log().split_off(before) {
+        if let Transaction::Query { query: Query::Notes(notes), .. } = transaction {
+            shown.extend(notes);
+        }
+    }
+    let are_spent = wallet.uplink().spent(Vec::from_iter(shown.clone())).await.unwrap();
+    assert_eq!(are_spent.iter().filter(|is_spent| !**is_spent).count(), 1);
+    assert!(wallet.balance().notes.0 > 2 * SIZE.grown().value().0);
+
+    sleep(30 * EPOCH).await;
+    let next = wallet.open_channel(world.relay.id(), SIZE.grown()).await.unwrap();
+    assert!(are_linked(&world, first.key.public(), next.key.public()));
+}
