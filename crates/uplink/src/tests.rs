@@ -11,8 +11,8 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Attested, BlindSignature, BlindedNote, BridgeSecret, Certified, Challenge,
-    Checkpoint, Contact, Denomination, Descriptor, Digest, Discover, Endpoint, Epoch, Gateway,
-    GatewayKey, GatewaySecret, Generation, Inquiry, Listing, NoteRequest, Outcome, Params, Query,
+    Checkpoint, Contact, Denomination, Descriptor, Digest, Discover, Endpoint, Epoch, EraNumber,
+    Gateway, GatewayKey, GatewaySecret, Inquiry, Listing, NoteRequest, Outcome, Params, Query,
     Refusal, SecretKey, Signed, Timestamp, Transaction, TxResult, ValidatorList, Version,
 };
 
@@ -82,10 +82,10 @@ impl Validator {
                     authority.prove(Outcome { transaction, result }, checkpoint(1, 5_000)),
                 )
             }
-            Request::Mint(notes) => {
+            Request::Mint(_, notes) => {
                 let sizes: Vec<_> = Denomination::all().collect();
                 let mint =
-                    |(_, blinded)| authority.mint(NoteRequest { denomination: sizes[0], blinded });
+                    |blinded| authority.mint(NoteRequest { denomination: sizes[0], blinded });
                 let mut signed: Vec<_> = notes.into_iter().map(mint).map(Some).collect();
                 if let Self::Evasive | Self::Mispricing = self {
                     signed[0] = signed[0]
@@ -547,23 +547,22 @@ async fn only_a_certified_refusal_counts_as_one() {
 #[tokio::test(start_paused = true)]
 async fn a_liar_can_neither_hide_notes_nor_misprice_them() {
     use Validator::*;
-    let blinded_notes = [(); 3].map(|()| BlindedNote::new(&SecretKey::generate(), Generation(0)));
+    let blinded_notes = [(); 3].map(|()| BlindedNote::new(&SecretKey::generate(), EraNumber(0)));
     for liar in [Evasive, Mispricing, Withholding] {
         assert_eq!(uplink(&[liar]).notes(&blinded_notes).await, Err(CallError::Forged));
-        assert_eq!(uplink(&[liar]).find_notes(&blinded_notes).await, Err(CallError::Forged));
 
         let notes = uplink(&[liar, Honest]).notes(&blinded_notes).await.unwrap();
-        let found = uplink(&[liar, Silent, Honest]).find_notes(&blinded_notes).await.unwrap();
-        assert_eq!(found, notes.into_iter().map(Some).collect::<Vec<_>>());
+        let found = uplink(&[liar, Silent, Honest]).notes(&blinded_notes).await.unwrap();
+        assert_eq!(found, notes);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn asking_several_reaches_an_honest_validator_even_through_one_relay() {
     use Validator::*;
-    let blinded_note = BlindedNote::new(&SecretKey::generate(), Generation(0));
+    let blinded_note = BlindedNote::new(&SecretKey::generate(), EraNumber(0));
     let point = blinded_note.blind(Authority::default().network().id());
-    let request = Request::Mint(vec![(Generation(0), point)]);
+    let request = Request::Mint(EraNumber(0), vec![point]);
     let is_whole = |response: &Response| matches!(response, Response::Minted(it) if it.len() == 1);
     for validators in [[Evasive, Honest, Honest, Honest], [Down, Evasive, Honest, Silent]] {
         let direct = uplink(&[]);

@@ -13,7 +13,7 @@ use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::*;
 use tollgate_testkit::{Chain, Pace};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{ChannelSize, Gift, Movement, Origin, RequestId, Transfer, Wallet};
+use tollgate_wallet::{Gift, Movement, Origin, RequestId, Transfer, Usage, Wallet};
 
 use super::{Caller, Home, LedgerAccess, Owner, Reply, Report, Request, files, take_over};
 
@@ -646,7 +646,7 @@ async fn a_long_list_holds_up_neither_a_payment_nor_a_clients_start_and_its_with
         world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
         let (wallet, owner) = world.start_owner(Fate::Answered).await;
         world.until_sent(12).await;
-        wallet.expect(ChannelSize::FIRST, 1);
+        wallet.expect(Usage::Client { has_two_lanes: false });
         while wallet.balance().notes == Amount::ZERO {
             sleep(Duration::from_millis(10)).await;
         }

@@ -19,4 +19,5 @@ mod pages;
 mod pruned;
 mod restart;
 mod upgrade;
+mod upgraded_wallets;
 mod user;

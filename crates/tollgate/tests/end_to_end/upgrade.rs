@@ -14,7 +14,7 @@ use crate::devnet::{Devnet, Node, tollgate, total, wait};
 use crate::origin::{Origin, Proxy};
 use crate::promises;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_tollgate");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tollgate");
 /// The most that a start may spend on a pass and on opening channels.
 const FEES: u64 = 10_000_000;
 
@@ -202,7 +202,7 @@ fn loses_nothing(archive: &str) {
 }
 
 /// The old ledgers name fixed ports, so the calling test starts again in a network namespace.
-fn in_own_network(test: impl FnOnce()) {
+pub fn in_own_network(test: impl FnOnce()) {
     const INSIDE: &str = "TOLLGATE_TEST_IN_NAMESPACE";
     if std::env::var_os(INSIDE).is_some() {
         return test();
@@ -219,7 +219,7 @@ fn in_own_network(test: impl FnOnce()) {
     assert!(done.status.success() && said.contains("1 passed"), "{said}");
 }
 
-fn unpack(name: &str) -> TempDir {
+pub fn unpack(name: &str) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     let archive = format!("{}/tests/format1/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["xJf", &archive, "-C"]).arg(folder.path()).status();
@@ -249,7 +249,7 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files
 }
 
-fn upgrade(mut program: Command, validator: &Path) -> Output {
+pub fn upgrade(mut program: Command, validator: &Path) -> Output {
     program.args(["--json", "validator", "upgrade", "--export", "upgrade.bin"]);
     program.current_dir(validator).output().unwrap()
 }
@@ -265,7 +265,7 @@ fn restore(phrase: &str, folder: &Path, network: &str) -> u64 {
     total([&json(tollgate(&[&wallet[..], &["balance"]].concat()))], "total")
 }
 
-fn json(done: Output) -> Value {
+pub fn json(done: Output) -> Value {
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
     serde_json::from_slice(&done.stdout).unwrap()
 }

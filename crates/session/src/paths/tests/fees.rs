@@ -109,7 +109,6 @@ impl Member {
 struct Pass {
     key: PublicKey,
     bought: u64,
-    proved: u64,
 }
 
 /// A relay that the user knows.
@@ -179,13 +178,6 @@ impl User {
     }
 
     fn survey(&mut self) {
-        let epoch = self.epoch();
-        for pass in &mut self.passes {
-            let is_due = age(pass.proved, epoch) >= PassPolicy::renewal_age(&params());
-            if is_due && epoch / DAY <= pass.bought / DAY + 1 {
-                pass.proved = epoch;
-            }
-        }
         for pass in (0..self.passes.len()).rev().take(3) {
             self.ask(pass);
         }
@@ -220,16 +212,16 @@ impl User {
     fn buy_pass(&mut self) {
         let epoch = self.epoch();
         let key = PublicKey(self.random.random());
-        self.passes.push(Pass { key, bought: epoch, proved: epoch });
+        self.passes.push(Pass { key, bought: epoch });
         let revealed = self.ask(self.passes.len() - 1);
         self.policy.handle_purchase(revealed, self.world.now);
     }
 
     /// The new relays that a pass shows, unless it has lapsed.
     fn ask(&mut self, pass: usize) -> Option<Vec<RelayId>> {
-        let Pass { key, proved, .. } = self.passes[pass];
+        let Pass { key, bought } = self.passes[pass];
         let epoch = self.epoch();
-        (epoch - proved <= DAY).then(|| self.learn(&self.network.deal(key, epoch)))
+        (epoch - bought <= 3 * DAY).then(|| self.learn(&self.network.deal(key, epoch)))
     }
 
     fn learn(&mut self, shown: &[RelayId]) -> Vec<RelayId> {

@@ -197,6 +197,37 @@ fn a_busy_client_leaves_a_relay_that_it_is_no_longer_dealt_and_goes_back_if_noth
 }
 
 #[test]
+fn a_client_pays_no_relay_of_a_spent_purse_unless_nothing_else_works() {
+    for seed in 0..8 {
+        let mut world = World::new(Hops::Auto, &[exit(20.0); 6], seed);
+        world.relays[..4].iter_mut().for_each(|relay| relay.is_foreign = true);
+        for site in 0..30 {
+            world.fetch(&format!("{site}.example"), 5 * MB);
+        }
+        assert!((0..4).all(|relay| !world.is_prepaid(relay)), "seed {seed}");
+
+        world.relays[4..].iter_mut().for_each(|relay| relay.state = State::Down);
+        assert!(world.fetch("last.example", MB) < 30 * SECOND);
+    }
+}
+
+#[test]
+fn a_client_moves_off_a_spent_purses_relays_as_their_channels_run_out() {
+    let unknown = Relay { is_known: false, ..exit(20.0) };
+    let mut world =
+        busy(Hops::Auto, &[exit(20.0), exit(20.0), exit(20.0), unknown, unknown, unknown], 0);
+    world.relays[..3].iter_mut().for_each(|relay| relay.is_foreign = true);
+    world.relays[3..].iter_mut().for_each(|relay| relay.is_known = true);
+    let opened = world.channels.len();
+    for site in 0..300 {
+        world.fetch(&format!("{site}.example"), 2 * MB);
+    }
+    let foreign = Vec::from_iter((0..3).map(world::id));
+    assert!(world.channels[opened..].iter().all(|channel| !foreign.contains(&channel.relay)));
+    assert!(world.last_exit() >= 3);
+}
+
+#[test]
 fn a_light_user_pays_no_fee_to_leave_relays_that_it_is_no_longer_dealt() {
     let mut world = World::new(Hops::Auto, &[exit(20.0); 8], 0);
     world.fetch("chat.example", 20_000);
