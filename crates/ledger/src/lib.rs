@@ -28,6 +28,7 @@ macro_rules! state {
 
 mod account_txs;
 mod accounts;
+mod ahead;
 mod block;
 mod census;
 mod channels;
@@ -38,6 +39,7 @@ mod execute;
 mod format1;
 mod idle;
 mod keysets;
+mod lazy;
 mod ledger;
 mod measurement;
 mod notes;
@@ -56,11 +58,13 @@ mod totals;
 mod upgrades;
 mod validators;
 
+pub use ahead::Chore;
 pub use block::{Block, Event, Executed, Settlement};
 pub use census::{CensusCount, CensusStandings};
 pub use clock::Closing;
 pub use idle::{FlushedRun, IDLE_EPOCHS, IdleAnswers, IdleChannel, IdleLookups, LedgerView, Slot};
 pub use keysets::Keysets;
+pub use lazy::Lazy;
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
 pub use nullifiers::{Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier};
