@@ -85,7 +85,7 @@ impl Ledger {
         state.notes.nullifiers.build_index();
         state.purses.build_index();
         state.channels.build_index();
-        Ok(Self { network: network.clone(), state })
+        Ok(Self { network: network.clone(), state, ahead: Default::default() })
     }
 
     /// The ledger before the first block, for a network whose genesis names a snapshot.

@@ -149,7 +149,7 @@ impl Wallet {
         folder: &Path,
         network: &Network,
     ) -> Result<Vec<ChannelRecord>, WalletError> {
-        let record = Store::read(folder)?.filter(|record| record.owner.0 == network.genesis_hash());
+        let record = Store::read(folder)?.filter(|record| record.log == network.log());
         Ok(record.as_ref().map(Record::channels).unwrap_or_default())
     }
 
