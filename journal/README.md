@@ -213,7 +213,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [V8](bugs/bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
 | [C6](bugs/bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
 | [C7](bugs/bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
-| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Partly fixed** |
+| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | Fixed |
 | [S1](bugs/bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
 | [K3](bugs/bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
 | [S2](bugs/bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |

@@ -1,11 +1,11 @@
 # K13: A quorum of any past committee's keys yields the network's keys
 
-**Partly fixed.** Whoever gets the identity keys of a quorum of any past committee can still forge notes, until the network is restarted.
+**Fixed,** for every node that has followed a later era. Whoever got the identity keys of a quorum of any past committee could forge certificates and notes, until the network was restarted.
 
 - **How it showed.** After all four validators were replaced, the founders' keys still opened shares of the key that was in use.
 - **Cause.** Resharing kept the secret, so that readers needed only one public key. Shares are sealed to identity keys in public files, so that no lost disk can lose one.
-- **Fix.** [Eras](../eras.md): each committee deals a new key for certificates, and every node follows the chain.
-- **Tests.** `validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key` and `a_wholly_replaced_committee_certifies_nothing_that_a_following_node_accepts`. Expected to fail: `a_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid`.
+- **Fix.** [Eras](../eras.md): each committee deals new keys for certificates and notes, and every node follows the chain. Old notes are reclaimed by proof of purchase.
+- **Tests.** `validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key`, `a_retired_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid` and `a_wholly_replaced_committee_certifies_nothing_that_a_following_node_accepts`.
 - **Cost.** A second round of dealing at each change, and one request for each node.
 
 ## What no fix can give

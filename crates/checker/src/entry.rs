@@ -6,8 +6,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
-    Denomination, Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout, ProberId,
-    PublicKey, Purchase, PurseState, Rate, RelayId, RelayRecord, Role, Timestamp, ValidatorId,
+    Denomination, Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout,
+    ProberId, PublicKey, Purchase, PurseState, Rate, RelayId, RelayRecord, Role, Timestamp,
+    ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};

@@ -5,9 +5,9 @@ use crate::entry::Rows;
 use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Certified, EraProof, Checkpoint, Digest, Epoch, EpochSummary, Network, Pay, Piece, ProbeDisclosure,
-    ProberId, Query, Refusal, Report, Reports, Row, SignatureBatch, Signed, Timestamp, Transaction,
-    TxResult,
+    Action, Certified, Checkpoint, Digest, Epoch, EpochSummary, EraProof, Network, Pay, Piece,
+    ProbeDisclosure, ProberId, Query, Refusal, Report, Reports, Row, SignatureBatch, Signed,
+    Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, Payment, QueryId, ReadSource};

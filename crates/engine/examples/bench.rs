@@ -20,8 +20,8 @@ use tollgate_engine::{
 };
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    BlindedNote, Denomination, Endpoint, Era, EraNumber, Genesis, Network, Note, NoteRequest, SecretKey,
-    Statement, ValidatorId,
+    BlindedNote, Denomination, Endpoint, Era, EraNumber, Genesis, Network, Note, NoteRequest,
+    SecretKey, Statement, ValidatorId,
 };
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -188,8 +188,8 @@ async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyho
     let started = Instant::now();
     let cpu = cpu_seconds()?;
     let withdrawals = requests.chunks(notes_each).zip(engines.iter().cycle());
-    let minted =
-        stream::iter(withdrawals).map(|(notes, engine)| engine.mint(notes.into(), Vec::new()));
+    let minted = stream::iter(withdrawals)
+        .map(|(notes, engine)| engine.mint(EraNumber::GENESIS, notes.into(), Vec::new()));
     let signed = minted.buffered(512).collect::<Vec<_>>().await.into_iter().flatten().flatten();
     let seconds = started.elapsed().as_secs_f64();
     let cpu = cpu_seconds()? - cpu;

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_protocol::{Era, NetworkId, NoteRequest, Statement, ValidatorId, codec};
+use tollgate_protocol::{Era, EraNumber, NetworkId, NoteRequest, Statement, ValidatorId, codec};
 
 use crate::Block;
 
@@ -83,11 +83,19 @@ pub enum Subject {
         /// Its [`Statement::IS_LASTING`].
         is_lasting: bool,
     },
-    /// Blinded notes, for the mint's keys.
-    Notes(Vec<NoteRequest>),
+    /// Blinded notes, for the mint's keys of the era in which they were paid for. No other era's sign them.
+    Notes(EraNumber, Vec<NoteRequest>),
 }
 
 impl Subject {
+    /// The one era whose keys may sign it, if there is such.
+    pub(crate) fn era(&self) -> Option<EraNumber> {
+        match self {
+            Self::Statement { .. } => None,
+            Self::Notes(era, _) => Some(*era),
+        }
+    }
+
     /// The subject that stands for a statement.
     pub fn of<T: Statement>(network: NetworkId, statement: &T) -> Self {
         let message = statement.message(network);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    BlindSignature, Certified, Digest, Endpoint, NoteRequest, Statement, Timestamp, ValidatorId,
-    ValidatorList,
+    BlindSignature, Certified, Digest, Endpoint, EraNumber, NoteRequest, Statement, Timestamp,
+    ValidatorId, ValidatorList,
 };
 
 use crate::net::Topic;
@@ -110,14 +110,15 @@ impl Engine {
     }
 
     /// Has the mint sign notes that this validator knows to be paid for. The others sign if their
-    /// [`endorse`](crate::Application::endorse) agrees with the evidence, so put a time limit on it.
+    /// [`endorse`](crate::Application::endorse) agrees with the evidence and `era` is in force, so put a time limit on it.
     /// The signatures are checked, and in the order of the requests.
     pub async fn mint(
         &self,
+        era: EraNumber,
         notes: Vec<NoteRequest>,
         evidence: Vec<u8>,
     ) -> Result<Vec<BlindSignature>, BadNotes> {
-        let subject = Subject::Notes(notes.clone());
+        let subject = Subject::Notes(era, notes.clone());
         let (_, signatures) = self.0.signer.sign(subject, Demand::Mine { evidence }).await?;
         Ok((notes.iter().zip(signatures))
             .map(|(note, signature)| BlindSignature { denomination: note.denomination, signature })

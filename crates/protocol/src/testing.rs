@@ -69,6 +69,7 @@ impl Authority {
             number,
             previous: self.network.digest_of(last.number).expect("it knows its own era"),
             key: public(number, Denomination::COUNT),
+            mint: (0..Denomination::COUNT).map(|index| public(number, index)).collect(),
             start,
             restart: None,
             ..Era::clone(&last)
@@ -109,8 +110,7 @@ impl Authority {
     /// Signs as the mint would.
     pub fn mint(&self, NoteRequest { denomination, blinded }: NoteRequest) -> BlindSignature {
         let point = blinded.point().expect("the test should ask for a real note");
-        let signature =
-            secret(EraNumber::GENESIS, denomination.index()).expose(|key| point * key).into();
+        let signature = secret(self.era(), denomination.index()).expose(|key| point * key).into();
         BlindSignature { denomination, signature }
     }
 

@@ -73,8 +73,8 @@ impl Application for EngineAdapter {
             agrees
         };
         let endorses = async {
-            if let Subject::Notes(notes) = subject {
-                validator.mint.endorses(notes, evidence).await
+            if let Subject::Notes(era, notes) = subject {
+                validator.mint.endorses(*era, notes, evidence).await
             } else if let Some(checkpoint) = subject.statement(network) {
                 validator.certifier.endorses(checkpoint).await
             } else if let Some(head) = subject.statement(network) {

@@ -46,7 +46,8 @@ pub(super) fn check(history: &History, network: &Network, violations: &mut Viola
 }
 
 fn share_a_key(one: &Era, other: &Era) -> bool {
-    one.key == other.key
+    let keys = |era: &Era| [&[era.key], &era.mint[..]].concat();
+    keys(one).iter().any(|key| keys(other).contains(key))
 }
 
 fn misstates_epochs(history: &History, start: &Boundary) -> bool {

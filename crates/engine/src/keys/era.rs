@@ -47,9 +47,8 @@ impl EraKeys {
 
     /// The key of its certificates, and the mint's keys.
     pub fn public(&self) -> (ThresholdKey, Vec<ThresholdKey>) {
-        let public = |keys: &Keys| keys.public().expect("keys are concluded here, or certified");
-        let all = arrange(&public(&self.fresh), &public(&self.lasting));
-        (all[0], all[1..KEY_COUNT].to_vec())
+        let all = self.fresh.public().expect("keys are concluded here, or certified");
+        (all[0], all[1..].to_vec())
     }
 
     /// Decodes the sharings, and opens this validator's shares if it is a holder. It takes a while.
@@ -66,7 +65,7 @@ impl EraKeys {
     }
 }
 
-/// In the order of a [`KeyRing`]. Notes outlive eras, so the mint's keys are handed on too.
+/// In the order of a [`KeyRing`].
 fn arrange<T: Clone>(fresh: &[T], lasting: &[T]) -> Vec<T> {
-    [&fresh[..1], &lasting[1..], &lasting[..1]].concat()
+    [fresh, &lasting[..1]].concat()
 }

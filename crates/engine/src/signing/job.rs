@@ -60,7 +60,7 @@ pub(super) fn id(subject: &Subject) -> Digest {
 pub(super) fn names(subject: &Subject) -> Vec<Digest> {
     match subject {
         Subject::Statement { .. } => vec![id(subject)],
-        Subject::Notes(notes) => {
+        Subject::Notes(_, notes) => {
             notes.iter().map(|note| Digest::of("tollgate/subject-note/1", note)).collect()
         }
     }
@@ -110,10 +110,10 @@ impl Job {
                 let domain = domain.as_bytes();
                 vec![(key, ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, message))]
             }
-            Subject::Notes(notes) if notes.is_empty() || notes.len() > MAX_NOTES => {
+            Subject::Notes(_, notes) if notes.is_empty() || notes.len() > MAX_NOTES => {
                 return Err(BadNotes);
             }
-            Subject::Notes(notes) => (notes.iter())
+            Subject::Notes(_, notes) => (notes.iter())
                 .map(|note| Some((1 + note.denomination.index(), note.blinded.point()?)))
                 .collect::<Option<_>>()
                 .ok_or(BadNotes)?,

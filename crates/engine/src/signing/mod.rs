@@ -179,9 +179,11 @@ impl Signer {
         } else {
             Audience::AllPeers
         };
+        let only_era = subject.era();
         let job = Arc::new(lane.compute(move || Job::new(&subject)).await?);
         let (era, signatures) = loop {
-            let ring = self.ring.find(Option::clone).await;
+            let ring =
+                self.ring.find(|ring| ring.clone().filter(|ring| may_sign(ring, only_era))).await;
             tokio::select! {
                 biased;
                 () = self.ring.until(|now| now.as_ref().is_none_or(|now| now.era != ring.era)) => {}
@@ -311,7 +313,7 @@ impl Signer {
             (agreed.is_some() || self.application.endorse(&subject, evidence).await).then_some(turn)
         };
         let _turn = self.host.within(ENDORSE_WITHIN, endorsed).await??;
-        let ring = self.ring.get()?;
+        let ring = self.ring.get().filter(|ring| may_sign(ring, subject.era()))?;
         if let Some(part) = self.parts.recall(&subject, &ring) {
             return Some(part);
         }
@@ -334,7 +336,7 @@ impl Signer {
 
     fn kind(&self, subject: &Subject) -> Kind {
         match subject {
-            Subject::Notes(_) => Kind::Notes,
+            Subject::Notes(..) => Kind::Notes,
             _ if self.application.is_on_request(subject) => Kind::OnRequest,
             _ => Kind::Log,
         }
@@ -370,6 +372,10 @@ impl Signer {
         let replies = open.entry(id).or_insert_with(|| Arc::new(Watch::new(early.collect())));
         Collection { signer: self, id, replies: replies.clone() }
     }
+}
+
+fn may_sign(ring: &KeyRing, only_era: Option<EraNumber>) -> bool {
+    only_era.is_none_or(|era| era == ring.era)
 }
 
 impl State {

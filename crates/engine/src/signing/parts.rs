@@ -40,7 +40,7 @@ impl OwnParts {
         let mut values = self.known(subject, ring)?;
         if values.contains(&None) {
             let mut rest = subject.clone();
-            if let Subject::Notes(notes) = &mut rest {
+            if let Subject::Notes(_, notes) = &mut rest {
                 let mut known = values.iter();
                 notes.retain(|_| known.next() == Some(&None));
             }
@@ -85,7 +85,7 @@ mod tests {
             let note = BlindedNote::new(&SecretKey::from_seed([*seed; 32]), EraNumber(0));
             NoteRequest { denomination, blinded: note.blind(NetworkId([0; 32])) }
         };
-        Subject::Notes(seeds.iter().map(request).collect())
+        Subject::Notes(EraNumber::GENESIS, seeds.iter().map(request).collect())
     }
 
     #[test]

@@ -6,12 +6,13 @@ use futures::future::join_all;
 use tollgate_engine::HandoverStep::{self, Admitting, Certifying, Dealing, Dealt};
 use tollgate_engine::simulation::{Image, Liar, Machine, NetworkFaults, Simulation};
 use tollgate_protocol::{
-    BadCertificate, Certified, Digest, EraNumber, RoutedPrefix, Statement, Timestamp,
+    BadCertificate, BlindedNote, Certified, Denomination, Digest, EraNumber, Note, NoteRequest,
+    RoutedPrefix, Statement, Timestamp,
 };
 
-use crate::chain::Link;
+use crate::chain::{Link, PAID};
 use crate::harness::{Harness, seconds};
-use crate::scenarios::mints;
+use crate::scenarios::{mint, mints};
 
 const STEPS: [HandoverStep; 4] = [Admitting, Dealing, Dealt, Certifying];
 
@@ -116,6 +117,7 @@ fn validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key() {
         let forged = sign(&harness, 0, future).await;
         let tag = sign(&harness, 0, prefix).await.tag();
         assert!(forged.verify(&network).is_ok());
+        let counterfeits = mint(&harness, 0, EraNumber(1)).await;
 
         (4..8).for_each(|identity| harness.enter(identity, None));
         harness.nominate(1, 4..8);
@@ -124,6 +126,17 @@ fn validators_who_have_all_been_replaced_hold_nothing_of_the_networks_key() {
         assert_eq!(forged.verify(&network), Err(BadCertificate::Retired));
         let renamed = Certified::in_era(EraNumber(1), future, forged.signature());
         assert_eq!(renamed.verify(&network), Err(BadCertificate::Forged));
+        assert_eq!(Note::verify_all(&network, &counterfeits), [false; Denomination::COUNT]);
+        assert_eq!(
+            Note::verify_all(&network, &mint(&harness, 4, EraNumber(1)).await),
+            [true; Denomination::COUNT]
+        );
+        // What was paid for in the last era can be reclaimed, so it must not be signed in this one too.
+        let blinded = BlindedNote::new(&harness.identities[0], EraNumber(1)).blind(network.id());
+        let late = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
+        let engine = harness.actors[4].engine();
+        let minted = engine.mint(EraNumber::GENESIS, late, PAID.into());
+        assert!(simulation.host().within(seconds(10), minted).await.is_none());
         let certified = sign(&harness, 4, prefix).await;
         assert_eq!((certified.verify(&network), certified.tag()), (Ok(&prefix), tag));
     });

@@ -88,7 +88,7 @@ fn a_peer_has_only_three_requests_for_notes_looked_up_at_a_time() {
             let note = BlindedNote::new(&SecretKey::from_seed([seed; 32]), EraNumber(0));
             let blinded = note.blind(harness.world.network.id());
             let notes = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
-            greedy.mint(notes, [ON_DISK, &[seed]].concat())
+            greedy.mint(EraNumber::GENESIS, notes, [ON_DISK, &[seed]].concat())
         };
         simulation.host().within(seconds(1), join_all((0..50).map(request))).await;
         assert_eq!(harness.actors[2].chain().asked.lock().range(1_000..).count(), 3);

@@ -238,8 +238,8 @@ impl Mint {
     async fn run_round(&self, waiters: Vec<Waiter>) -> Result<(), Vec<Waiter>> {
         let Some(era) = waiters.first().map(|waiter| waiter.era) else { return Ok(()) };
         let requests = Vec::from_iter(waiters.iter().flat_map(|waiter| &waiter.notes).copied());
-        let evidence = codec::encode(&(self.context.tip().height, era));
-        let Ok(minted) = self.context.engine.mint(requests.clone(), evidence).await else {
+        let evidence = codec::encode(&self.context.tip().height);
+        let Ok(minted) = self.context.engine.mint(era, requests.clone(), evidence).await else {
             return Err(waiters);
         };
         self.context.metrics.minted.inc_by(minted.len() as u64);
@@ -258,9 +258,8 @@ impl Mint {
     }
 
     /// Whether every one of these was paid for, in that size, by the height that the asker names.
-    pub async fn endorses(&self, notes: &[NoteRequest], evidence: &[u8]) -> bool {
-        let evidence = codec::decode(evidence, size_of::<(u64, EraNumber)>());
-        let Ok((height, era)) = evidence else { return false };
+    pub async fn endorses(&self, era: EraNumber, notes: &[NoteRequest], evidence: &[u8]) -> bool {
+        let Ok(height) = codec::decode(evidence, size_of::<u64>()) else { return false };
         self.context.reach(height).await;
         let asked: Vec<_> = notes.iter().map(|note| note.blinded).collect();
         self.paid(era, &asked).await.into_iter().eq(notes.iter().copied().map(Some))

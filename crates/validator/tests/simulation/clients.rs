@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountTx, Action, BadCertificate, BlindedNote, ByteCount, Checkpoint, Claims, Denomination, Epoch,
-    EpochSummary, Note, NoteRequest, Pay, Payout, Purchase, Query, Receipt, SecretKey, Signed,
-    Transaction, TxResult, Withdrawal,
+    AccountTx, Action, BadCertificate, BlindedNote, ByteCount, Checkpoint, Claims, Denomination,
+    Epoch, EpochSummary, Note, NoteRequest, Pay, Payout, Purchase, Query, Receipt, SecretKey,
+    Signed, Transaction, TxResult, Withdrawal,
 };
 
 use crate::cluster::{Cluster, RELAY, Site, USER, key};

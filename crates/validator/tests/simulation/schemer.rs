@@ -174,8 +174,8 @@ impl Schemer {
             wire.send(Topic::Backfill, to, block_request(simulation.roll(0..=height)));
             let blinded = BlindedMessage([simulation.roll(..=u8::MAX); _]);
             let notes = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
-            let evidence = codec::encode(&(simulation.roll(0..=2 * height), EraNumber::GENESIS));
-            let ask = codec::encode(&(0_u8, Subject::Notes(notes), evidence));
+            let evidence = codec::encode(&simulation.roll(0..=2 * height));
+            let ask = codec::encode(&(0_u8, Subject::Notes(EraNumber::GENESIS, notes), evidence));
             assert!(is_well_formed(Topic::Signing, &ask));
             wire.send(Topic::Signing, to, ask.into());
         }
