@@ -42,6 +42,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [idle-channels](idle-channels.md) | How do 265 million channels fit in 8 GiB, with snapshots that do not rewrite them? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
+| [purses](purses.md) | How does a channel cost a tenth, and what does that reveal? ([The model](linkage_model.py)) |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 
 ## Validators
@@ -392,7 +393,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N154](bugs/bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
 | [N166](bugs/bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
 | [N167](bugs/bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
-| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
+| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | Fixed, with a limit |
 | [N174](bugs/bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
 | [N169](bugs/bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bugs/bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |

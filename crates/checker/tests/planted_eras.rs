@@ -9,6 +9,7 @@ use tollgate_protocol::*;
 enum Bug {
     None,
     KeepsKey,
+    KeepsMint,
     TwoSuccessors,
     RewritesEpoch,
     SignsAfterItsEnd,
@@ -49,10 +50,12 @@ fn breaches(bug: Bug) -> Vec<Breach> {
     let epochs_root = Boundary::epochs_tree(&[root]).root();
     let start = Boundary { height: 255, unsettled: Epoch(1), epochs_root, ..Boundary::ORIGIN };
     let mut next = validators.next_era(start);
-    if bug == Bug::KeepsKey {
-        next.era.key = network.genesis().key;
-        next.certificate = Some(validators.certify(next.era.clone()).signature());
+    match bug {
+        Bug::KeepsKey => next.era.key = network.genesis().key,
+        Bug::KeepsMint => next.era.mint[3] = network.genesis().mint[3],
+        _ => {}
     }
+    next.certificate = Some(validators.certify(next.era.clone()).signature());
     hear(Response::Eras(vec![next]));
     let retired = validators.begin_era(start);
     let mut rival = retired.next_era(Boundary { time: Timestamp(1), ..start });
@@ -83,7 +86,7 @@ fn an_era_with_two_successors_or_with_other_epochs_than_were_certified_is_a_fork
 
 #[test]
 fn a_key_that_is_kept_or_signs_after_its_era_or_is_never_retired_is_stale() {
-    for bug in [Bug::KeepsKey, Bug::SignsAfterItsEnd, Bug::NeverRotates] {
+    for bug in [Bug::KeepsKey, Bug::KeepsMint, Bug::SignsAfterItsEnd, Bug::NeverRotates] {
         assert_eq!(breaches(bug), [Breach::StaleKey]);
     }
 }

@@ -291,7 +291,8 @@ pub(crate) fn export(
         let before = log.engine_state();
         head_state
             .count(payload.witnesses.map(|named| (block.proposer, named)), before.committee());
-        let wants_new_keys = executor::wants_new_keys(params, &ledger, before, &head_state);
+        let wants_new_keys =
+            executor::wants_new_keys(network.params(), &ledger, before, &head_state);
         log.acknowledge(&ledger.nominees(), wants_new_keys);
     }
     ledger.version().check_known(Version::NEWEST)?;
