@@ -20,8 +20,8 @@ use tollgate_engine::{
 };
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    BlindedNote, Denomination, Endpoint, EraNumber, Genesis, Network, Note, NoteRequest, SecretKey,
-    Statement, ValidatorId,
+    BlindedNote, Denomination, Endpoint, Era, EraNumber, Genesis, Network, Note, NoteRequest,
+    SecretKey, Statement, ValidatorId,
 };
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -57,6 +57,10 @@ impl Application for Load {
 
     async fn endorse(&self, _: &Subject, _: &[u8]) -> bool {
         true
+    }
+
+    async fn complete_era(&self, draft: Era) -> Era {
+        draft
     }
 }
 
@@ -136,7 +140,7 @@ async fn execute(engine: Engine, mut log: Log, record: Option<Arc<Load>>) {
     let host = TokioHost::current();
     let validators = engine.status().committee;
     while let Ok(block) = log.next().await {
-        log.acknowledge(&validators);
+        log.acknowledge(&validators, false);
         engine.prune(block.height / 256 * 256);
         let engine = engine.clone();
         let host = host.clone();
@@ -184,8 +188,8 @@ async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyho
     let started = Instant::now();
     let cpu = cpu_seconds()?;
     let withdrawals = requests.chunks(notes_each).zip(engines.iter().cycle());
-    let minted =
-        stream::iter(withdrawals).map(|(notes, engine)| engine.mint(notes.into(), Vec::new()));
+    let minted = stream::iter(withdrawals)
+        .map(|(notes, engine)| engine.mint(EraNumber::GENESIS, notes.into(), Vec::new()));
     let signed = minted.buffered(512).collect::<Vec<_>>().await.into_iter().flatten().flatten();
     let seconds = started.elapsed().as_secs_f64();
     let cpu = cpu_seconds()? - cpu;

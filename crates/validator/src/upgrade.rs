@@ -216,7 +216,11 @@ fn read_export(network: &Network, file: File) -> Result<(Digest, Handover, Ledge
     let OldHandover { genesis, checkpoint, draw, flushed, segments, uncertified, .. } = handover;
     let catalogue = Catalogue { flushed, segments, keysets: ledger.keysets().clone() };
     let carried = Carried { draw, catalogue, uncertified };
-    Ok((export, Handover { genesis, checkpoint, ledger: digest, carried }, ledger))
+    Ok((
+        export,
+        Handover { genesis, checkpoint, ledger: digest, carried, eras: Vec::new() },
+        ledger,
+    ))
 }
 
 /// The old log's newest snapshot whose first chunk is sound. The engine's state is at its head.
