@@ -62,6 +62,8 @@ pub struct Requester {
     pub proof: Option<ProofOfWork>,
     /// That work has been taken already, and covers all of the request.
     pub has_paid: bool,
+    /// Another validator was asked first.
+    pub is_backup: bool,
 }
 
 /// How a request was paid for.
@@ -248,6 +250,7 @@ mod tests {
             address: IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into()),
             proof: None,
             has_paid: false,
+            is_backup: false,
         }
     }
 
@@ -283,7 +286,7 @@ mod tests {
             charges
                 .collect(
                     Category::Feeless,
-                    Requester { address, proof: None, has_paid: false },
+                    Requester { address, proof: None, has_paid: false, is_backup: false },
                     1_000,
                     now,
                 )
