@@ -104,6 +104,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
+| [wallet-machine](wallet-machine.md) | How does one state machine keep purses safe on two devices, and keep them from chaining? |
 | [fewer-notes](fewer-notes.md) | How does change come back as three notes and not eleven, and what does that reveal? |
 | [newcomers](newcomers.md) | How large a crowd can the mint serve? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
@@ -353,7 +354,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N127](bugs/bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
 | [N128](bugs/bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
 | [N129](bugs/bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
-| [N130](bugs/bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
+| [N130](bugs/bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | Fixed; one note is a limit |
 | [N131](bugs/bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
 | [N137](bugs/bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
 | [N138](bugs/bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
@@ -421,7 +422,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N195](bugs/bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
 | [N196](bugs/bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
 | [N197](bugs/bug-n197-fork-beside-a-damaged-epoch.md) | A validator whose newest epoch is damaged takes a fork's snapshot | Fixed |
-| [N198](bugs/bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | **Open** |
+| [N198](bugs/bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | Fixed |
 | [N199](bugs/bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
 | [N200](bugs/bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
 | [N201](bugs/bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |

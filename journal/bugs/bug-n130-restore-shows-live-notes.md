@@ -1,6 +1,9 @@
 # N130: `wallet restore` on a copy of a running client's folder links the account to later channels
 
-**Partly fixed.** If another client of the same key is still running, validators can link the account to any channel that it opens after a `wallet restore` has asked about the notes and before that has exchanged them, and so to its next channels if the restore is cut off.
+**Fixed; one note is a limit.** With [purses](../wallet-machine.md), notes are spent in order, so a restore shows only the first unspent one, and puts that into a purse that it has shown anyway: `a_restore_shows_one_unspent_note_and_that_goes_into_a_purse_which_it_has_shown`.
+Another device that is running may put that note into a new purse, which timing then links to the account. No question about a note leaves a trace that it could see.
+
+The rest tells how it stood before. If another client of the same key is still running, validators can link the account to any channel that it opens after a `wallet restore` has asked about the notes and before that has exchanged them, and so to its next channels if the restore is cut off.
 
 - **Found by** a tester of the fix for [N111](bug-n111-copy-shows-live-notes.md).
 - **How it showed.** `wallet balance` refused a backup of a running client's folder, and advised a restore. That asked about the client's 6 notes soon after the account, and a scan of a validator's disk later found them 3 times beside a relay's id, in 3 runs of 3.

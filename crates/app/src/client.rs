@@ -295,8 +295,12 @@ async fn announce(client: &Client, server: Option<&Server>, output: Output) {
     let Addresses { socks, http } = client.addresses();
     let api = server.map(Server::address);
     // A wallet takes a few seconds to ask about its channels, and longer in an outage.
-    let timeout = if output.json { Duration::ZERO } else { Duration::from_secs(6) };
-    let mut lines = vec![match client.wallet().known_balance_within(timeout).await {
+    let credit = if output.json {
+        None
+    } else {
+        client.wallet().known_balance_within(Duration::from_secs(6)).await
+    };
+    let mut lines = vec![match credit {
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
     }];

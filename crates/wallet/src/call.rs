@@ -34,8 +34,8 @@ pub enum Call {
     Issued(EraNumber, Vec<u32>),
     /// Asks which are spent.
     Spent(EraNumber, Vec<u32>),
-    /// Returns notes to the account.
-    Reclaim(EraNumber, Vec<u32>),
+    /// Returns notes to a purse, or else to the account.
+    Reclaim(EraNumber, Vec<u32>, Option<PurseId>),
     /// Makes a purchase.
     Pay(PurseId, Ticket, Order),
     /// Reads purses together.
@@ -116,12 +116,13 @@ impl Call {
                     indexes.iter().map(|it| ((*era).into(), keys.note(*era, *it).public()));
                 Answer::Notes(chosen(indexes, uplink.spent(serials.collect()).await?))
             }
-            Self::Reclaim(era, indexes) => {
+            Self::Reclaim(era, indexes, purse) => {
                 let notes: Vec<_> =
                     indexes.iter().map(|it| ((*era).into(), keys.note(*era, *it))).collect();
-                let reclaim = Reclaim::new(keys.network, keys.id(), &notes);
+                let (to, way) = purse.map_or((keys.id(), bank), |it| (keys.purse(it).id(), uplink));
+                let reclaim = Reclaim::new(keys.network, to, &notes);
                 let (state, checkpoint) =
-                    account_in(bank.submit(Transaction::Reclaim(reclaim)).await?)?;
+                    account_in(way.submit(Transaction::Reclaim(reclaim)).await?)?;
                 Answer::Account(state, checkpoint, Vec::new())
             }
             Self::Pay(purse, ticket, order) => pay(keys, uplink, *purse, *ticket, order).await?,

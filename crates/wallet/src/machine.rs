@@ -457,8 +457,8 @@ impl Machine {
             (Call::Spent(era, asked), Answer::Notes(spent)) => {
                 self.handle_spent(era, &asked, &spent, is_overtaken);
             }
-            (Call::Reclaim(_, indexes), Answer::Account(state, checkpoint, _)) => {
-                self.handle_reclaimed(&indexes, state, checkpoint);
+            (Call::Reclaim(_, indexes, to), Answer::Account(state, checkpoint, _)) => {
+                self.handle_reclaimed(&indexes, to, state, checkpoint);
             }
             (Call::Pay(purse, ticket, _), answer) => self.handle_paid(purse, ticket, answer),
             (Call::Prove(id), Answer::Channel(state, proof)) => self.handle_proof(id, state, proof),

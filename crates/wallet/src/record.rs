@@ -165,14 +165,15 @@ pub(crate) enum NoteState {
     Spending(Note, PurseId),
     /// It was in an order that did not run. It goes into no other purse, or the log would link the two.
     Shown(Note, PurseId),
-    /// The ledger has said that it is unspent, and it is going back to the account.
-    Reclaiming(Option<Denomination>),
+    /// The ledger has said that it is unspent, and it is going back to the account, or to the purse that it was
+    /// shown with.
+    Reclaiming(Option<Denomination>, Option<PurseId>),
 }
 
 impl NoteState {
     pub fn size(self) -> Option<Denomination> {
         match self {
-            Self::Paid(size) | Self::Reclaiming(size) => size,
+            Self::Paid(size) | Self::Reclaiming(size, _) => size,
             Self::Held(note) | Self::Spending(note, _) | Self::Shown(note, _) => {
                 Some(note.denomination)
             }
@@ -186,6 +187,7 @@ impl NoteState {
     pub fn purse(self) -> Option<PurseId> {
         match self {
             Self::Spending(_, purse) | Self::Shown(_, purse) => Some(purse),
+            Self::Reclaiming(_, to) => to,
             _ => None,
         }
     }
@@ -427,7 +429,7 @@ impl Record {
     /// Whether some credit may be counted twice, or not at all.
     pub(crate) fn is_in_doubt(&self) -> bool {
         let is_moving =
-            |note: &NoteState| matches!(note, NoteState::Paid(None) | NoteState::Reclaiming(_));
+            |note: &NoteState| matches!(note, NoteState::Paid(None) | NoteState::Reclaiming(..));
         self.doubts != Doubts::default()
             || self.purses.values().any(|purse| purse.doubt.is_some())
             || self.notes.values().any(is_moving)

@@ -6,7 +6,7 @@ use rand::RngExt;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountState, Amount, ByteCount, Checkpoint, Denomination, Digest, EraNumber, Note,
-    Refusal, Transaction,
+    Refusal,
 };
 
 use super::{EPOCHS_UNASKED, Job, Machine, Reading, Reply, Request, Usage, Waiter};
@@ -41,14 +41,16 @@ impl Machine {
     /// `shortfall` is what the waiting purchases lack in notes.
     pub(super) fn plan_notes(&mut self, shortfall: Amount) {
         let era = self.record.outline.era;
-        let is_leaving =
-            self.has_old_notes() || self.is_collecting() && self.record.outline.is_prober;
+        let is_leaving = self.are_notes_leaving();
         let is_spending =
             self.record.notes.values().any(|note| matches!(note, NoteState::Spending(..)));
-        let reclaiming = self.notes_that(|note| matches!(note, NoteState::Reclaiming(_)));
-        if !reclaiming.is_empty() {
-            let indexes = reclaiming.into_iter().take(Note::MAX_AT_ONCE);
-            self.start(Job::Reclaim, Call::Reclaim(era, indexes.collect()));
+        let reclaiming =
+            self.record.notes.values().find(|note| matches!(note, NoteState::Reclaiming(..)));
+        if let Some(to) = reclaiming.map(|note| note.purse()) {
+            let indexes =
+                self.notes_that(|note| matches!(note, NoteState::Reclaiming(_, own) if *own == to));
+            let indexes = indexes.into_iter().take(Note::MAX_AT_ONCE);
+            self.start(Job::Reclaim, Call::Reclaim(era, indexes.collect(), to));
         } else if is_spending {
             // Its answer says more than a question could.
         } else if is_leaving && !self.record.notes.is_empty() {
@@ -58,8 +60,7 @@ impl Machine {
                 || self.record.is_in_doubt()
                 || self.record.outline.is_prober;
             if is_wanted || self.is_due(Job::Reclaim, Duration::ZERO, self.day() / 8) {
-                let all = self.notes_that(|_| true).into_iter().take(Transaction::MAX_ITEMS);
-                self.start(Job::Spent, Call::Spent(era, all.collect()));
+                self.ask_about_notes();
             }
         } else if self.record.doubts.notes > NoteDoubt::None && !self.record.doubts.account {
             self.ask_about_notes();
@@ -76,6 +77,10 @@ impl Machine {
         self.record.outline.era < self.now.era && !self.record.notes.is_empty()
     }
 
+    fn are_notes_leaving(&self) -> bool {
+        self.has_old_notes() || self.is_collecting() && self.record.outline.is_prober
+    }
+
     pub(super) fn doubt_notes(&mut self, doubt: NoteDoubt) {
         if !self.record.notes.is_empty() {
             self.record.doubts.notes = self.record.doubts.notes.max(doubt);
@@ -88,7 +93,8 @@ impl Machine {
             self.record.doubts.notes = NoteDoubt::None;
             return;
         };
-        let asks_all = self.record.outline.is_prober && self.record.doubts.notes == NoteDoubt::All;
+        let asks_all = self.record.outline.is_prober
+            && (self.record.doubts.notes == NoteDoubt::All || self.are_notes_leaving());
         let mut asked = self.notes_that(|note| asks_all || note.purse().is_some());
         if !asked.contains(&first) {
             asked.push(first);
@@ -109,7 +115,8 @@ impl Machine {
         let asked_all = self.record.notes.keys().all(|index| asked.contains(index));
         let spent = self.forget_spent(|index| spent.contains(&index));
         let is_settled = if self.record.outline.is_prober {
-            asked_all || !spent && self.record.doubts.notes < NoteDoubt::All
+            asked_all
+                || !spent && self.record.doubts.notes < NoteDoubt::All && !self.are_notes_leaving()
         } else {
             self.record.notes.keys().next().is_none_or(|first| asked.contains(first))
         };
@@ -118,11 +125,22 @@ impl Machine {
         } else if spent {
             self.doubt_notes(NoteDoubt::All);
         }
-        if self.has_old_notes() || self.is_collecting() && self.record.outline.is_prober {
-            for (_, note) in self.record.notes.iter_mut().filter(|(it, _)| asked.contains(it)) {
-                if !matches!(note, NoteState::Spending(..)) {
-                    *note = NoteState::Reclaiming(note.size());
-                }
+        if is_settled && self.are_notes_leaving() {
+            self.begin_reclaiming();
+        }
+    }
+
+    /// A note that was shown in an order goes to that order's purse, or the log would link the purse to the account.
+    fn begin_reclaiming(&mut self) {
+        let floor = self.record.outline.floor;
+        let fee = self.params.transfer_fee();
+        let is_collecting = self.is_collecting();
+        for note in self.record.notes.values_mut() {
+            let to = note
+                .purse()
+                .filter(|purse| purse.number >= floor && note.value() > fee && !is_collecting);
+            if !matches!(note, NoteState::Spending(..) | NoteState::Reclaiming(..)) {
+                *note = NoteState::Reclaiming(note.size(), to);
             }
         }
     }
@@ -144,10 +162,27 @@ impl Machine {
     pub(super) fn handle_reclaimed(
         &mut self,
         indexes: &[u32],
+        to: Option<PurseId>,
         state: AccountState,
         checkpoint: Checkpoint,
     ) {
         let notes: Vec<_> = indexes.iter().filter_map(|it| self.record.notes.remove(it)).collect();
+        if let Some(purse) = to {
+            self.record.may_lack_credit = true;
+            let known = self.record.purses.entry(purse).or_default();
+            let expected = known.balance + notes.iter().map(|note| note.value()).sum();
+            // A purse that the ledger did not know has paid a fee.
+            let range = expected.saturating_sub(self.params.transfer_fee())..=expected;
+            if range.contains(&state.balance) {
+                known.balance = state.balance;
+            } else {
+                self.record.doubts.all_purses = true;
+                self.doubt_account();
+            }
+            self.doubt_purse(purse);
+            self.save();
+            return;
+        }
         let expected = self.record.in_account() + notes.iter().map(|note| note.value()).sum();
         if state.balance != expected || notes.iter().any(|note| note.size().is_none()) {
             self.record.doubts.all_purses = true;

@@ -121,3 +121,26 @@ async fn a_restore_shows_one_unspent_note_and_that_goes_into_a_purse_which_it_ha
     let next = wallet.open_channel(world.relay.id(), SIZE.grown()).await.unwrap();
     assert!(are_linked(&world, first.key.public(), next.key.public()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_note_that_is_refused_because_its_era_has_just_ended_does_not_link_its_purse_to_the_account()
+ {
+    for has_purse in [false, true] {
+        let world = World::new(FUNDS).await;
+        let wallet = world.wallet().await;
+        wallet.expect(CLIENT);
+        if has_purse {
+            world.open(&wallet).await.unwrap();
+        }
+        sleep(2 * EPOCH).await;
+        // The order is signed, and on its way, when the era ends.
+        let end_era = async { world.chain.begin_era() };
+        let open = wallet.open_channel(world.relay.id(), SIZE.grown());
+        let (channel, ()) = tokio::join!(biased; open, end_era);
+        let is_old =
+            |it: &Transaction| matches!(it, Transaction::Reclaim(to) if to.to != world.key.id());
+        assert!(world.chain.log().iter().any(is_old));
+        assert!(!are_linked(&world, channel.unwrap().key.public(), world.key.public()));
+        world.audit(&wallet).await;
+    }
+}
