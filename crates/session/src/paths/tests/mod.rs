@@ -219,7 +219,8 @@ fn a_client_moves_off_a_spent_purses_relays_as_their_channels_run_out() {
     world.relays[..3].iter_mut().for_each(|relay| relay.is_foreign = true);
     world.relays[3..].iter_mut().for_each(|relay| relay.is_known = true);
     let opened = world.channels.len();
-    for site in 0..300 {
+    for site in 0..26 {
+        world.run(HOUR);
         world.fetch(&format!("{site}.example"), 2 * MB);
     }
     let foreign = Vec::from_iter((0..3).map(world::id));
