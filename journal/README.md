@@ -42,6 +42,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [idle-channels](idle-channels.md) | How do 265 million channels fit in 8 GiB, with snapshots that do not rewrite them? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
+| [purses](purses.md) | How does a channel cost a tenth, and what does that reveal? ([The model](linkage_model.py)) |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 
 ## Validators
@@ -54,7 +55,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
 | [cosigned-heads](cosigned-heads.md) | What keeps a whole quorum with old disks from forking the ledger? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
-| [restart](restart.md) | How does a network go on when its quorum is lost for good? |
+| [eras](eras.md) | How does each committee get keys of its own, and how do nodes follow them? |
+| [restart](restart.md) | How does a network go on when its quorum is lost for good? **Partly superseded:** how nodes learn of it, by [eras](eras.md). |
 | [upgrades](upgrades.md) | How do the rules change while the network runs? |
 | [format-2](format-2.md) | How does a validator's disk from e217baac come through, when the rules, the wire and the state all change? |
 | [epochs-by-root](epochs-by-root.md) | How does a validator, or an auditor, know that an old epoch's file is the right one, or is gone? |
@@ -213,7 +215,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [V8](bugs/bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
 | [C6](bugs/bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
 | [C7](bugs/bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
-| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
+| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | Fixed |
 | [S1](bugs/bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
 | [K3](bugs/bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
 | [S2](bugs/bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |
@@ -392,7 +394,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N154](bugs/bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
 | [N166](bugs/bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
 | [N167](bugs/bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
-| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
+| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | Fixed, with a limit |
 | [N174](bugs/bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
 | [N169](bugs/bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bugs/bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |

@@ -50,6 +50,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
         Transaction::Beacon(beacon) if ledger.awaited_beacon() != Some(*beacon.unverified()) => {
             Err(Refusal::WrongEpoch)
         }
+        Transaction::Beacon(beacon) if beacon.era() != ledger.era() => Err(Refusal::BadSignature),
         Transaction::Beacon(_)
         | Transaction::Pay(_)
         | Transaction::Reclaim(_)

@@ -7,13 +7,14 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Semaphore;
 use tollgate_engine::{Block, EngineState, Log, Stop};
 use tollgate_ledger::{
     Event, Executed, IdleAnswers, Ledger, LedgerView, Lookup, LookupResults, Membership,
 };
 use tollgate_protocol::{
-    Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, ValidatorId, ValidatorList,
-    Verified,
+    Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp, ValidatorId,
+    ValidatorList, Verified,
 };
 
 use crate::admission::bonded;
@@ -21,7 +22,9 @@ use crate::admission::grace::Grace;
 use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
+use crate::execution::era;
 use crate::execution::uncertified::Uncertified;
+use crate::head::appointment::HeadState;
 use crate::head::chain::LedgerTip;
 use crate::head::service::Heads;
 use crate::mempool::dissemination::{Mempool, Transactions};
@@ -66,6 +69,8 @@ struct Cursor<'a> {
     log: Log,
     /// The weight of the batches executed since the last snapshot.
     unsaved_bytes: u64,
+    /// Held by the one chore that runs beside the log.
+    beside: Arc<Semaphore>,
 }
 
 /// Where a ledger is, even before its first block.
@@ -110,6 +115,9 @@ pub fn apply(
     transactions: &[Verified<Checked>],
     lookup_results: LookupResults,
 ) -> Executed {
+    if before.next_block_era() != ledger.era() {
+        ledger.begin_era(before.next_block_era());
+    }
     let members = before.committee().members();
     ledger.follow_committee(members, before.incoming());
     if let Some(version) = payload.signal {
@@ -123,10 +131,23 @@ pub fn apply(
     ledger.execute_with(&block, lookup_results)
 }
 
+/// Whether the era is over after the block that follows `before`, which has been executed.
+pub fn wants_new_keys(
+    params: &Params,
+    ledger: &Ledger,
+    before: &EngineState,
+    head: &HeadState,
+) -> bool {
+    let era = before.era();
+    era.number == ledger.era()
+        && era::is_over(params, era, tip_of(ledger).epoch, head.appointed.as_ref())
+}
+
 impl Executor {
     /// Executes the log until the engine stops.
     pub async fn run(self, log: Log, uncertified: Vec<Uncertified>) -> Stop {
-        Cursor { executor: &self, log, unsaved_bytes: 0 }.run(uncertified).await
+        let beside = Arc::new(Semaphore::new(1));
+        Cursor { executor: &self, log, beside, unsaved_bytes: 0 }.run(uncertified).await
     }
 }
 
@@ -234,6 +255,8 @@ impl Cursor<'_> {
         let charges = admission.charges.clone();
         context.metrics.count_receipts(batches.iter().flat_map(|batch| batch.iter()));
         self.executor.mint.expect(height, batches.iter().flat_map(|batch| batch.iter()));
+        let idle = self.beside.clone().try_acquire_owned().ok();
+        let is_idle = idle.is_some();
         let execute = move || {
             let transactions: Vec<_> =
                 batches.iter().flat_map(|batch| batch.iter()).cloned().collect();
@@ -242,9 +265,10 @@ impl Cursor<'_> {
             charges.settle(network.params(), &ledger, &transactions, &executed);
             ledger.drop_nullifiers(flushed);
             ledger.drop_idle_channels(indexed);
-            (executed, ledger.downgrade(), payload)
+            let chore = is_idle.then(|| ledger.next_chore()).flatten();
+            (executed, ledger.downgrade(), payload, chore)
         };
-        let (executed, ledger, payload) = context.host.compute(execute).await;
+        let (executed, ledger, payload, chore) = context.host.compute(execute).await;
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
@@ -258,19 +282,36 @@ impl Cursor<'_> {
         for event in events {
             self.act_on(event, &ledger, context.now() - began);
         }
-        self.log.acknowledge(&ledger.nominees());
+        let engine_state = self.log.engine_state();
+        let wants_new_keys = context.chain.read(|chain| {
+            wants_new_keys(context.network.params(), &ledger, &engine_state, chain.state())
+        });
+        self.log.acknowledge(&ledger.nominees(), wants_new_keys);
+        let begins_era = engine_state.era().number != ledger.era();
+        if begins_era {
+            tracing::info!(era = %ledger.era(), height, "a new era has begun");
+        }
         self.publish(&ledger, Some(proposer));
+        if let Some(chore) = chore {
+            context.host.spawn_blocking(Box::new(move || {
+                chore.run();
+                drop(idle);
+            }));
+        }
         log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
 
         self.unsaved_bytes += payload.size() as u64;
-        if snapshots::is_due(
-            context.network.params(),
-            &before,
-            &checkpoint,
-            self.unsaved_bytes,
-            &ledger,
-        ) {
+        // A retired key is not enough for a peer to take a snapshot.
+        if begins_era
+            || snapshots::is_due(
+                context.network.params(),
+                &before,
+                &checkpoint,
+                self.unsaved_bytes,
+                &ledger,
+            )
+        {
             self.unsaved_bytes = 0;
             let engine_state = self.log.engine_state();
             let draw = self.executor.draws.current();
@@ -300,7 +341,7 @@ impl Cursor<'_> {
     fn act_on(&self, event: Event, ledger: &Ledger, took: Duration) {
         let Executor { context, archive, draws, .. } = self.executor;
         match event {
-            Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
+            Event::Frozen(_) => draws.set(None, ledger.coming_beacon()),
             Event::Drawn(proof) => draws.set(Some(Arc::new(proof)), None),
             Event::Settled(settlement) => {
                 let epoch = settlement.summary.epoch;
@@ -319,7 +360,7 @@ impl Cursor<'_> {
         tracing::info!(height = engine_state.height(), "going on from a peer's snapshot");
         snapshots.adopt(manifest, catalogue).await;
         context.chain.update(|chain| chain.jump(head_state, head_of(&ledger), context.now()));
-        draws.set(draw, ledger.awaited_beacon());
+        draws.set(draw, ledger.coming_beacon());
         *context.ledger.write().await = ledger;
         assert!(
             self.log.jump(engine_state),
@@ -354,7 +395,16 @@ impl Cursor<'_> {
         grace.follow(closing, leader, now);
         let list = Arc::new(list_of(ledger, &self.log.engine_state()));
         let signal = ledger.signal_of(context.me);
-        context.progress.set(Progress { tip, committee, admitted, list, signal, executed_at: now });
+        let era = self.log.engine_state().era().number;
+        context.progress.set(Progress {
+            tip,
+            era,
+            committee,
+            admitted,
+            list,
+            signal,
+            executed_at: now,
+        });
     }
 
     /// Lets members and nominees connect, and returns who they are. Applicants may not.
