@@ -21,12 +21,20 @@ use crate::validator::Validator;
 impl Validator {
     /// Answers a request that came from this IP prefix, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: IpPrefix) -> Reply {
-        self.answer_from(request, Requester { address: from, proof: None, has_paid: false, is_backup: false }).await
+        self.answer_from(
+            request,
+            Requester { address: from, proof: None, has_paid: false, is_backup: false },
+        )
+        .await
     }
 
     /// The same, for a request that another validator was sent first.
     pub async fn answer_backup(&self, request: Request, from: IpPrefix) -> Reply {
-        self.answer_from(request, Requester { address: from, proof: None, has_paid: false, is_backup: true }).await
+        self.answer_from(
+            request,
+            Requester { address: from, proof: None, has_paid: false, is_backup: true },
+        )
+        .await
     }
 
     /// The same, for a request that may have come with a proof of work.

@@ -337,7 +337,9 @@ async fn exchange(
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }
-        api.validator.answer_from(request, Requester { address: from, proof, has_paid: false, is_backup }).await
+        api.validator
+            .answer_from(request, Requester { address: from, proof, has_paid: false, is_backup })
+            .await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));

@@ -312,7 +312,7 @@ impl Machine {
         }
         let (size, stock) = self.stock(self.record.balance().total());
         let held = self.record.in_notes();
-        let is_low = 2 * held.0 <= stock.0 && held < stock || self.is_prober() && held < stock;
+        let is_low = (self.is_prober() || 2 * held.0 <= stock.0) && held < stock;
         let wanted = if self.is_collecting() { Amount::ZERO } else { stock.saturating_sub(held) };
         let budget = self.record.in_account();
         let sizes =
