@@ -4,8 +4,6 @@
 //! forwards. Meanwhile regular users' wallets go on replacing channels. Each old one's relay claims
 //! one receipt and closes it, and its wallet reads its change.
 
-mod renewals;
-
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -80,9 +78,6 @@ struct Size {
     /// For how long they do so before anything is measured. A new wallet buys its stock of notes.
     #[arg(long, default_value_t = 60)]
     warm_up_s: u32,
-    /// Has regular users fund and renew each channel with notes of its own, in place of purses.
-    #[arg(long)]
-    renewals: bool,
     /// How many validators there are.
     #[arg(long, default_value_t = 4)]
     validators: usize,
@@ -354,14 +349,7 @@ impl Load {
             self.spawner.spawn(place, self.clone().close_channels(place));
         }
         for (place, wallet) in self.own(self.size.regular_wallets()).enumerate() {
-            let load = self.clone();
-            self.spawner.spawn(place, async move {
-                if load.size.renewals {
-                    load.note(load.clone().renew_channels(wallet).await.map_err(Into::into));
-                } else {
-                    load.replace_channels(wallet).await;
-                }
-            });
+            self.spawner.spawn(place, self.clone().replace_channels(wallet));
         }
     }
 
