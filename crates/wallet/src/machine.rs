@@ -504,7 +504,7 @@ impl Machine {
             (Some(own), _) => own == job,
             (None, Request::Verify | Request::Collect) => true,
             (None, Request::Settle) => refusal.is_none() && matches!(job, Job::Pay(..)),
-            (None, _) => !is_background && !(refusal.is_some() && matches!(job, Job::Pay(..))),
+            (None, _) => !(is_background || refusal.is_some() && matches!(job, Job::Pay(..))),
         };
         for id in self.waiting(is_held_up) {
             let Some(waiting) = self.requests.get_mut(&id) else { continue };

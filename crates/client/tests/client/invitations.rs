@@ -213,13 +213,14 @@ impl Route for Liar {
 #[simulated]
 async fn altered_answers_only_delay_a_newcomer() {
     let world = World::new(&[true, true]).await;
+    let others = world.chain.ledger(|ledger| ledger.supply()).accounts - GIFT;
     let hooks = Hooks { route: Some(Arc::new(|route| Arc::new(Liar(route)))), ..Hooks::default() };
     let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
     world.fetch(&client, 100_000).await.unwrap();
     until("the wallet and the ledger to agree", || {
         let balance = client.wallet().balance();
         let supply = world.chain.ledger(|ledger| ledger.supply());
-        balance.notes == supply.notes
+        balance.free() == supply.notes + supply.accounts - others
             && balance.total() + supply.fees + tollgate_protocol::Amount(100_008) == GIFT
     })
     .await;
