@@ -91,9 +91,10 @@ impl Span {
         Self { start, end: start.plus(1 << bit) }
     }
 
-    /// Whether a nullifier store flushed this far has any use for it, now or later.
+    /// Whether a nullifier store flushed this far has any use for it, now or later. A period that ends at
+    /// `flushed` is merged only by the next flush.
     pub(crate) fn is_wanted(self, keysets: &Keysets, flushed: Epoch) -> bool {
-        self.end > flushed || self == Self::of(keysets, self.start, flushed)
+        self.end >= flushed || self == Self::of(keysets, self.start, flushed)
     }
 
     pub(crate) fn file(self) -> String {
@@ -708,6 +709,7 @@ mod tests {
             assert_eq!(now, Span::of(&keysets, now.start, Epoch(flushed)));
             assert!(next.start <= now.start && now.end <= next.end);
             assert_eq!(now.is_wanted(&keysets, Epoch(flushed + 1)), now == next);
+            assert!(next.is_wanted(&keysets, Epoch(flushed)), "{next:?} is pruned once written");
         }
     }
 }
