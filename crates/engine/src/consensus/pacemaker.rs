@@ -64,8 +64,10 @@ pub(super) struct Pacemaker {
     run: Arc<Run>,
     committee: Committee,
     started: Duration,
-    /// Of the view that simplex is in, or is about to enter.
-    pub leader: Mutex<Option<ValidatorId>>,
+    /// Of the view after the last that has a certificate, which simplex may not have entered yet.
+    pub next_leader: Mutex<Option<ValidatorId>>,
+    /// Of the view that began then.
+    leader: Mutex<Option<(SystemTime, Option<ValidatorId>)>>,
 }
 
 /// The runtime that simplex is given.
@@ -148,7 +150,13 @@ impl Estimator {
 impl Pacemaker {
     pub fn new(run: Arc<Run>, committee: Committee) -> Arc<Self> {
         let started = run.shared.host.uptime();
-        Arc::new(Self { run, committee, started, leader: Mutex::default() })
+        Arc::new(Self {
+            run,
+            committee,
+            started,
+            next_leader: Mutex::default(),
+            leader: Mutex::default(),
+        })
     }
 
     /// Ends when a timer does, which has already run for so long at `now`.
@@ -161,15 +169,14 @@ impl Pacemaker {
         estimator.lock().handle_timer(timer, since, now, faults);
         let pause = self.run.idle_pause();
         let due = since + estimator.lock().timeout(timer, shared.timing.leader_timeout, pause);
-        let is_skipped = || timer == Timer::Proposal && self.is_leader_absent();
+        // A leader that dies while it sends its block leaves those who got it waiting for the others' votes.
+        let leader = (timer != Timer::Retry).then(|| self.leader_since(since)).flatten();
+        let is_skipped = || leader.is_some_and(|leader| self.is_absent(leader));
         while let Ok(left) = due.duration_since(current())
             && !left.is_zero()
             && !is_skipped()
         {
-            shared
-                .host
-                .sleep(if timer == Timer::Proposal { left.min(RECHECK) } else { left })
-                .await;
+            shared.host.sleep(if leader.is_some() { left.min(RECHECK) } else { left }).await;
         }
         if timer != Timer::Retry {
             estimator.lock().step_began = Some(current());
@@ -179,10 +186,17 @@ impl Pacemaker {
         }
     }
 
-    /// Whether the leader has fallen silent or stopped voting, and a quorum has not.
-    fn is_leader_absent(&self) -> bool {
+    fn leader_since(&self, entered: SystemTime) -> Option<ValidatorId> {
+        let mut leader = self.leader.lock();
+        if leader.is_none_or(|(known, _)| known != entered) {
+            *leader = Some((entered, *self.next_leader.lock()));
+        }
+        leader.and_then(|(_, leader)| leader)
+    }
+
+    /// Whether a leader has fallen silent or stopped voting, and a quorum has not.
+    fn is_absent(&self, leader: ValidatorId) -> bool {
         let Run { shared, estimator, .. } = &*self.run;
-        let Some(leader) = *self.leader.lock() else { return false };
         let base = shared.timing.leader_timeout;
         let longest_silence =
             gossip::SILENCE.max(gossip::TICK + estimator.lock().step() * PROPOSAL_STEPS);

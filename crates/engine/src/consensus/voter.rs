@@ -174,7 +174,7 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
         if let Some(ended) = ended.filter(|ended| *ended >= *round) {
             *round = Round::new(ended.epoch(), ended.view().next());
             let leader = self.committee.members()[usize::from(self.elector.elect(*round, ()))];
-            *self.pacemaker.leader.lock() = Some(leader);
+            *self.pacemaker.next_leader.lock() = Some(leader);
             self.run.shared.progress.update(|progress| progress.leader = Some(leader));
         }
         self.marshal.report(activity)

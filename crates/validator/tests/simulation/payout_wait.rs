@@ -18,7 +18,7 @@ use tollgate_validator::wire::{PeerMessage, Word};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, RELAY, Site, key};
-use crate::one_liar::{Plan, lead_by, ms};
+use crate::one_liar::{Plan, lead_by, ms, read};
 use crate::{IN_CALM, soon};
 
 /// The shortest that have a whole grace, and time to bond before the first ends.
@@ -193,4 +193,43 @@ fn wrong_clocks_and_slow_disks_shut_no_claims_out() {
         // A block then takes 1.5 s, which no view has time for until the timeouts have followed.
         assert!(world.wait_ms("syncs of 250 ms", 3_000, &CLAIMS_MS, slow).await <= 15_000);
     });
+}
+
+/// The longest that the log stands still when one of four busy validators dies, so long after the start, and its
+/// last messages reach only its nearest peer.
+fn stall_ms(dies_ms: u64) -> u64 {
+    let story = async |simulation: Simulation| {
+        simulation.set_distances(one_way);
+        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(600_000), 256);
+        (0..4).for_each(|number| cluster.add(number, false));
+        let sites = &cluster.hosts;
+        simulation.expect("a start", IN_CALM, || sites.iter().all(|it| it.machine.is_well())).await;
+        let load = async |number: usize| {
+            simulation.wait(ms(15 * number as u64)).await;
+            sites[number % 4].ask(Request::Submit(read(&simulation, 1))).await
+        };
+        let watch = async {
+            simulation.wait(ms(dies_ms)).await;
+            let machines = simulation.machines();
+            simulation.cut(&machines[..1], &machines[1..3]);
+            simulation.wait(ms(60)).await;
+            machines[0].kill();
+            let mut longest = Duration::ZERO;
+            for _ in 0..6 {
+                let height = sites[3].status().height;
+                let goes_on = || sites[3].status().height > height;
+                longest = longest.max(simulation.expect("a block", IN_CALM, goes_on).await);
+            }
+            longest.as_millis() as u64
+        };
+        futures::join!(watch, join_all((0..250).map(load))).0
+    };
+    Simulation::run(1, story).0
+}
+
+#[test]
+fn a_validator_that_dies_in_the_middle_of_a_broadcast_stalls_the_log_only_briefly() {
+    let stalls = Vec::from_iter((1_000..1_720).step_by(60).map(stall_ms));
+    println!("{stalls:?}");
+    assert!(stalls.iter().all(|&stall| stall <= 1_300), "{stalls:?}");
 }
