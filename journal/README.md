@@ -33,8 +33,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
 | [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? **Partly superseded:** its rules for outages and the grace by [catch-up](catch-up.md), and then [end-of-an-epoch](end-of-an-epoch.md). |
 | [catch-up](catch-up.md) | How soon after outages, one or many, is the backlog paid? **Partly superseded:** its rules by [end-of-an-epoch](end-of-an-epoch.md). |
-| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? |
+| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? **Partly superseded:** who ends a grace by [quorum-grace](quorum-grace.md). |
 | [graces-and-views](graces-and-views.md) | Can forgeries, replays or colluders delay a payout, and why were views lost? |
+| [quorum-grace](quorum-grace.md) | How can 31 validators pay as soon as 4, and 200,000 relays be scored beside the log? |
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
 | [homes](homes.md) | How do 200,000 relays stay listed, and a pass get an honest deal, without calling every validator? |

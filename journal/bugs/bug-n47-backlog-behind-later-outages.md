@@ -18,6 +18,7 @@
 
   Neither was kept. The first passes the test and mends next to nothing else, and the second leaves some epochs no time to be measured. Fourteen more mixtures did no better than 1.16 for three.
   No rule can keep the promise for any number of outages: five runs of 4.4 s are over an epoch of 20 s, and relays have returned in none. With epochs of ten minutes the worst of up to eight outages was 0.95.
+  [The shorter grace](../quorum-grace.md) took the sweep's worst of three from 1.10 to 1.06, and left the cause as it was.
 - **Tests.** Expected to fail: `a_backlog_is_paid_within_an_epoch_though_more_outages_follow`. `the_last_of_several_outages_is_paid_within_an_epoch_of_its_end` passes.
 - **Cost.** None.
 - **Tries at breaking it.** None yet.
