@@ -523,7 +523,7 @@ mod tests {
             claims(vec![receipt; 3]),
             claims(vec![receipt; Transaction::MAX_ITEMS + 1]),
             claims(Vec::new()),
-            pay_from(&key, note),
+            Transaction::Reclaim(Reclaim::new(id, key.id(), &[])),
             pay(note),
         ];
         let [all, spared] = [Transaction::check_all, Transaction::check_vouched]
