@@ -25,7 +25,6 @@ use crate::owner::{self, Owner};
 use crate::restarts::{self, Ended};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
-use crate::sweep::sweep_notes;
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
 #[derive(Args, Clone)]
@@ -215,7 +214,6 @@ async fn serve(
         () = client.finish_uploads() => {}
         () = second_stop => {}
     }
-    sweep_notes(client.wallet()).await;
     client.stop().await?;
     ended
 }
@@ -332,8 +330,12 @@ async fn announce(client: &Client, server: Option<&Server>, is_covering: bool, o
     let Addresses { socks, http } = client.addresses();
     let api = server.map(Server::address);
     // A wallet takes a few seconds to ask about its channels, and longer in an outage.
-    let timeout = if output.json { Duration::ZERO } else { Duration::from_secs(6) };
-    let mut lines = vec![match client.wallet().known_balance_within(timeout).await {
+    let credit = if output.json {
+        None
+    } else {
+        client.wallet().known_balance_within(Duration::from_secs(6)).await
+    };
+    let mut lines = vec![match credit {
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
     }];

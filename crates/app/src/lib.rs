@@ -12,7 +12,6 @@ pub mod owner;
 pub mod restarts;
 mod site;
 pub mod status;
-pub mod sweep;
 pub mod wallet;
 
 use std::process::ExitCode;

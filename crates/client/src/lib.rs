@@ -40,7 +40,7 @@ pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use error::{ConnectError, StartError};
 pub use path::Route;
-pub use path::budget::TopUpPolicy;
+pub use path::budget::{Means, TopUp, TopUpPolicy};
 pub use proxy::Accepted;
 pub use proxy::flows::{Flow, Flows};
 pub use proxy::password::ProxyPassword;

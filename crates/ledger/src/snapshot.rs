@@ -52,7 +52,8 @@ impl Snapshot {
     pub fn flush_nullifiers(&mut self) -> FlushedNullifiers {
         let before = self.0.clock.running().epoch;
         let runs = self.0.channels.idle_mut().flush(before);
-        FlushedNullifiers { runs, ..self.0.notes.nullifiers.flush(before) }
+        let notes = &mut self.0.notes;
+        FlushedNullifiers { runs, ..notes.nullifiers.flush(notes.keysets.clone(), before) }
     }
 
     /// Writes it out, and returns its digest. Syncing is the caller's to do.
@@ -77,11 +78,12 @@ impl Ledger {
     }
 
     pub(crate) fn from_state(network: &Network, state: State) -> Result<Self, BadSnapshot> {
-        if !state.is_balanced() {
+        if !state.is_balanced() || !state.notes.keysets.is_sound() {
             return Err(BadSnapshot::Unbalanced);
         }
         state.accounts.build_index();
         state.notes.nullifiers.build_index();
+        state.purses.build_index();
         state.channels.build_index();
         Ok(Self { network: network.clone(), state, ahead: Default::default() })
     }

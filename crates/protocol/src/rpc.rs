@@ -10,17 +10,16 @@ use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Digest,
     Discover, Disowned, DrawChanges, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof,
-    Extension, FindRendezvous, GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing,
-    Locate, Measurement, NetworkFile, Payout, Piece, Proof, ProofOfWork, Refusal, RelayId,
-    RoutedPrefix, RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction,
-    ValidatorList,
+    Extension, FindRendezvous, GatewayKey, Head, Holdings, Inquiry, IpPrefix, Listing, Locate,
+    Measurement, NetworkFile, Payout, Piece, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix,
+    RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response. A new [`Version`](crate::Version) of the protocol
 /// leaves it as it is, and only adds variants.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole draw, of up to 1.8 million relays.
@@ -39,9 +38,9 @@ message! {
         Tip,
         /// Logs a transaction, and waits for the proof of its outcome.
         Submit(Transaction),
-        /// The signatures of notes that have been paid for. They are of no use to anyone else.
-        /// The generation says only where to look for the payment, which is on the log anyway.
-        Mint(Vec<(Generation, BlindedMessage)>),
+        /// The signatures of notes that have been paid for in this era, while it lasts. They are of no use to
+        /// anyone else. It takes at most [`Note::MAX_AT_ONCE`](crate::Note::MAX_AT_ONCE).
+        Mint(EraNumber, Vec<BlindedMessage>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
         /// One relay's payout, or the proof that it has none. It waits likewise.
@@ -91,6 +90,8 @@ message! {
         Clock,
         /// Like `Announce`, but the validator passes it on to the others. It is answered like `Sighting`.
         Heartbeat(Box<Signed<Descriptor>>),
+        /// Like `Submit`, for a [`Withdrawal`](crate::Withdrawal). It waits for the notes' signatures too.
+        Withdraw(Transaction),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -131,6 +132,8 @@ message! {
         /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
         Eras(Vec<EraProof>),
         Clock(Timestamp),
+        /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
+        Withdrawn(Proof, Vec<BlindSignature>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -163,6 +166,8 @@ message! {
         Outranked,
         #[error("it knows no era after {0}, and was shown a later one's certificate")]
         LacksEras(EraNumber),
+        #[error("the mint has more than it can sign; try again in a few seconds")]
+        MintBehind,
     }
 }
 
@@ -170,7 +175,7 @@ impl Request {
     /// What it asks to have logged.
     pub fn transaction(&self) -> Option<&Transaction> {
         match self {
-            Self::Submit(transaction) => Some(transaction),
+            Self::Submit(transaction) | Self::Withdraw(transaction) => Some(transaction),
             _ => None,
         }
     }
@@ -181,7 +186,7 @@ impl Response {
     pub fn era(&self) -> EraNumber {
         match self {
             Self::Tip(tip) => tip.era(),
-            Self::Proof(proof) => proof.era(),
+            Self::Proof(proof) | Self::Withdrawn(proof, _) => proof.era(),
             Self::Epoch(summary) | Self::Payouts(summary, _) | Self::Measurements(summary, _) => {
                 summary.newest_era()
             }

@@ -12,10 +12,10 @@ use crate::merkle::Tree;
 use crate::rpc::{Reply, Request, Response, RpcError};
 use crate::{
     Allocation, Amount, BlindSignature, BlindedNote, Boundary, ByteCount, Certified, Checkpoint,
-    Denomination, Epoch, Era, EraNumber, EraProof, Gateway, GatewayKey, GatewaySecret, Generation,
-    Genesis, Inquiry, IpPrefix, Measurement, Network, Note, NoteRequest, Outcome, Params, Payout,
-    Proof, Rate, Reason, RelayId, ScoreHistory, SecretKey, Sighting, Signed, Statement,
-    ThresholdKey, Timestamp, ValidatorId, ValidatorList,
+    Denomination, Epoch, Era, EraNumber, EraProof, Gateway, GatewayKey, GatewaySecret, Genesis,
+    Inquiry, IpPrefix, Measurement, Network, Note, NoteRequest, Outcome, Params, Payout, Proof,
+    Rate, Reason, RelayId, ScoreHistory, SecretKey, Sighting, Signed, Statement, ThresholdKey,
+    Timestamp, ValidatorId, ValidatorList,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -69,6 +69,7 @@ impl Authority {
             number,
             previous: self.network.digest_of(last.number).expect("it knows its own era"),
             key: public(number, Denomination::COUNT),
+            mint: (0..Denomination::COUNT).map(|index| public(number, index)).collect(),
             start,
             restart: None,
             ..Era::clone(&last)
@@ -109,8 +110,7 @@ impl Authority {
     /// Signs as the mint would.
     pub fn mint(&self, NoteRequest { denomination, blinded }: NoteRequest) -> BlindSignature {
         let point = blinded.point().expect("the test should ask for a real note");
-        let signature =
-            secret(EraNumber::GENESIS, denomination.index()).expose(|key| point * key).into();
+        let signature = secret(self.era(), denomination.index()).expose(|key| point * key).into();
         BlindSignature { denomination, signature }
     }
 
@@ -167,9 +167,9 @@ impl Authority {
         Ok(Response::Attested(crate::Attested { listings, attestations, validators }.into()))
     }
 
-    /// A note that nobody paid for.
-    pub fn note(&self, key: &SecretKey, generation: Generation, size: Denomination) -> Note {
-        let blinded_note = BlindedNote::new(key, generation);
+    /// A note of the newest era that nobody paid for.
+    pub fn note(&self, key: &SecretKey, size: Denomination) -> Note {
+        let blinded_note = BlindedNote::new(key, self.network.era());
         let request =
             NoteRequest { denomination: size, blinded: blinded_note.blind(self.network.id()) };
         blinded_note.unblind(&self.mint(request)).expect("the mint signs with a point")

@@ -10,7 +10,6 @@ use tokio::runtime::Runtime;
 use tollgate_app::output::Output;
 use tollgate_app::owner::{self, Owner};
 use tollgate_app::restarts::{self, Ended};
-use tollgate_app::sweep::sweep_notes;
 use tollgate_platform::files;
 use tollgate_platform::home::Home;
 use tollgate_platform::process;
@@ -112,10 +111,6 @@ async fn serve(config: &Config) -> anyhow::Result<Ended> {
     };
     prober.stop().await?;
     drop(owner);
-    if ended == Ended::ForGood {
-        sweep_notes(&wallet).await;
-    }
-    wallet.stop().await?;
     Ok(ended)
 }
 

@@ -40,7 +40,7 @@ impl OwnParts {
         let mut values = self.known(subject, ring)?;
         if values.contains(&None) {
             let mut rest = subject.clone();
-            if let Subject::Notes(notes) = &mut rest {
+            if let Subject::Notes(_, notes) = &mut rest {
                 let mut known = values.iter();
                 notes.retain(|_| known.next() == Some(&None));
             }
@@ -73,7 +73,7 @@ impl OwnParts {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::{
-        BlindedNote, Denomination, Generation, NetworkId, NoteRequest, SecretKey, codec,
+        BlindedNote, Denomination, EraNumber, NetworkId, NoteRequest, SecretKey, codec,
     };
 
     use super::*;
@@ -82,10 +82,10 @@ mod tests {
 
     fn notes(seeds: &[u8], denomination: Denomination) -> Subject {
         let request = |seed: &u8| {
-            let note = BlindedNote::new(&SecretKey::from_seed([*seed; 32]), Generation(0));
+            let note = BlindedNote::new(&SecretKey::from_seed([*seed; 32]), EraNumber(0));
             NoteRequest { denomination, blinded: note.blind(NetworkId([0; 32])) }
         };
-        Subject::Notes(seeds.iter().map(request).collect())
+        Subject::Notes(EraNumber::GENESIS, seeds.iter().map(request).collect())
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use tollgate_protocol::{ByteCount, ChannelTerms};
 use tollgate_session::relay::ChannelCredit;
-use tollgate_wallet::{ChangeTo, ChannelSize};
+use tollgate_wallet::ChannelSize;
 
 use super::identity::Identity;
 use super::receipt::PackedKey;
@@ -56,7 +56,8 @@ impl Channel {
         self.relay.credit.window(self.account.lifetime_paid).min(self.account.left())
     }
 
-    /// Has the relay close it, unless it is spent, and the wallet collect any change.
+    /// Has the relay close it, unless it is spent, and the wallet look for its change. One from the genesis is in
+    /// no wallet.
     ///
     /// A wallet asks about a channel after 1/8 to 1/4 of an epoch. A shared wallet runs faster, and would
     /// ask many times before the relay's next claim, so it is told only then.
@@ -64,6 +65,9 @@ impl Channel {
         let ChannelCredit { terms, paid, .. } = self.account;
         if self.account.left() > ByteCount::ZERO {
             self.relay.close(world, terms.id);
+        }
+        if self.opened.is_none() {
+            return;
         }
         let world = world.clone();
         let wallet = wallet.clone();
@@ -76,11 +80,8 @@ impl Channel {
             }
             world.counters.given_back.add(1);
             let wallet = wallet.started(&world).wallet();
-            if self.opened.is_none() {
-                return wallet.give_back_inherited(self.key.unpack(), terms, paid);
-            }
             wallet.resume(terms.id, paid);
-            wallet.give_back(terms.id, ChangeTo::Notes);
+            wallet.give_back(terms.id);
         });
     }
 }

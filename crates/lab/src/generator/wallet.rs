@@ -14,7 +14,7 @@ use tollgate_client::Treasury;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Challenge, ChannelTerms, Network, ProofOfWork, RelayId, SecretKey};
 use tollgate_uplink::{Backoff, CallError, GatewayKeys, Route, Uplink};
-use tollgate_wallet::{ChannelSize, Gift, Pass, Wallet, WalletError};
+use tollgate_wallet::{ChannelSize, Gift, Lane, Pass, Wallet, WalletError};
 
 /// The wallet of one user, or of several.
 pub struct UserWallet {
@@ -57,9 +57,10 @@ impl UserWallet {
         };
         let uplink = Uplink::new(network.clone(), Vec::new());
         uplink.set_ranked_routes(wrap((0..Self::ROUTES).map(route).collect()));
-        let wallet = Wallet::for_load_test(key, uplink, users);
-        let first_channel_bytes = tollgate_client::Config::default().first_channel_bytes;
-        Self { treasury: Treasury::new(wallet, first_channel_bytes), users, knows_relays }
+        let wallet = Wallet::for_load_test(key, uplink);
+        wallet.stand_for(users);
+        let tollgate_client::Config { first_channel_bytes, hops, .. } = Default::default();
+        Self { treasury: Treasury::new(wallet, first_channel_bytes, hops), users, knows_relays }
     }
 
     pub fn wallet(&self) -> &Wallet {
@@ -74,6 +75,7 @@ impl UserWallet {
 
     /// Begins as a newcomer.
     pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
+        self.wallet().assume_new_key();
         insist(|| self.treasury.take_gift(gift, false)).await?;
         self.treasury.open();
         Ok(())
@@ -86,14 +88,14 @@ impl UserWallet {
         size: Option<ChannelSize>,
     ) -> Result<(SecretKey, ChannelTerms), WalletError> {
         let first_size = insist(|| self.treasury.ready()).await?;
-        open_channel(self.wallet(), relay, size.unwrap_or(first_size)).await
+        open_channel(self.wallet(), Lane::Direct, relay, size.unwrap_or(first_size)).await
     }
 
     /// Buys a pass. A newcomer then asks for its relays.
     /// Returns it, and how many relays it showed.
     pub async fn buy_pass(&self) -> Result<(Pass, usize), WalletError> {
         insist(|| self.treasury.ready()).await?;
-        let pass = insist(|| self.wallet().buy_pass()).await?;
+        let pass = insist(|| self.wallet().buy_pass(Lane::Direct)).await?;
         if self.knows_relays.load(Relaxed) {
             return Ok((pass, 0));
         }
@@ -115,10 +117,11 @@ impl UserWallet {
 /// Opens a channel, however long the ledger takes, and returns its key and terms.
 pub async fn open_channel(
     wallet: &Wallet,
+    lane: Lane,
     relay: RelayId,
     size: ChannelSize,
 ) -> Result<(SecretKey, ChannelTerms), WalletError> {
-    let funding = insist(|| wallet.open_channel(relay, size)).await?;
+    let funding = insist(|| wallet.open_channel_in(lane, relay, size)).await?;
     let opened = funding.proof.unverified().result.channel(funding.key.id());
     let terms = opened.ok_or(CallError::Forged)?.terms;
     Ok((funding.key, terms))

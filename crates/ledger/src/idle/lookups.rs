@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Body, ChannelId, ChannelState, Checked, Epoch, Purpose, Query, Verified};
+use tollgate_protocol::{Body, ChannelId, ChannelState, Checked, Epoch, Purchase, Query, Verified};
 
 use crate::Ledger;
 use crate::channels::Channel;
@@ -199,9 +199,13 @@ fn channels_named(body: &Body) -> Vec<ChannelId> {
         Body::Reports { reports, .. } => {
             reports.channels.iter().map(|channel| channel.receipt.channel).collect()
         }
-        Body::Spend { purpose: Purpose::Channel(_), name, .. } => vec![(*name).into()],
+        Body::Pay { pay, key, .. } => match pay.purchase {
+            Purchase::Channel { .. } => vec![(*key).into()],
+            Purchase::Renewal { channel, .. } => vec![channel],
+            Purchase::Pass => Vec::new(),
+        },
         Body::Query(Query::Channels(ids)) => ids.clone(),
-        Body::Spend { .. }
+        Body::Reclaim(_)
         | Body::Query(_)
         | Body::Account { .. }
         | Body::Census { .. }

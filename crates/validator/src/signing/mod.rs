@@ -7,5 +7,6 @@ pub mod gateway;
 pub mod heartbeats;
 pub mod mint;
 mod mint_queue;
+mod mint_window;
 pub mod prefixes;
 pub mod validator_list;

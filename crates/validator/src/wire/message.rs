@@ -70,7 +70,7 @@ pub enum Fetch {
     Eras(EraNumber),
 }
 
-/// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one generation.
+/// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one era.
 /// An empty span names the run of idle channels whose sweep began in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Span {
