@@ -208,17 +208,22 @@ fn list(payees: &[AccountId], again: bool) -> Request {
 #[async_trait]
 impl Route for World {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let Ok(rpc::Request::Submit(transaction)) = rpc::decode_request(&request) else {
-            let tip = Response::Tip(self.chain.authority.certify(self.checkpoint()));
-            return Ok(rpc::encode(&rpc::Reply::Ok(tip)).into());
+        let (transaction, respond): (_, fn(_) -> _) = match rpc::decode_request(&request) {
+            Ok(rpc::Request::Submit(transaction)) => (transaction, Response::Proof),
+            Ok(rpc::Request::Withdraw(transaction)) => {
+                (transaction, |proof| Response::Withdrawn(proof, Vec::new()))
+            }
+            _ => {
+                let tip = Response::Tip(self.chain.authority.certify(self.checkpoint()));
+                return Ok(rpc::encode(&rpc::Reply::Ok(tip)).into());
+            }
         };
         let mut fate = Fate::Answered;
         if matches!(transaction, Transaction::Account(_)) {
             self.kept.lock().push(transaction.clone());
             fate = *self.fate.lock();
         }
-        let response =
-            (fate != Fate::RequestLost).then(|| Response::Proof(self.chain.submit(transaction)));
+        let response = (fate != Fate::RequestLost).then(|| respond(self.chain.submit(transaction)));
         if fate == Fate::Suspended {
             self.outlive_transactions();
             *self.fate.lock() = Fate::Answered;

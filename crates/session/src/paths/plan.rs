@@ -253,6 +253,12 @@ impl Pool {
             is_needed = self.is_carrying(id)
                 && (shortage == Shortage::Maintenance || self.is_about_to_stall(id));
             worth = worth.filter(|(_, tally)| tally.working + tally.committed == 0);
+            if worth.take_if(|(goal, tally)| self.has_own_way(id, goal, *tally, clock)).is_some()
+                && !is_needed
+                && self.sessions[&id].status.remaining.0 == 0
+            {
+                return self.close(id, Closing::Unneeded, clock.now);
+            }
         }
         if !is_needed && worth.is_none() {
             let is_spent = self.sessions[&id].status.remaining.0 == 0;
@@ -286,6 +292,34 @@ impl Pool {
         }
         self.update(id, |session| session.opening = Opening::Granted);
         self.actions.push_back(Action::OpenChannel(id));
+    }
+
+    /// Whether a relay that has not lately failed could play a foreign one's part, and link no purses.
+    fn has_own_way(&self, id: SessionId, goal: &Goal, tally: Tally, clock: &Clock) -> bool {
+        let via = self.sessions[&id].via;
+        let part = usize::from(via.is_some());
+        let is_own = |relay: &Relay| {
+            !relay.candidate.is_foreign[part]
+                && relay.backoff[part]
+                    .last_failure()
+                    .is_none_or(|at| clock.now >= at + self.epoch())
+        };
+        let is_coming = self.sessions.iter().any(|(&other, session)| {
+            session.connected.is_none()
+                && session.via.is_some() == via.is_some()
+                && is_own(self.relay_of(other))
+                && !self.is_overdue(other, tally.is_urgent, clock)
+        });
+        let fees = self.affordable(goal, tally, clock);
+        let search = Search { to: goal.to.as_ref(), tally, fees, clock };
+        is_coming
+            || match via {
+                Some(first) => self
+                    .sessions
+                    .get(&first)
+                    .is_some_and(|it| self.exits(it.relay, search).any(is_own)),
+                None => self.dials(search).iter().any(|step| is_own(&self.relays[&step.relay])),
+            }
     }
 
     /// Whether a session has no more than an opening may take at the best speed that it has shown.

@@ -229,6 +229,21 @@ fn a_client_moves_off_a_spent_purses_relays_as_their_channels_run_out() {
 }
 
 #[test]
+fn a_client_whose_own_relays_are_all_down_pays_a_spent_purses_again() {
+    for hops in [Hops::One, Hops::Auto, Hops::Two] {
+        let unknown = Relay { is_known: false, ..exit(20.0) };
+        let known = exit(20.0);
+        let mut world = busy(hops, &[known, known, known, known, unknown, unknown], 0);
+        world.relays[..4].iter_mut().for_each(|relay| relay.is_foreign = true);
+        world.relays[4..].fill(Relay { state: State::Down, ..known });
+        for site in 0..26 {
+            world.run(HOUR);
+            assert!(world.fetch(&format!("{site}.example"), MB) < 30 * SECOND, "{hops:?}");
+        }
+    }
+}
+
+#[test]
 fn a_light_user_pays_no_fee_to_leave_relays_that_it_is_no_longer_dealt() {
     let mut world = World::new(Hops::Auto, &[exit(20.0); 8], 0);
     world.fetch("chat.example", 20_000);
