@@ -34,13 +34,21 @@ Those that lost were reasoned, and not built.
 
 ## Numbers
 
-NUMBERS
+All are from tests, with a real ledger on simulated time.
+
+| | Before | Now | Test |
+| --- | --- | --- | --- |
+| Fees, of a 60 MB gift that is used in a day | 19% | 4.7% | `fees_take_under_a_twentieth_of_a_small_gift…` |
+| The most of it at relays, while it is over 20 MiB | | 15.5% | The same |
+| Ledger requests before a newcomer has a channel | | 2 | `a_newcomer_has_her_first_channel_after_two_requests` |
+| Days on which a daily user's purse is active | | 2 to 11, over 30 purses; no two share a relay | `in_half_a_year_no_two_purses_share_a_relay…` |
 
 ## Wrong guesses
 
 - **That a newcomer's gift could stay in the outbox.** Her first withdrawal pulls it, and after a kill the gift only looks spent. The memo now names it, which outlasts the ledger's memory of the transaction.
 - **That a start need not ask about a note.** An old file would then count a note that a later run had put into a new purse. So the first look at the balance asks, and a client that nobody looks at asks nothing.
-- **That the code would shrink by 2,000 lines.** LINES
+- **That the code would shrink by 2,000 lines.** The crate's `src` grew from about 5,970 lines to 6,725. The machine is 2,195, and 615 in all read and sweep format 1.
+- **That a spent purse's relay would be left once its channel ran out.** When all channels expired together, the last session was the only path, and was paid. The pool now first tries a relay that links nothing.
 
 ## What is left
 
