@@ -140,16 +140,15 @@ fn an_idle_channel_is_read_from_disk_and_only_a_change_brings_it_back() {
     // The record on disk must not come back when the one in memory is forgotten.
     assert!(world.is_on_disk(closed.id()));
     world.submit(world.claims(&relay(0), Vec::new(), &[closed.id()]));
-    let change = world.balance(&closed);
+    assert_eq!(world.balance(&purse(0)), deposit.price());
     world.skip(params().closed_epochs + 2);
     assert_eq!(world.claim(&closed, 1), Err(Refusal::UnknownChannel));
 
     let last = expires.plus(params().claim_epochs - 1);
     world.skip(last.0 - world.epoch().0);
-    assert_eq!(world.balance(&key), Amount::ZERO);
+    assert_eq!(world.balance(&purse(0)), deposit.price());
     world.skip(1);
-    assert_eq!(world.balance(&key), deposit.price() - Amount(131_072));
-    assert!(change > Amount::ZERO && world.balance(&closed) <= change);
+    assert_eq!(world.balance(&purse(0)), deposit.price() + deposit.price() - Amount(131_072));
     assert_eq!(world.ledger.supply().escrow, Amount::ZERO);
     assert_eq!(world.ledger.channel_count(relay(0).id()), 0);
 }
