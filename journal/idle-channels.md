@@ -29,3 +29,33 @@ Only a change wakes a channel. If reads or replays did, a lying validator could 
 
 We expected to write only the pages that had changed. But 50,000 claims a second touch all 20,000 pages of active channels within seconds, so that would save nothing. The log is the only compact record of those changes.
 So a snapshot now waits for 4 times its own size of log, as Raft's paper advises. At the target that is 2 an epoch. A restart then replays up to 7 GB, for about a minute.
+
+## Measured
+
+    tollgate-lab soak --epochs 100 --channels-per-s 500 --abandon-one-in 1 --full-load-from 999
+
+Every channel is abandoned. Each run had 16 cores of an EPYC machine and was stopped after 150 s, old and new in turns, three times each. The files were in the page cache.
+
+| At 13.5 million channels, unless noted | Before | After |
+| --- | ---: | ---: |
+| Peak memory | 1.13 to 1.14 GiB | 0.53 to 0.54 GiB |
+| The same at 9 million | 0.85 to 0.86 GiB | 0.52 GiB |
+| Growth for each further channel | 66 B or more | 3 to 5 B |
+| A snapshot | 0.82 GiB (computed), and rising | 0.14 to 0.22 GiB, level |
+| Written once, for each idle channel | | 66 B, of which 64 are the record |
+| Epochs done in 150 s | 49 to 51 | 45 to 50 |
+| The longest block, which expires nothing | Not measured | 75 to 98 ms |
+
+## At the target, computed
+
+| | Before | After |
+| --- | ---: | ---: |
+| Channels in memory: 20 million in use, and 13 million not yet swept or flushed | 21 GiB | 2.5 GiB |
+| The index and the bits | | 1.1 GiB |
+| Snapshots and runs written in an epoch, without accounts | 255 GB | 4 GB |
+
+## What is left
+
+- Nothing has run at 265 million, nor with a cold page cache. A start reads all 16 GB of runs, and until then a block that names an unknown channel waits.
+- A block that names many idle channels waits for that many reads. The price of reading a channel is still that of one in memory.
+- These figures are for a record of 64 bytes. A channel has since gained its payer, and takes 72.

@@ -19,10 +19,22 @@ def expect(name, ours, theirs):
     assert ours == theirs, f"{name}: the specification gives {ours!r}, and the vector is {theirs!r}"
 
 
+def with_keys(row, probers):
+    """The measurement that a piece's numbered row stands for."""
+    named = {
+        "committee": [probers[number] for number in row.committee],
+        "reports": [Struct(prober=probers[number], bps=bps, status=status, pull_bps=pull) for number, bps, status, pull in row.reports],
+        "tickets": [[probers[number], ticket] for number, ticket in row.tickets],
+    }
+    return Struct(**vars(row.rest) | named)
+
+
 def names(value):
     """The names of a value's fields and variants, in the order of its encoding."""
     if isinstance(value, Variant):
         return ([] if value.name in ("V4", "V6") else [value.name]) + names(value.value)
+    if isinstance(value, Struct) and list(vars(value)) == ["path", "probers", "rows"]:
+        return names(Struct(path=value.path, rows=[with_keys(row, value.probers) for row in value.rows]))
     if isinstance(value, Struct):
         return [name for field, part in vars(value).items() for name in [field, *names(part)]]
     return [name for part in value for name in names(part)] if isinstance(value, list) else []

@@ -17,9 +17,9 @@ const PIECE_HEIGHT: usize = 11;
 /// Consecutive rows of a table, and the path from them to its root. An empty table has one empty piece.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece<R> {
+    path: Path,
     /// Believe them only after [`Self::verify`].
     pub rows: Vec<R>,
-    path: Path,
 }
 
 impl<R: Row> Piece<R> {
