@@ -31,16 +31,17 @@ The simulation in `payout_wait.rs` has real validators in Driftway's regions on 
 
 | Seconds | 10 validators | 31 |
 | --- | --- | --- |
-| Calm | 1.52 | 1.56 |
-| The next leader killed 1 s before the end | 1.74 | 1.94 |
-| The next `f` leaders killed at the end, with claims as late as 2.15 s | 3.84 | 3.47 |
+| Calm | 1.52 | 1.55 |
+| The next leader killed 1 s before the end | 1.74 | 2.05 |
+| The same, at the end | 2.05 | 2.02 |
+| The next `f` leaders killed at the end, with claims as late as 2.15 s | 3.84 | 3.65 |
 | The epoch after, with those still dead | 1.97 | 2.03 |
-| `f` never say that they are clear | 2.18 | |
-| `f` lead empty blocks, and vote for nothing | 1.89 | |
+| `f` never say that they are clear | 2.18 | 2.06 |
+| `f` lead empty blocks, and vote for nothing | 1.89 | 1.90 |
 | `f` clocks 0.5 s fast; 3 s slow | 1.49; 2.27 | |
 | Every sync turns to 250 ms, 3 s before the end | 11.3 | |
 
-We first dated the end at most 0.4 s before the block that showed it, in case the clock was fast. A leader killed at the end then cost 2.65 s with 10 validators and 2.76 with 31, since the grace began again after its view. The block's own time now counts too, unless it is over a grace late, and it costs 2.05 s with 10.
+We first dated the end at most 0.4 s before the block that showed it, in case the clock was fast. A leader killed at the end then cost 2.65 s with 10 validators and 2.76 with 31, since the grace began again after its view. The block's own time now counts too, unless it is over a grace late.
 
 Halving the least grace also took 1 s from relays that return after an outage, and `wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_end` failed. So a postponed end has twice the grace.
 
@@ -62,6 +63,8 @@ Simplex takes its timeouts once. Restarting it to change them needed `f + 3` fai
 It now gets timeouts of decades, and a clock that recognises them. A clock that jumps forward would have been simpler, but could expire a view that had only just begun.
 
 The first median was of however many steps there were. After a power cut that was one, as long as the outage, and the next view waited 16 s. Two seeds of `a_lost_vote_that_reached_only_the_dead_is_not_contradicted_and_the_log_goes_on_without_them` found it. Missing steps now count as zero.
+
+Timeouts could at first double to 16 times, as before. While too few validators were allowed to vote they did, and `without_a_quorum_of_witnesses_nothing_is_certified_until_a_quorum_of_operators_replaces_them` then waited out views of 32 s. They now double twice at most.
 
 **The stall of 2.3 s** after a kill among four validators had never been explained, and its logs are gone. We killed one of four at 12 moments, with its last messages reaching one peer only. The longest gap between blocks was 0.3 to 0.9 s ten times, and 1.84 s twice.
 In those two it was leading. The peer that had its block waited out the timeout for votes, and the other two could not skip the view without that peer. That is the likely cause. A silent leader now ends that wait too, and the longest gap is 1.08 s.

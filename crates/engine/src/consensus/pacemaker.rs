@@ -25,6 +25,9 @@ use crate::overlay::Overlay;
 const PROPOSAL_STEPS: u32 = 4;
 /// No timeout is over this many times `leader_timeout`.
 const MAX_STRETCH: u32 = 16;
+/// Views also fail while too few may vote, and the log then waits out a doubled timeout once they may. Slow links
+/// and disks need no doubling, since they lengthen the step.
+const MAX_DOUBLINGS: u32 = 2;
 const LEAST_SAMPLES: usize = 5;
 /// Doubled timeouts are halved again after so many final blocks.
 const RELAX_AFTER_BLOCKS: u64 = 128;
@@ -106,7 +109,7 @@ impl Estimator {
     /// Takes note that the present view has timed out, though its leader is there.
     fn handle_timeout(&mut self, faults: usize) {
         self.fruitless += 1;
-        if self.fruitless > faults + 1 && 1 << self.doublings < MAX_STRETCH {
+        if self.fruitless > faults + 1 && self.doublings < MAX_DOUBLINGS {
             tracing::warn!(step = ?self.step(), "every view times out, so the timeouts are doubled");
             self.fruitless = 0;
             self.doublings += 1;
