@@ -52,6 +52,8 @@ pub struct Machine {
     now: Now,
     /// Whether this run has had the ledger bear out its record, or has begun to. A file may be an old one.
     is_verifying: bool,
+    /// The record's withdrawal was first sent by an earlier run, so its notes may have been spent since.
+    is_withdrawal_old: bool,
     reading: Option<Reading>,
     requests: BTreeMap<Waiter, Waiting>,
     calls: BTreeMap<Job, Flight>,
@@ -242,6 +244,7 @@ impl Machine {
     /// A wallet as it was saved. `seed` is all of its randomness, and must be new each time.
     pub fn new(keys: Keys, params: Params, record: Record, seed: [u8; 32], now: Now) -> Self {
         Self {
+            is_withdrawal_old: record.ordered.is_some(),
             record,
             keys,
             params,

@@ -255,6 +255,8 @@ impl Machine {
         }
         if own.is_none() {
             self.doubt_notes(NoteDoubt::All);
+        } else if self.is_withdrawal_old && self.is_verifying {
+            self.doubt_notes(NoteDoubt::First);
         }
         let total = self.record.in_account() + self.record.in_notes();
         if let Some((gift, taken @ None)) = &mut self.record.first_gift
@@ -402,6 +404,7 @@ impl Machine {
         // The same memo again shows that it was this device's order, whichever try has run.
         let same =
             self.record.ordered.take().filter(|it| it.outline == outline && it.notes == notes);
+        self.is_withdrawal_old &= same.is_some();
         let ordered = same.unwrap_or_else(|| Ordered {
             outline,
             memo: self.keys.seal(&outline, self.random.random()),
