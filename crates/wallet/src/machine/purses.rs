@@ -182,6 +182,10 @@ impl Machine {
             self.record.doubts.purses.remove(&id);
             let known = self.record.purses.get(&id).map(|purse| purse.balance);
             let count = live.get(&id).copied().unwrap_or(0);
+            if known.is_none() && (id.lane == Lane::Probe || id == PurseId::FORMAT_1) {
+                // Another device may have emptied it into the account since that was read.
+                self.doubt_account();
+            }
             if (state.balance, state.channels) == (known.unwrap_or_default(), count) {
                 continue;
             }
