@@ -273,7 +273,10 @@ impl Machine {
             self.shared.insert(id);
             self.doubt_notes(NoteDoubt::First);
             self.record.may_lack_credit |= has_fallen;
-            if has_fallen || id.lane == Lane::Probe {
+            // With no note to ask about, only the memo shows whether more were bought.
+            let may_have_drawn =
+                self.record.notes.is_empty() && self.record.in_account() > Amount::ZERO;
+            if has_fallen || may_have_drawn || id.lane == Lane::Probe {
                 self.doubt_account();
             }
             if id == PurseId::FORMAT_1 {

@@ -42,7 +42,7 @@ pub struct World {
 async fn until_free(folder: &Path) {
     for _ in 0..1000 {
         sleep(Duration::from_millis(1)).await;
-        if FolderLock::take(folder).is_ok() {
+        if FolderLock::take(folder).is_ok() && Home::within(folder).take().is_ok() {
             return;
         }
     }

@@ -291,6 +291,14 @@ fn every_unit_is_found_after_years_away_and_whatever_one_validator_says() {
     histories(false, true);
 }
 
+/// A purse was emptied into the account between two readings, or took notes that an old record had in the account.
+#[test]
+fn histories_that_once_gave_a_wrong_balance() {
+    for seed in [39, 53, 89] {
+        run_seeded(seed, move || Box::pin(history(seed, false, true)));
+    }
+}
+
 #[test]
 fn every_balance_is_right_in_whatever_order_answers_come() {
     histories(true, false);
