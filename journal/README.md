@@ -75,6 +75,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [allocator](allocator.md) | Which allocator? |
 | [earlier-performance](earlier-performance.md) | What did earlier builds measure, run by run? |
 | [flood-cost](flood-cost.md) | Where does a receipt's cost go? |
+| [rounds-and-backups](rounds-and-backups.md) | How do 31 validators check, write and log each receipt about once? |
 | [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
 
 ## Relays and clients
