@@ -40,6 +40,18 @@ Three other costs grew with the relays. Each asked every validator for the commi
 Peers do not check the pass, since a member knows every address anyway. The signed digest leaves out serials, in which honest validators differ all the time, and covers contacts, so that a liar cannot spoil an honest deal with old addresses.
 If the validator that is asked is the odd one out, it says so and the user asks the next. A survey of a pass asks 3 routes for one validator's word, and asks for signatures only if that shows a stranger.
 
+## Measured
+
+`tollgate-lab swarm` runs real relays. Old and new ran in turns, three times each, and the new program also had a shorter grace. Neither run isolates the saving, since relays kept their connections, and it is handshakes that homes spare.
+
+| A validator's cores | Before | After |
+| --- | ---: | ---: |
+| 200 relays, 7 validators on 3 cores, 8 s epochs, once all are listed: median and range of 9 epochs | 0.146; 0.139 to 0.155 | 0.127; 0.121 to 0.190 |
+| 1,500 relays, 13 validators on 16 cores, 50 s epochs, while the last still joined | 0.31, 0.34, 0.35 | 0.26, 0.44, 0.46 |
+| The longest wait to be listed, in those | 48, 51, 53 s | 49, 59, 62 s |
+
+The second load is mostly a launch, which still calls every validator. We did not find why two of its new runs listed relays later. At 200,000 relays, 0.3 cores is computed and not measured.
+
 ## What is left
 
 - A prober still asks every validator where its relays are: 540 MB an epoch from each, at the target.

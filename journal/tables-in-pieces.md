@@ -31,6 +31,11 @@ We had guessed 320 B. But 38 rates of 8 bytes are most of what is left, and the 
 | **Changes since the last roster, byte by byte** | About 2 MB, if every score and priority changes | Chosen. The beacon's digest checks the result as before. |
 | Only its own duties, certified through the log | 70 kB | Not built. A census needs the whole roster, and the ledger would scan every group for each prober. It would also spare the prober its replay of the draw. |
 
+## At size
+
+A test stores and reads an epoch of 300,000 relays, whose rows are over the old file's limit. Four validators on 3 cores settled epochs of 200,000 unprobed relays in files of 14 to 16 MB, and one streamed that table's 81 MB of JSON, whole and in order.
+The flood that drove them did not finish in the 230 s that it was given. `tollgate verify` has not been run at that size.
+
 ## What went wrong
 
 A piece that failed to read was at first read again with its whole file. That hid one failed read from `one_failed_read_does_not_cost_the_only_rows_of_an_epoch`, and would have made each damaged piece cost seconds. It is now reported as damage at once.
