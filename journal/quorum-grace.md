@@ -45,6 +45,18 @@ We first dated the end at most 0.4 s before the block that showed it, in case th
 
 Halving the least grace also took 1 s from relays that return after an outage, and `wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_end` failed. So a postponed end has twice the grace.
 
+Real processes have run only with 10 validators, 100 relays and no witnesses, on 4 busy cores, once each. Neither run broke a promise. `thirty-one.toml` has not been run whole.
+
+    tollgate-lab run scenarios/thirty-one.toml --form full --scale 0.125 --set full.settlement_nodes=10 --set full.witnesses=0 --out /tmp/ten
+
+| 99% and longest, in seconds | Before | Now |
+| --- | --- | --- |
+| Calm | 2.71, 2.73 | 1.54, 1.54 |
+| The next leader killed 1 s before the end | 4.39, 4.44 | 1.76, 1.77 |
+| Three cut off 2 s before the end | 4.58, 8.54 | 3.71, 4.53 |
+
+`bad-night` at a quarter of its size had no violation, and its longest wait outside the exempt span was 2.7 s. Its cores were 97% busy, so it was void.
+
 ## Reaching a live validator
 
 A certified answer takes longer than the hedge delay, so silence proves nothing. With ten of 31 gone, one relay in 170,000 meets eight dead validators in a row.
