@@ -33,6 +33,8 @@ An invitation names its writer's newest era, but that only decides between rival
 
 - Any certificate from beyond its disk holds up a validator's cold start. With a retired key's, that would be a switch for stopping the network. So only the present key's counts, or a proven later era.
 - A batch of transactions can carry a certificate from an era that its receiver has not reached. It must wait, and not be called invalid.
+- An era's nullifiers are merged into one file, which ends at the very epoch that the older snapshot had flushed. Pruning took it for a leftover, and deleted it on every validator. The upgrade's tests found that, since an upgrade ends a period too.
+- Notes are signed only by the era in which they were paid for. Otherwise one purchase could be signed by the next era's mint, which cannot see what it signs.
 - If the first appointment of witnesses ended era 0, every new network would change its keys in its first seconds. It waits a day.
 
 ## What is left

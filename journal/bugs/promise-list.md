@@ -104,7 +104,7 @@ To bring it up to date, change the commit above and the last two cells of each r
 | 63 | No relay is an exit unasked, or a way into its operator's network (relay). | Asking an exit for its host and router, from outside | R7, R12 | **Broken** |
 | 64 | Whoever lacks a relay's secret finds only its cover site (relay). Exception: users' flows can be recognised (README). | Probing a relay as a censor would, from outside | K19, N76, N103 | **Broken** |
 | 65 | A lying relay can delay a newcomer but not fool it, and a pass shows only 4 relays (promises). Exception: a censor with credit. | A lying relay, in the client's tests | W7, K15, N179 | **Broken** |
-| 66 | Only a quorum's approval makes a validator (ledger). Exception: a past quorum's keys can forge for ever. | Staking with no approval, from outside | K13 | **Broken** |
+| 66 | Only a quorum's approval makes a validator (ledger). Exception: a past quorum's keys can mislead a node that has been off since (eras). | Staking with no approval, from outside | K13 | Fixed |
 
 ## Added later
 
