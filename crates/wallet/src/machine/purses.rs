@@ -182,6 +182,10 @@ impl Machine {
             self.record.doubts.purses.remove(&id);
             let known = self.record.purses.get(&id).map(|purse| purse.balance);
             let count = live.get(&id).copied().unwrap_or(0);
+            if known.is_none() && (id.lane == Lane::Probe || id == PurseId::FORMAT_1) {
+                // Another device may have emptied it into the account since that was read.
+                self.doubt_account();
+            }
             if (state.balance, state.channels) == (known.unwrap_or_default(), count) {
                 continue;
             }
@@ -269,7 +273,10 @@ impl Machine {
             self.shared.insert(id);
             self.doubt_notes(NoteDoubt::First);
             self.record.may_lack_credit |= has_fallen;
-            if has_fallen || id.lane == Lane::Probe {
+            // With no note to ask about, only the memo shows whether more were bought.
+            let may_have_drawn =
+                self.record.notes.is_empty() && self.record.in_account() > Amount::ZERO;
+            if has_fallen || may_have_drawn || id.lane == Lane::Probe {
                 self.doubt_account();
             }
             if id == PurseId::FORMAT_1 {
