@@ -50,4 +50,22 @@ Two rows shaped the wallet. Exits have a purse of their own. And a purse keeps t
 
 ## Measured
 
-MEASURED
+`tollgate-lab crowd --validator-rtt-ms 200 --seconds 12`, with 4 validators and the generator on one 32-core machine whose host was busy. Each row is one run, except the first, which is two.
+
+| Beside 1,400 regular users' channels a second | A validator's CPU for a channel | Notes | A regular's opening, 95% | First byte, 95% |
+|---|---|---|---|---|
+| **Purses** | **0.61 ms; 0.69 ms** | 0.004 a channel | 1.3 s | |
+| Notes that fund and renew a channel | 1.43 ms a payment | 1.7 a payment | 3.0 s | |
+| Purses, and 1,250 newcomers a second | | 1,110 a second | 1.6 s | **7.3 s** |
+| 2,500 (void: the generator fell behind) | | 1,397 a second | 81% were served | 13% got there |
+| 5,000 (void) | | 3,330 a second | 12 s; all were served | 27% got there |
+
+The CPU is all that a validator used, idle cost included. The runs are too short for purses to run dry: the model's note for every 7 channels would add perhaps 0.1 ms.
+On 4 cores at 150 channels a second, in turns, the old code took 7.2, 11.9 and 15.2 ms, in runs that were void, and served 29 to 57% of the users. Purses took 1.4, 1.2 and 1.4 ms, and served all.
+
+## What is left
+
+- **0.3 ms is missed by a factor of two.** A channel still takes 2.7 requests. Profile first; reading change less often is the likely gain.
+- **5,000 newcomers a second with 31 validators is not shown.** In the one try, with all 31 on one machine, a validator panicked. Its message was not kept, and the cause is not known.
+- **The mint at twice its load** reaches 90% only in its unit test's model. The real runs were void, and in one a fifth of the regular users were not served. They need a generator on other machines.
+- **A first byte takes over 5 s on an idle network,** since the second hop's payment waits for the one that carries the note. Let both carry it.
