@@ -12,6 +12,7 @@ import random
 import statistics
 import sys
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 MIB = 1 << 20
 HOUR = 3600.0
@@ -216,7 +217,7 @@ def run(design: Design, hops: int, seed: int) -> Totals:
                 for relay in hop.choose(now, count):
                     hop.carry(relay, size / count / hops, now, place == 0, place == hops - 1)
         for lane in lanes if design.has_purses else []:
-            for earlier, later in zip(lane, lane[1:], strict=False):
+            for earlier, later in pairwise(lane):
                 totals.successions += 1
                 totals.chained += len(earlier.relays & later.relays) >= 2
     return totals

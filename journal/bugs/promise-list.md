@@ -149,7 +149,7 @@ To bring it up to date, change the commit above and the last two cells of each r
 | 103 | `send --id` pays once, by any name of the key, and a list that was cut short is finished by the same command (client). Exception: an older copy of `wallet.history`. | Kills and races; a removed link; a zeroed history | | Fixed |
 | 104 | After a lost or old disk, a relay's statement and its month's signed bytes come back from the ledger (relay). | Wipes under traffic | N67 | Fixed |
 | 105 | `dealt_bps` is never over the score, and a census that an outage or absent probers spoil is void, says why, and cuts nobody (census). | Pausing relays, probers and validators in the window | | Held |
-| 106 | A clean stop delivers every upload that the client has taken (client). | A stop at once after a write, and 0.3 s later | N202 | Held in 71 of 71 stops, but a stop can be slow (N228) |
+| 106 | A clean stop delivers every upload that the client has taken (client). | A stop at once after a write, and 0.3 s later | N202 | Held in 71 of 71 stops, but a stop could be slow (N228, since fixed) |
 | 107 | A pay list, a seed phrase or a host rule is read as it was meant, or refused with the reason (user guide, volunteer guide). | Files as editors and spreadsheets save them; mistyped rules | | Held |
 | 108 | `tollgate verify` passes over only an epoch that no validator has (README). | Stopping the only validator that has one | N224 | **Broken**: it exits with 0, though it says that one did not answer |
 | 109 | A validator proves that a relay has no row (relay). | The protocol's tests | | Not checked |
