@@ -136,7 +136,10 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Ending", &zeroed_variants::<Ending>()),
         vec![
             vector("RowAnswer<Payout>", &no_row),
-            vector("PurseState", &PurseState { balance: Amount(1), escrow: Amount(2), channels: 3 }),
+            vector(
+                "PurseState",
+                &PurseState { balance: Amount(1), escrow: Amount(2), channels: 3 },
+            ),
             vector(
                 "RelayRecord",
                 &RelayRecord {
