@@ -178,6 +178,8 @@ impl Machine {
         for channel in self.record.channels.values().filter(|channel| channel.is_live()) {
             channel.purse().inspect(|purse| *live.entry(*purse).or_default() += 1);
         }
+        // A restore that is killed again and again must not ask the same each time.
+        self.save();
         for (&id, state) in ids.iter().zip(states).rev() {
             self.record.doubts.purses.remove(&id);
             let known = self.record.purses.get(&id).map(|purse| purse.balance);
