@@ -47,6 +47,8 @@ All are from tests, with a real ledger on simulated time.
 
 - **That a newcomer's gift could stay in the outbox.** Her first withdrawal pulls it, and after a kill the gift only looks spent. The memo now names it, which outlasts the ledger's memory of the transaction.
 - **That a start need not ask about a note.** An old file would then count a note that a later run had put into a new purse. So the first look at the balance asks, and a client that nobody looks at asks nothing.
+- **That 12 seeds were enough.** Three wrong balances beside a second device showed at seeds 4, 39 and 53, and 89 was like 53. Each was a doubt that was not passed on: to the notes of an earlier run's withdrawal,
+  from an emptied purse to the account, and from a changed purse to the memo when no note was left. Only about 160 seeds have been tried, so run thousands, with `SEEDS=`.
 - **That the code would shrink by 2,000 lines.** The crate's `src` grew from about 5,970 lines to 6,725. The machine is 2,195, and 615 in all read and sweep format 1.
 - **That a spent purse's relay would be left once its channel ran out.** When all channels expired together, the last session was the only path, and was paid. The pool now first tries a relay that links nothing.
 
