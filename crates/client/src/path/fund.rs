@@ -213,6 +213,10 @@ impl<'a> ChannelFunder<'a> {
         let status = self.session.tunnel().status();
         let live = status.channels.iter().filter(|channel| channel.remaining().0 > 0);
         let mut spares = spare_channels(self.wallet, self.session);
+        // The relay could tie this address to the purse that pays the exits.
+        if self.lane != self.treasury.lane(true) {
+            spares.retain(|spare| self.wallet.lane_of(spare.key.id()) != Some(Lane::Hidden));
+        }
         spares.truncate(wire::MAX_CHANNELS.saturating_sub(live.count()));
         let verdicts = join_all(spares.into_iter().map(|spare| self.session.attach(spare))).await;
         if verdicts.iter().any(Result::is_ok) {

@@ -12,6 +12,7 @@ use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
+use tollgate_wallet::Lane;
 use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
@@ -117,7 +118,10 @@ impl Supervisor {
             let Some(entry) = roster.known.relays.get(&channel.relay) else { continue };
             if !roster.history(entry).is_dialled {
                 is_changed |= log.add_exit_channel(channel.id);
-            } else if log.is_exit_channel(channel.id) {
+            } else if log.is_exit_channel(channel.id)
+                || wallet.lane_of(channel.id) == Some(Lane::Hidden)
+            {
+                // An opening that the ledger held up may arrive after the dial, and is then in no log.
                 spoilt.push(channel.id);
             }
         }
