@@ -43,7 +43,7 @@ pub enum WalletError {
 pub enum PaymentError {
     #[error("nothing was sent: {0}")]
     Unsent(WalletError),
-    #[error("{0}; nothing was changed")]
+    #[error("{0} in the account, which is all that can be sent; nothing was changed")]
     Short(Refusal),
     #[error("nothing was sent, because {0}")]
     MayRepeat(String),
