@@ -56,6 +56,7 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     assert!(!complaint(account).contains("warning"));
     let too_much = failure(&["wallet", "send", account, "900GB", &friend[0], &friend[1]]);
     assert!(too_much.contains("nothing was changed"), "{too_much}");
+    assert!(too_much.contains("in the account"), "{too_much}");
 
     drop(user);
     let user = User::start(&net, &phone, &["--hops", "two"]);
@@ -324,10 +325,16 @@ fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_i
     };
     balance();
     net.stop(&node, Signal::TERM);
-    assert!(number(&balance()["where"]["returning"]) > 0);
+    let before = balance()["where"].take();
+    assert!(
+        number(&before["notes"]) > 128 << 20 && number(&before["channels"]) > COSTS,
+        "{before}"
+    );
     here("collect");
     let after = balance();
     assert_eq!((&after["where"]["notes"], &after["where"]["returning"]), (&0.into(), &0.into()));
+    let free = number(&before["account"]) + number(&before["notes"]);
+    assert!(number(&after["where"]["account"]).abs_diff(free) < COSTS, "{after} after {before}");
 }
 
 /// What the owner is shown for a form that has a link in it.
@@ -809,6 +816,8 @@ fn a_newcomer_whose_remembered_gift_has_been_taken_is_asked_for_another() {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let friend = friend(&net);
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    // She cannot learn of this until the halt is over. A taker who waited for that would race her first request.
+    wallet(&friend, &["redeem", link]);
     let validators = net.all("validator");
     validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
     let phone = home(&net, "phone");
@@ -818,8 +827,34 @@ fn a_newcomer_whose_remembered_gift_has_been_taken_is_asked_for_another() {
     assert!(user.process.wait().unwrap().success());
     validators[..2].iter().for_each(|validator| net.restart(validator));
     validators[0].read("/v1/supply");
-    wallet(&friend, &["redeem", link]);
     assert_eq!(User::launch(&net, &phone, &[]).next_line()["waiting_for"], "invitation");
+}
+
+#[test]
+fn a_gift_that_a_stopped_newcomer_asked_for_in_a_halt_goes_to_exactly_one_taker() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let friend = friend(&net);
+    let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    let validators = net.all("validator");
+    validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &["--invite", link]);
+    wait("a key", || Path::new(&phone[1]).join("wallet.key").exists().then_some(()));
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+    validators[..2].iter().for_each(|validator| net.restart(validator));
+    validators[0].read("/v1/supply");
+
+    let rival = program(&["wallet", "redeem", link], &friend).output().unwrap();
+    let mut user = User::launch(&net, &phone, &[]);
+    if rival.status.success() {
+        assert_eq!(user.next_line()["waiting_for"], "invitation");
+    } else {
+        assert!(String::from_utf8_lossy(&rival.stderr).contains("spent gift"), "{rival:?}");
+        user.await_connection();
+        let total = wallet(&phone, &["balance"])["total"].as_u64().unwrap();
+        assert!(total.abs_diff(2_000_000_000) < COSTS, "{total}");
+    }
 }
 
 #[test]
@@ -827,6 +862,8 @@ fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let friend = friend(&net);
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    // She cannot learn of this until the halt is over. A taker who waited for that would race her first request.
+    wallet(&friend, &["redeem", link]);
     let validators = net.all("validator");
     validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
     let phone = home(&net, "phone");
@@ -840,7 +877,6 @@ fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes
     drop(user);
     validators[..2].iter().for_each(|validator| net.restart(validator));
     validators[0].read("/v1/supply");
-    wallet(&friend, &["redeem", link]);
 
     let mut user = User::launch(&net, &phone, &[]);
     let has_said = |words| fs::read_to_string(&user.node.log).unwrap().contains(words);

@@ -568,6 +568,47 @@ async fn a_renewal_raises_a_deposit_for_its_fee_and_a_closed_channel_takes_none(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_killed_prober_collects_change_that_comes_later_even_without_its_folder() {
+    const USED: u64 = 3 << 20;
+    for keeps_folder in [true, false] {
+        let world = World::new(FUNDS).await;
+        let wallet = world.wallet().await;
+        wallet.expect(Usage::Prober(Amount(1 << 30)));
+        let mut channels = Vec::new();
+        for lane in [Lane::Probe, Lane::Probe, Lane::Direct] {
+            channels.push(wallet.open_channel_in(lane, world.relay.id(), SIZE).await.unwrap());
+        }
+        drop(wallet);
+        let collect = || async {
+            let empty = TempDir::new().unwrap();
+            let wallet = if keeps_folder {
+                world.wallet().await
+            } else {
+                world.wallet_in(empty.path(), world.chain.uplink()).await
+            };
+            wallet.collect().await.unwrap();
+            wallet.stop().await.unwrap();
+            wallet.balance()
+        };
+        let locked = Amount(3 * SIZE.value().0) - world.fee(3);
+        let first = collect().await;
+        assert_eq!((first.account, first.notes), (FUNDS - world.fee(3) - locked, Amount::ZERO));
+        assert_eq!(first.channels + first.returning, locked);
+
+        // One relay closes its channel, and the rest are left to expire.
+        world.claim(&channels[0], USED, true).await;
+        let params = world.chain.network().params().clone();
+        sleep(Duration::from_millis(
+            params.epoch_ms * (params.channel_epochs + params.claim_epochs + 3),
+        ))
+        .await;
+        let account = FUNDS - world.fee(3) - Amount(USED);
+        assert_eq!(collect().await, Balance { account, ..Balance::default() });
+        assert_eq!(world.chain.ledger(|ledger| ledger.account(world.key.id())).balance, account);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prober_that_has_stopped_collects_every_note_and_purse() {
     let world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
