@@ -156,16 +156,18 @@ async fn one_line_cannot_fill_the_queue_for_the_mint() {
     let notes = Request::Mint(EraNumber::GENESIS, vec![BlindedMessage([1; 48]); Note::MAX_AT_ONCE]);
     let mut waiting = Vec::new();
     let mut refused = Vec::new();
-    for from in [FLOODER; 1000].into_iter().chain([NEIGHBOUR]) {
-        // Nothing polls it again, so it keeps its place.
-        let mut answer = Box::pin(rig.validator(0).answer(notes.clone(), IpPrefix::of(from)));
+    // Each of four members has room for 500 notes a core in large requests, and one line gets half.
+    let room = 500 * std::thread::available_parallelism().unwrap().get() / Note::MAX_AT_ONCE;
+    for from in vec![FLOODER; room].into_iter().chain([NEIGHBOUR]) {
+        // Nothing polls it again, so it keeps its place. Out of Tokio's budget, it would not even take one.
+        let answer = rig.validator(0).answer(notes.clone(), IpPrefix::of(from));
+        let mut answer = Box::pin(tokio::task::unconstrained(answer));
         match futures::poll!(&mut answer) {
             Poll::Pending => waiting.push(answer),
             Poll::Ready(reply) => refused.push((from, reply)),
         }
     }
-    assert!(refused.len() >= 600, "only {} were refused", refused.len());
-    assert!(refused.iter().all(|refusal| *refusal == (FLOODER, Err(RpcError::MintBehind))));
+    assert_eq!(refused, vec![(FLOODER, Err(RpcError::MintBehind)); room - room / 2]);
     drop(waiting);
     rig.finish().await;
 }
