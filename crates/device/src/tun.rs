@@ -45,7 +45,9 @@ impl Tun {
     }
 
     pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        match self.0.async_io(Interest::READABLE, |mut file| file.read(buffer)).await? {
+        // An interface that has been deleted is never readable.
+        let interest = Interest::READABLE | Interest::ERROR;
+        match self.0.async_io(interest, |mut file| file.read(buffer)).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             size => Ok(&buffer[..size]),
         }

@@ -65,7 +65,8 @@ pub async fn join(
     Owner(visitor): Owner,
     Form(fields): Form<Fields>,
 ) -> Result<Redirect, Page> {
-    match try_to_join(&site, &fields.link, Some(&fields.phrase)).await {
+    let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
+    match try_to_join(&site, &fields.link, phrase).await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
         Err(error) => Err(join_page(&visitor, &fields.link, Some(&error))),
     }
@@ -73,7 +74,6 @@ pub async fn join(
 
 pub async fn try_to_join(site: &Arc<Site>, link: &str, phrase: Option<&str>) -> anyhow::Result<()> {
     let invitation = link.parse()?;
-    let phrase = phrase.map(str::trim).filter(|phrase| !phrase.is_empty());
     let key = phrase.map(key_of).transpose()?;
     let (outcome, answer) = oneshot::channel();
     let account: Option<AccountId> = key.as_ref().map(SecretKey::id);

@@ -10,6 +10,8 @@
 //! bytes. Their receipts may still come. So after such a row the relay checks each channel's total on the
 //! ledger, and counts as news only what is above it.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint, Epoch, Network, Proof, Receipt,
@@ -92,8 +94,8 @@ pub(super) struct Channel {
     pub is_closed: bool,
     /// It closed only because its deposit was used up. The ledger may have had a renewal first.
     is_only_spent: bool,
-    /// The ledger has told of a renewal, and the client has not.
-    is_renewal_unshown: bool,
+    /// If it has been renewed, the sessions that have shown the newest renewal.
+    renewal_shown_by: Option<BTreeSet<SessionId>>,
     /// When it was first seen to have expired. From then on it is kept only until its holder has paid up.
     pub expired_in: Option<Epoch>,
     receipt: Option<Receipt>,
@@ -114,7 +116,7 @@ impl Channel {
             lease: Lease::default(),
             is_closed: stored.is_closed,
             is_only_spent: false,
-            is_renewal_unshown: false,
+            renewal_shown_by: None,
             expired_in: None,
             receipt: stored.receipt,
             proof: None,
@@ -131,14 +133,13 @@ impl Channel {
         (stored.terms.id, channel)
     }
 
-    /// Takes a deposit that the ledger has certified, and says whether it is news.
-    fn raise_deposit(&mut self, deposit: ByteCount) -> bool {
-        let is_news = deposit > self.account.terms.deposit;
-        if is_news {
+    /// Takes a deposit that the ledger has certified.
+    fn raise_deposit(&mut self, deposit: ByteCount) {
+        if deposit > self.account.terms.deposit {
+            self.renewal_shown_by = Some(BTreeSet::new());
             self.account.terms.deposit = deposit;
             self.is_closed &= !std::mem::take(&mut self.is_only_spent);
         }
-        is_news
     }
 
     fn note_saved(&mut self, saved: ByteCount, settled: Option<Epoch>) {
@@ -247,7 +248,7 @@ impl Sessions {
             .filter(|state| state.terms.is_same_channel(&terms));
         if let Some(state) = state {
             let channel = self.channel(terms);
-            channel.is_renewal_unshown |= channel.raise_deposit(state.terms.deposit);
+            channel.raise_deposit(state.terms.deposit);
         }
         let is_over = state.is_none_or(|state| state.closed);
         let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
@@ -393,13 +394,14 @@ impl Sessions {
     fn renew(&mut self, id: SessionId, state: &ChannelState) -> bool {
         let Some(channel) = self.channels.get_mut(&state.terms.id) else { return false };
         let terms = channel.account.terms;
-        // A lookup may have brought the news first.
-        let is_newest = state.terms.deposit >= terms.deposit && terms.is_same_channel(&state.terms);
-        if !is_newest || !(channel.raise_deposit(state.terms.deposit) || channel.is_renewal_unshown)
-        {
+        if state.terms.deposit < terms.deposit || !terms.is_same_channel(&state.terms) {
             return false;
         }
-        channel.is_renewal_unshown = false;
+        channel.raise_deposit(state.terms.deposit);
+        // A lookup, or another copy of the wallet, may have brought the news first.
+        if !channel.renewal_shown_by.as_mut().is_some_and(|shown| shown.insert(id)) {
+            return false;
+        }
         if let Some(session) = self.sessions.get_mut(&id) {
             session.shortage = CreditShortage::None;
         }

@@ -159,6 +159,12 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
             Some(())
         });
     }
+    // The second time, its prefix's certificate comes from the validators' caches.
+    let relay = net.all("relay").remove(0);
+    wait("the relay to be listed", || relay.is_healthy().then_some(()));
+    net.stop(&relay, Signal::TERM);
+    net.restart(&relay);
+    wait("the relay to be listed again", || relay.is_healthy().then_some(()));
     moved += wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());
     let saved_after: u64 = all_saved(&net, &recruits[1]).values().sum();
     assert!(saved_after >= moved, "{saved_after} saved of {moved} moved");

@@ -400,6 +400,7 @@ fn a_program_joins_redeems_invites_and_backs_up_by_json_and_gets_true_statuses()
     assert_eq!(post_to(page.replace("/?key=", "/v1/join?key=0"), json!({ "link": first })).0, 403);
     assert_eq!(refusal("backup", json!({})), "409 not_joined");
     assert_eq!(refusal("join", json!({ "link": "tollgate:x" })), "400 bad_input");
+    assert_eq!(refusal("join", json!({ "link": first, "phrase": "" })), "400 bad_input");
     assert_eq!(refusal("join", json!({ "lnk": first })), "422 bad_input");
     let account = success("join", json!({ "link": first }))["account"].clone();
     assert_eq!(success("join", json!({ "link": first }))["account"], account);

@@ -114,3 +114,10 @@ ask address blocked.example >/dev/null
 kill -9 $client
 is_as_before() { [ "$before" = "$(routes)" ]; }
 eventually is_as_before
+
+echo "A lost interface" >&2
+start
+ip -n user link delete tollgate0
+wait $client && exit 1
+grep -q 'no longer covered' user.log
+is_as_before

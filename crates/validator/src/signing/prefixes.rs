@@ -2,26 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Certified, RoutedPrefix, ThresholdSignature};
+use tollgate_protocol::{Certified, RoutedPrefix};
 
 /// Anyone can have prefixes signed, so only the newest of those that no relay is listed in are kept.
 const UNLISTED: usize = 1 << 16;
 
-type Signatures = BTreeMap<RoutedPrefix, ThresholdSignature>;
+type Certificates = BTreeMap<RoutedPrefix, Certified<RoutedPrefix>>;
 
 /// Those of all listed relays, however many, and two generations of others.
 #[derive(Default)]
 pub struct Prefixes {
-    listed: Signatures,
-    newer: Signatures,
-    older: Signatures,
+    listed: Certificates,
+    newer: Certificates,
+    older: Certificates,
 }
 
 impl Prefixes {
     pub fn get(&self, prefix: RoutedPrefix) -> Option<Certified<RoutedPrefix>> {
-        let signature =
-            [&self.listed, &self.newer, &self.older].into_iter().find_map(|it| it.get(&prefix));
-        Some(Certified::new(prefix, *signature?))
+        [&self.listed, &self.newer, &self.older].into_iter().find_map(|it| it.get(&prefix)).cloned()
     }
 
     pub fn insert(&mut self, genuine: &Certified<RoutedPrefix>) {
@@ -31,11 +29,11 @@ impl Prefixes {
         if self.newer.len() >= UNLISTED {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.insert(*genuine.unverified(), genuine.signature());
+        self.newer.insert(*genuine.unverified(), genuine.clone());
     }
 
     pub fn set_listed<'a>(&mut self, listed: impl Iterator<Item = &'a Certified<RoutedPrefix>>) {
-        self.listed = listed.map(|genuine| (*genuine.unverified(), genuine.signature())).collect();
+        self.listed = listed.map(|genuine| (*genuine.unverified(), genuine.clone())).collect();
     }
 }
 
@@ -43,7 +41,18 @@ impl Prefixes {
 mod tests {
     use std::net::Ipv4Addr;
 
+    use tollgate_protocol::{EraNumber, ThresholdSignature};
+
     use super::*;
+
+    #[test]
+    fn a_certificate_keeps_its_era() {
+        let prefix = RoutedPrefix::of(Ipv4Addr::LOCALHOST.into());
+        let certificate = Certified::in_era(EraNumber(3), prefix, ThresholdSignature([0; 48]));
+        let mut prefixes = Prefixes::default();
+        prefixes.insert(&certificate);
+        assert_eq!(prefixes.get(prefix), Some(certificate));
+    }
 
     #[test]
     fn a_flood_of_prefixes_pushes_out_no_listed_one_and_no_recent_one() {

@@ -209,6 +209,18 @@ fn a_renewals_proof_raises_the_deposit_in_place_and_an_older_proof_never_lowers_
 }
 
 #[test]
+fn two_copies_of_a_wallet_can_each_show_one_renewal() {
+    let mut pair = Pair::new();
+    let key = pair.attach(1000);
+    let copy = pair.relay.open(pair.now);
+    let mut show = |session, deposit| {
+        let proved = as_opened(terms(key.id(), deposit));
+        pair.relay.handle_attach(session, Ok(&proved), TIME, pair.now).is_some()
+    };
+    assert!(show(copy, 1000) && show(copy, 3000) && show(pair.id, 3000));
+}
+
+#[test]
 fn a_renewal_reopens_a_channel_that_was_only_spent_and_none_that_the_relay_has_closed() {
     for (total, is_released, is_disclosed) in
         [(1000, false, false), (10, true, false), (1000, false, true)]
