@@ -122,7 +122,7 @@ pub(super) async fn clear<E: Runtime>(
 
 impl VotingPermit {
     /// The limits in the term of this position, unless every earlier life ended before it began.
-    pub fn limits(&self, run: &Run, at: &EngineState) -> Option<VotingLimits> {
+    fn limits(&self, run: &Run, at: &EngineState, final_view: u64) -> Option<VotingLimits> {
         let recovered = run.shared.progress.read(|now| now.recovered);
         let outlived = recovered.is_some_and(|height| height / at.term_blocks() < at.term());
         self.confirmed.filter(|_| !outlived).map(|since| VotingLimits {
@@ -130,13 +130,14 @@ impl VotingPermit {
             host: run.shared.host.clone(),
             committee: at.committee().clone(),
             term: at.term(),
+            final_view,
             since,
         })
     }
 
-    /// A signer that keeps to these conditions.
-    pub fn restrict(&self, run: &Run, at: &EngineState, scheme: Scheme) -> Scheme {
-        scheme.guarded(self.forgotten.clone(), self.limits(run, at))
+    /// A signer that keeps to these conditions, in a term that is final up to `final_view`.
+    pub fn restrict(&self, run: &Run, at: &EngineState, final_view: u64, scheme: Scheme) -> Scheme {
+        scheme.guarded(self.forgotten.clone(), self.limits(run, at, final_view))
     }
 }
 

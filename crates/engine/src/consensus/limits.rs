@@ -26,7 +26,7 @@ use super::Vote;
 use crate::{Committee, Host};
 
 /// More than `f` disks may have lost their last moments in one power cut. So one peer's word counts
-/// too, for this many views beyond the quorum's,
+/// too, for this many views beyond the quorum's or the last final one,
 const MAX_LEAD: u64 = 8;
 /// and against skipping, for long enough that it can show its certificate several times.
 const LONE_WORD_LASTS: Duration = Duration::from_secs(4);
@@ -61,6 +61,8 @@ pub(super) struct VotingLimits {
     pub host: Arc<dyn Host>,
     pub committee: Committee,
     pub term: u64,
+    /// The term's last view that had a finalization here when voting began, or 0.
+    pub final_view: u64,
     /// When the validator was cleared to vote, by [`Host::uptime`].
     pub since: Duration,
 }
@@ -106,7 +108,8 @@ impl PeerVotes {
 impl VotingLimits {
     /// Whether it may vote to notarize or finalize a block in this view.
     pub fn may_back(&self, view: u64) -> bool {
-        self.claims(|last_votes| last_votes.voted).is_some_and(|voted| voted.allow_backing(view))
+        let voted = self.claims(|last_votes| last_votes.voted);
+        voted.is_some_and(|voted| voted.allow_backing(view, self.final_view))
     }
 
     /// Whether it may vote to skip this view.
@@ -138,8 +141,11 @@ impl ClaimedViews {
     }
 
     /// Whether peers that have voted so far allow a vote for a block in this view.
-    pub fn allow_backing(self, view: u64) -> bool {
-        view > self.by_anyone.min(self.by_quorum.saturating_add(MAX_LEAD)).saturating_add(1)
+    ///
+    /// A quorum with old disks claims too little, but a finalization proves that one voted in `final_view`.
+    pub fn allow_backing(self, view: u64, final_view: u64) -> bool {
+        let credible = self.by_quorum.max(final_view).saturating_add(MAX_LEAD);
+        view > self.by_anyone.min(credible).saturating_add(1)
     }
 
     /// Whether peers that have voted to finalize so far allow a vote to skip this view.
@@ -151,5 +157,28 @@ impl ClaimedViews {
 impl std::fmt::Debug for VotingLimits {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "VotingLimits(term {}, {:?})", self.term, self.peer_votes.0.lock())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first_backed(peers: [u64; 3], final_view: u64) -> Option<u64> {
+        let voted = ClaimedViews::new(peers.into_iter(), 3)?;
+        (0..1000).find(|&view| voted.allow_backing(view, final_view))
+    }
+
+    #[test]
+    fn old_disks_believe_the_one_current_member_anywhere_in_a_term() {
+        for final_view in 0..300 {
+            assert_eq!(first_backed([0, 0, final_view + 1], final_view), Some(final_view + 3));
+        }
+    }
+
+    #[test]
+    fn a_liar_is_believed_for_only_a_few_views_beyond_what_is_proved() {
+        assert_eq!(first_backed([0, 0, u64::MAX], 100), Some(102 + MAX_LEAD));
+        assert_eq!(first_backed([101, 101, u64::MAX], 100), Some(103 + MAX_LEAD));
     }
 }

@@ -200,7 +200,7 @@ impl Protocol {
         };
         match vote {
             Vote::Notarize(view) | Vote::Finalize(view) => claims(|claim| claim.0)
-                .is_some_and(|voted| !self.limits_backing || voted.allow_backing(view.into())),
+                .is_some_and(|voted| !self.limits_backing || voted.allow_backing(view.into(), 0)),
             Vote::Skip(view) => claims(|claim| claim.1).is_some_and(|finalized| {
                 !self.limits_skipping || finalized.allow_skipping(view.into(), false)
             }),

@@ -53,12 +53,16 @@ pub(super) async fn vote<E: Runtime>(
         let at = shared.position.get();
         let term_over = shared.position.until(|now| now.term() != at.term());
         let scheme = Scheme::signer(shared.log, at.committee(), &shared.identity);
-        let scheme = scheme.map(|scheme| permit.restrict(run, &at, scheme));
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
             term_over.await;
             continue;
         };
+        let final_view = match &floor {
+            Floor::Finalized(last) => last.round().view().get(),
+            Floor::Genesis(_) => 0,
+        };
+        let scheme = permit.restrict(run, &at, final_view, scheme);
         memory.enter(at.term()).await?;
         introduce_voters(run, at.term());
         let mut simplex = start(context.child("term"), run, marshal, &at, scheme, floor);
