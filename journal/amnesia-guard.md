@@ -85,6 +85,19 @@ Three things went differently from our first sketch:
   furthest, who may simply be behind. Both limits now come from the quorum that claims least, and loosen as more peers answer.
 - A report could leave before its sender had read its own journal, and claim view 0.
 
+## Two faults that new timeouts uncovered
+
+Both were older than the timeouts, which only moved the moment at which a test's fault struck.
+
+**Three old disks beside a current one contradicted their votes.** They took its snapshot and its finalization of view 9, and it told them that it had voted in view 10.
+But one member's word counted for only 8 views past the quorum's, and the quorum's journals were ten terms old, which reads as view 0. So they voted for a second block in view 10.
+The test had passed only when the log stopped early in a term, or before that view's block. We first took this for the limit beyond `f` lost disks, but here they had been told.
+The 8 views now also count from the last finalization, which proves as much as a quorum's word. Believing one member without any bound would let a liar halt the log.
+
+**A power cut at a term's end halted the log while one member was dead.** Blocks and finalizations are in separate files. A validator kept the term's last block and lost its finalization, so it went on to the next term,
+and could not show the others why. They needed its vote in the old term, and it needed theirs in the new. Aimed at that moment, 1 of 120 random power cuts did this.
+It now stays in the term until it has the finalization, from its journal, a peer or a new vote. It does not acknowledge that block meanwhile, or the marshal would close the term. `torn_writes.rs` deals the case.
+
 ## What remains
 
 While liars and lost disks are together at most `f`, no honest validator contradicts a vote. Past that, one can: the other pledgers

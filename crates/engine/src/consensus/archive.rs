@@ -31,7 +31,7 @@ use crate::block::Framed;
 use crate::committee::signing_key;
 use crate::failure::Failure;
 use crate::net::{Link, Topic};
-use crate::shared::Shared;
+use crate::shared::{Progress, Shared};
 use crate::{EngineState, MAX_VALIDATORS};
 
 /// The marshal syncs after each batch of acknowledgements, and loses nothing if they come late.
@@ -131,7 +131,15 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
         let height = at.height() + 1;
         let before = at.height();
         let offer = async {
-            shared.progress.until(|progress| progress.stored >= height).await;
+            // A power cut can keep a block and lose its finalization. Peers need that to leave a term, so
+            // until it is back they need this validator's vote there. A later block or vote shows that they left.
+            let ends_term =
+                height == at.term_end() && run.outbox.last_votes().voted.term <= at.term();
+            let is_ready = |now: &Progress| {
+                now.stored > height
+                    || (now.stored == height && (!ends_term || now.finalized >= height))
+            };
+            shared.progress.until(is_ready).await;
             let Some(next) = marshal.get_block(Height::new(height)).await else {
                 // A marshal that has stopped answers the same, and is about to say why.
                 shared.host.sleep(Duration::from_secs(1)).await;
@@ -235,7 +243,10 @@ impl Reporter for MarshalReporter {
                     .update(|progress| progress.stored = progress.stored.max(height));
                 let mut owed = self.owed.lock();
                 owed.push(acknowledgement);
-                if owed.len() == ACKNOWLEDGE_EVERY {
+                // The marshal takes a term for closed once its last block is acknowledged.
+                let lacks_finalization = self.shared.progress.read(|now| now.finalized < height)
+                    && self.shared.position.read(|at| (height + 1) % at.term_blocks() == 0);
+                if owed.len() >= ACKNOWLEDGE_EVERY && !lacks_finalization {
                     owed.drain(..).for_each(Exact::acknowledge);
                 }
             }

@@ -80,7 +80,7 @@ impl Disk {
 
     /// The size of the engine's files.
     pub fn engine_bytes(&self) -> usize {
-        self.image(|_| 0).partitions.values().flat_map(BTreeMap::values).map(Vec::len).sum()
+        self.image(|_, _| 0).partitions.values().flat_map(BTreeMap::values).map(Vec::len).sum()
     }
 
     /// Makes each of the engine's syncs take this long.
@@ -88,8 +88,8 @@ impl Disk {
         self.0.lock().sync_time = time;
     }
 
-    /// A copy in which `keep` says, for each file, how many of its unsynced changes survive.
-    pub(super) fn image(&self, mut keep: impl FnMut(usize) -> usize) -> Image {
+    /// A copy in which `keep` says, for each file of a partition, how many of its unsynced changes survive.
+    pub(super) fn image(&self, mut keep: impl FnMut(&str, usize) -> usize) -> Image {
         let contents = self.0.lock();
         let mut image = Image { partitions: BTreeMap::new(), files: contents.files.clone() };
         for (partition, files) in &contents.partitions {
@@ -97,7 +97,7 @@ impl Disk {
             for (name, file) in files {
                 let file = file.lock();
                 let mut content = file.durable.clone();
-                let kept = &file.unsynced[..keep(file.unsynced.len())];
+                let kept = &file.unsynced[..keep(partition, file.unsynced.len())];
                 kept.iter().for_each(|(_, change)| change.apply(&mut content));
                 copies.insert(name.clone(), content);
             }

@@ -114,12 +114,18 @@ impl Machine {
 
     /// Cuts its power. Each file loses some of what was written since its last sync.
     pub fn cut_power(&self) {
-        self.restore(self.disk().image(|unsynced| self.0.simulation.roll(0..=unsynced)));
+        self.restore(self.disk().image(|_, unsynced| self.0.simulation.roll(0..=unsynced)));
+    }
+
+    /// Cuts its power. Only partitions with this in their name lose what was written since their last sync.
+    pub fn cut_power_losing(&self, name: &str) {
+        let keep = |partition: &str, unsynced| if partition.contains(name) { 0 } else { unsynced };
+        self.restore(self.disk().image(keep));
     }
 
     /// A copy of its disk, taken as it runs.
     pub fn image(&self) -> Image {
-        self.disk().image(|unsynced| unsynced)
+        self.disk().image(|_, unsynced| unsynced)
     }
 
     /// Stops it, and replaces its disk with an image: an old one, or an empty one.

@@ -9,4 +9,5 @@ mod overload;
 mod random_faults;
 mod scenarios;
 mod sockets;
+mod torn_writes;
 mod wall_clock;
