@@ -38,15 +38,27 @@ struct Figures {
 struct Weighted {
     prefix: RoutedPrefix,
     is_exit: bool,
-    /// Whether its weights rest on a score.
-    is_scored: bool,
+    /// If its weights rest on a score, the prefix that it was in then.
+    scored_in: Option<RoutedPrefix>,
     weight: f64,
     exit_weight: f64,
 }
 
+impl RelayLoad {
+    fn of(prefix: RoutedPrefix, scored: Option<&Figures>) -> Self {
+        Self {
+            prefix,
+            score: scored.map(|figures| figures.score),
+            capacity: scored.and_then(|figures| figures.dealt),
+            traffic: scored.map_or(Rate::ZERO, |figures| figures.traffic),
+        }
+    }
+}
+
 impl Dealer {
     /// Weights are computed at each settlement, and sooner if one relay in this many is new, as when a
-    /// validator has lost its disk. That keeps the work for each announcement constant.
+    /// validator has lost its disk. That keeps the work for each announcement constant. The last few wait for
+    /// [`Self::weigh_changes`].
     const REWEIGH_ONE_IN: usize = 16;
 
     /// A dealer with no relays. `secret` decides what each pass reveals.
@@ -78,15 +90,34 @@ impl Dealer {
         }
         // One that has moved keeps its weight meanwhile, so that its users' passes still show it. But
         // without a score, nothing shows that it ever was in the prefix that gave it that weight.
-        let kept = old.filter(|old| old.is_scored || old.prefix == prefix);
-        let (is_scored, weight, exit_weight) =
-            kept.map_or((false, 0.0, 0.0), |old| (old.is_scored, old.weight, old.exit_weight));
-        self.relays.insert(relay, Weighted { prefix, is_exit, is_scored, weight, exit_weight });
+        let kept = old.filter(|old| old.scored_in.is_some() || old.prefix == prefix);
+        let (scored_in, weight, exit_weight) =
+            kept.map_or((None, 0.0, 0.0), |old| (old.scored_in, old.weight, old.exit_weight));
+        self.relays.insert(relay, Weighted { prefix, is_exit, scored_in, weight, exit_weight });
         self.ring.insert(relay);
         self.unweighed += 1;
         if self.unweighed * Self::REWEIGH_ONE_IN >= self.relays.len() {
             self.reweigh();
         }
+    }
+
+    /// Whether the weights allow for every relay that was added or updated.
+    pub fn is_weighed(&self) -> bool {
+        self.unweighed == 0
+    }
+
+    /// Makes them do so, which takes a pass over all relays. Until then they depend on the order in which relays
+    /// came, so two validators that know the same ones may deal others. One that has moved still keeps its weight.
+    pub fn weigh_changes(&mut self) {
+        let members = self.members(|_| true);
+        let members =
+            Vec::from_iter(self.relays.iter().zip(members).map(|((relay, weighted), member)| {
+                match weighted.scored_in {
+                    Some(prefix) => RelayLoad::of(prefix, self.scored.get(relay)),
+                    None => member,
+                }
+            }));
+        self.weigh(members);
     }
 
     /// Says whether a relay has announced another prefix than the one that it was scored in.
@@ -185,24 +216,25 @@ impl Dealer {
         let mut members = Vec::new();
         for (relay, weighted) in self.relays.iter().filter(|(_, weighted)| is_wanted(weighted)) {
             let scored = self.scored.get(relay).filter(|_| !self.away.contains(relay));
-            members.push(RelayLoad {
-                prefix: weighted.prefix,
-                score: scored.map(|figures| figures.score),
-                capacity: scored.and_then(|figures| figures.dealt),
-                traffic: scored.map_or(Rate::ZERO, |figures| figures.traffic),
-            });
+            members.push(RelayLoad::of(weighted.prefix, scored));
         }
         members
     }
 
     fn reweigh(&mut self) {
-        let members = self.members(|_| true);
+        self.weigh(self.members(|_| true));
+    }
+
+    /// `members` has an entry for each relay, in order.
+    fn weigh(&mut self, members: Vec<RelayLoad>) {
+        let exits = self.relays.values().zip(&members).filter(|(weighted, _)| weighted.is_exit);
+        let exits = Vec::from_iter(exits.map(|(_, member)| *member));
         let weights = self.knee.weigh(&members);
         for ((weighted, member), weight) in self.relays.values_mut().zip(members).zip(weights) {
-            weighted.is_scored = member.score.is_some();
+            weighted.scored_in = member.score.map(|_| member.prefix);
             weighted.weight = weight;
         }
-        let weights = self.exit_knee.weigh(&self.members(|weighted| weighted.is_exit));
+        let weights = self.exit_knee.weigh(&exits);
         for (weighted, weight) in
             self.relays.values_mut().filter(|weighted| weighted.is_exit).zip(weights)
         {

@@ -188,6 +188,16 @@ impl Directory {
         }
     }
 
+    /// See [`Dealer::is_weighed`].
+    pub fn is_weighed(&self) -> bool {
+        self.dealer.is_weighed()
+    }
+
+    /// Call it soon after announcements, or validators may not agree on a deal. See [`Dealer::weigh_changes`].
+    pub fn weigh_changes(&mut self) {
+        self.dealer.weigh_changes();
+    }
+
     /// Reads from an epoch's measurements whether a census is in force. [`Self::settle`] goes by that.
     pub fn note_census(&mut self, measurements: &[Measurement]) {
         let in_force = measurements.first().and_then(|row| row.census.status.in_force);

@@ -225,3 +225,44 @@ fn relays_that_no_census_has_counted_get_a_64th_until_the_rest_are_over_half_ful
         assert!(due.contains(&network.share(1_000..2_000)), "{load_tenths} tenths full");
     }
 }
+
+fn deals(dealer: &Dealer) -> Vec<Vec<RelayId>> {
+    let pass = |number: u32| PublicKey(Digest::of("pass", &number).0);
+    (0..300).map(|number| dealer.deal(pass(number), |_| true)).collect()
+}
+
+#[test]
+fn dealers_that_heard_of_the_same_relays_in_any_order_come_to_deal_alike() {
+    // At a launch, after a wiped disk, and for newcomers to a settled network.
+    for (scored, known) in [(0, 0), (200, 0), (200, 200)] {
+        let dealt = [1, 77, 155, 255].map(|stride| {
+            let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+            network.add(0..scored, own_prefix, Some(20), 5);
+            let Network { mut dealer, rows } = network;
+            dealer.settle(&rows, EPOCH_MS, |relay| relay < id(known));
+            for number in (0..256).map(|place| place * stride % 256) {
+                dealer.insert(id(number), own_prefix(number), number % 3 == 0);
+            }
+            dealer.weigh_changes();
+            assert!(dealer.is_weighed());
+            deals(&dealer)
+        });
+        assert!(dealt.iter().all(|deals| *deals == dealt[0]), "{scored} scored, {known} known");
+    }
+}
+
+#[test]
+fn a_relay_that_moves_stays_on_its_passes_and_frees_no_weight_until_the_epoch_settles() {
+    let mut network = Network::carrying(5, 5);
+    network.add(1_000..1_100, |number| own_prefix(number / 2 + 1_000), Some(20), 5);
+    let before = deals(&network.dealer);
+    for number in (1_000..1_100).step_by(2) {
+        network.dealer.set_away(id(number), true);
+        network.dealer.insert(id(number), own_prefix(number + 1_000), false);
+    }
+    assert!(!network.dealer.is_weighed());
+    network.dealer.weigh_changes();
+    assert_eq!(deals(&network.dealer), before);
+    network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
+    assert_ne!(deals(&network.dealer), before);
+}

@@ -30,12 +30,15 @@ const VERSION: u8 = 5;
 const SAVES_PER_EPOCH: u64 = 20;
 /// With many relays the file is saved less often. Heartbeats soon make up for an old one.
 const SAVED_BYTES_PER_S: f64 = (128 << 10) as f64;
+/// The pause after weighing the directory, for each relay in it: 20 s with 200,000.
+const WEIGHING_PAUSE: Duration = Duration::from_micros(100);
 
 pub struct DirectoryService {
     context: Arc<Context>,
     archive: Arc<Archive>,
     directory: Arc<RwLock<Directory>>,
     unsaved: Notify,
+    unweighed: Notify,
     /// The relays that have announced since the start, while this validator was not caught up. Its disk may be
     /// an old one, so until it is, it lists no others.
     heard_anew: Mutex<BTreeSet<RelayId>>,
@@ -61,6 +64,7 @@ impl DirectoryService {
             directory: Arc::new(RwLock::new(directory)),
             archive,
             unsaved: Notify::new(),
+            unweighed: Notify::new(),
             heard_anew: Mutex::default(),
             standings: Mutex::default(),
             signings: Limit::new(10, 500),
@@ -75,6 +79,7 @@ impl DirectoryService {
         });
         this.context.spawn(this.clone().follow());
         this.context.spawn(this.clone().save());
+        this.context.spawn(this.clone().weigh());
         this
     }
 
@@ -192,6 +197,9 @@ impl DirectoryService {
             let heard = if is_firsthand { now } else { now.min(Timestamp(*serial)) };
             directory.accept(news, heard);
         }
+        if !directory.is_weighed() {
+            self.unweighed.notify_one();
+        }
         self.unsaved.notify_one();
         Ok(())
     }
@@ -288,6 +296,21 @@ impl DirectoryService {
             };
             let pause = self.context.host.compute(write).await;
             self.context.host.sleep(pause.max(gap)).await;
+        }
+    }
+
+    /// Each validator hears of relays in an order of its own, and `f + 1` must agree on a deal.
+    async fn weigh(self: Arc<Self>) {
+        loop {
+            let mut directory = self.directory.clone().write_owned().await;
+            if directory.is_weighed() {
+                drop(directory);
+                self.unweighed.notified().await;
+                continue;
+            }
+            let pause = WEIGHING_PAUSE * directory.known() as u32;
+            self.context.host.compute(move || directory.weigh_changes()).await;
+            self.context.host.sleep(pause).await;
         }
     }
 
