@@ -40,6 +40,19 @@ Three other costs grew with the relays. Each asked every validator for the commi
 Peers do not check the pass, since a member knows every address anyway. The signed digest leaves out serials, in which honest validators differ all the time, and covers contacts, so that a liar cannot spoil an honest deal with old addresses.
 If the validator that is asked is the odd one out, it says so and the user asks the next. A survey of a pass asks 3 routes for one validator's word, and asks for signatures only if that shows a stranger.
 
+### Validators that knew the same relays and dealt others
+
+About one newcomer in 100 never got a deal. We first blamed proofs of work that reached the wrong validator, and then lost announcements. But all four validators knew all 256 relays, and 11 of 134 attempts at a deal still found no second signature. With the change below none did, for as many newcomers.
+The dealer computed weights whenever one relay in 16 was new. The last few had none until the epoch settled, and which few depended on the order of arrival. Where all four deals differ, asking again does not help.
+
+| Design | Verdict |
+| --- | --- |
+| Weigh at each announcement | No. A launch would take quadratic time. |
+| Give new relays no weight until the epoch settles | No. A launch or a wiped validator would deal by nothing for an epoch. |
+| **Also weigh after any change, and then pause for 100 µs a relay** | Chosen. Validators agree within 26 ms at 256 relays, and 20 s at 200,000, where so few changes touch few passes. The pass's cost there is not measured. |
+
+That weighing counts a relay that has moved as still in its old prefix. Otherwise its users' passes would lose it at once, or its neighbours would get its share while it kept it too.
+
 ## Measured
 
 `tollgate-lab swarm` runs real relays. Old and new ran in turns, three times each, and the new program also had a shorter grace. Neither run isolates the saving, since relays kept their connections, and it is handshakes that homes spare.

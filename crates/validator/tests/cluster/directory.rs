@@ -1,7 +1,10 @@
 //! Homes that pass heartbeats on, and deals that several validators sign.
 
+use futures::future::join_all;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
-use tollgate_protocol::{BridgeSecret, Contact, Descriptor, Digest, Discover, Signed};
+use tollgate_protocol::{
+    Action, AddressTag, BridgeSecret, Contact, Descriptor, Digest, Discover, Rate, Signed,
+};
 
 use crate::rig::{Rig, eventually};
 
@@ -75,5 +78,43 @@ async fn a_deal_takes_one_request_and_two_validators_that_agree_even_in_a_halt()
     rig.stop(2).await;
     rig.stop(3).await;
     assert_eq!(deal(&rig, 0).await.unwrap()[0].descriptor, new);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_validator_gets_a_deal_signed_though_each_heard_of_the_relays_in_another_order() {
+    // The last two to come are too few for the dealer to weigh of its own accord.
+    const RELAYS: usize = 46;
+    let mut rig = Rig::new(600_000, RELAYS);
+    (0..4).for_each(|validator| rig.start(validator));
+    let (id, stake) = (rig.network.id(), rig.network.params().relay_stake);
+    let bond = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
+    let relays = &rig.keys[4..];
+    join_all(relays.iter().map(|key| rig.order(key, bond.clone()))).await;
+    let (descriptor, first_pass) = relay_and_pass(&rig).await;
+    let pattern = descriptor(443).unverified().clone();
+    let mut descriptors = Vec::from_iter(relays.iter().map(|key| {
+        let contact = Contact { relay: key.id(), ..pattern.contact.clone() };
+        Signed::new(id, key, Descriptor { contact, ..pattern.clone() })
+    }));
+    for validator in 0..4 {
+        let uplink = rig.through(validator);
+        for descriptor in &descriptors {
+            let told = async || uplink.announce(descriptor.clone()).await.ok();
+            eventually("an announcement", told).await;
+        }
+        descriptors.rotate_left(RELAYS / 4);
+    }
+    let mut passes = vec![first_pass];
+    for _ in 0..7 {
+        let (owner, pass) = rig.buy_pass().await;
+        passes.push(Signed::new(id, &owner, Discover { pass: pass.proof }));
+    }
+    for uplink in (0..4).map(|validator| rig.through(validator)) {
+        for pass in &passes {
+            let dealt = eventually("a deal", async || uplink.deal(pass.clone()).await.ok()).await;
+            assert_eq!(dealt.len(), Discover::RELAYS);
+        }
+    }
     rig.finish().await;
 }
