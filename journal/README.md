@@ -455,12 +455,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N224](bugs/bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | Fixed |
 | [N225](bugs/bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
 | [N226](bugs/bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
-| [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | **Open** |
-| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
-| [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
-| [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | **Open** |
 | [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | Fixed |
-| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | **Open** |
+| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
 | [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
 | [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | **Open** |
 
