@@ -113,6 +113,7 @@ impl Driver {
         let now = Now::of(&self.ways.anonymous);
         let mut actions = self.machine.lock().handle(event, now);
         self.has_planned.notify_one();
+        self.follow_losses();
         let save = actions.iter().position(|action| matches!(action, Action::Save));
         let after_save = actions.split_off(save.unwrap_or(actions.len()));
         actions.into_iter().for_each(|action| self.perform(action, &Ok(())));

@@ -11,7 +11,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::{AccountId, Digest, Network, NetworkId, Timestamp, codec};
 
-use crate::outbox::{Entry, Event, Order, Outbox, Outcome, RequestId};
+use crate::outbox::{Confirmation, Entry, Event, Order, Outbox, Outcome, RequestId};
 
 const EXTENSION: &str = "history";
 
@@ -47,6 +47,10 @@ struct Line {
     #[serde(default)]
     version: u32,
     request: Option<RequestId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    confirmation: Option<Confirmation>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_lost: bool,
 }
 
 impl History {
@@ -97,6 +101,8 @@ impl History {
             id: Some(entry.id),
             version: entry.version,
             request: Some(entry.request),
+            confirmation: entry.confirmation,
+            is_lost: entry.is_lost,
         }
     }
 
@@ -132,6 +138,8 @@ impl History {
             gift: line.gift.and_then(|link| link.parse().ok()),
             is_unreported: line.is_unreported || was_cut_off,
             is_named: line.is_named,
+            confirmation: line.confirmation.filter(|_| is_believed),
+            is_lost: line.is_lost,
             ..Entry::new(id, request, line.time_ms, line.event)
         })
     }

@@ -552,6 +552,7 @@ impl Machine {
     fn follow_restart(&mut self) {
         self.record.log = self.now.log;
         self.record.sweep = Default::default();
+        self.record.first_gift = self.record.first_gift.map(|(gift, _)| (gift, None));
         for channel in self.record.channels.values_mut() {
             if matches!(channel.stage, Stage::Open(_)) {
                 channel.stage = Stage::Unproved;

@@ -7,6 +7,7 @@
 //! 3. Every new transaction takes the account's next nonce. Of it and those that have not run, at most one ever does.
 //! 4. A command that is killed takes its request's id with it. Its payment stays *unreported*, and answers the next
 //!    equal request that has no id of its user's choosing.
+//! 5. What was confirmed in a block that a restart has lost is pending again. So rule 2 holds across a loss.
 
 pub(crate) mod list;
 
@@ -16,8 +17,8 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, Amount, ByteCount, Digest, Epoch, NetworkId,
-    Refusal, RelayId, SecretKey, Signed, Timestamp,
+    AccountId, AccountState, AccountTx, Action, Amount, ByteCount, Checkpoint, Digest, Epoch,
+    EraNumber, Network, NetworkId, Refusal, RelayId, SecretKey, Signed, Timestamp,
 };
 use tollgate_uplink::CallError;
 
@@ -96,6 +97,28 @@ pub enum Outcome {
     Unknown,
 }
 
+/// A block by which a transaction had run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Confirmation {
+    /// The block's era, or an earlier one.
+    era: EraNumber,
+    height: u64,
+    time_ms: Timestamp,
+}
+
+impl Confirmation {
+    pub fn new(era: EraNumber, checkpoint: &Checkpoint) -> Self {
+        Self { era, height: checkpoint.height, time_ms: checkpoint.time }
+    }
+
+    /// Whether its log was restarted from before it. The time tells a second log's blocks from the true one's.
+    fn is_lost(&self, network: &Network) -> bool {
+        let mut later = (self.era.next().0..).map_while(|it| network.era_at(EraNumber(it)));
+        let kept = later.find(|era| era.restart.is_some()).map(|era| era.start);
+        kept.is_some_and(|kept| self.height > kept.height || self.time_ms > kept.time)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Entry {
     pub id: Digest,
@@ -113,6 +136,10 @@ pub(crate) struct Entry {
     pub is_unreported: bool,
     /// Whether a list's refusal has named it. It then answers no list's line, and a single payment asks first.
     pub is_named: bool,
+    /// Set while it is done, unless the first release recorded that.
+    pub confirmation: Option<Confirmation>,
+    /// Whether a restart lost the block that confirmed it, and no other has since.
+    pub is_lost: bool,
 }
 
 /// Who asks for a transfer, which decides what unreported payments may answer it.
@@ -145,6 +172,8 @@ pub(crate) struct Outbox {
     awaited: Vec<RequestId>,
     /// Where a saved entry could not be read. It may be any request's.
     damage: Option<String>,
+    /// No restart up to this era has lost an entry's confirmation.
+    followed: EraNumber,
 }
 
 /// Signs an account's next transaction.
@@ -171,6 +200,8 @@ impl Entry {
             gift: None,
             is_unreported: false,
             is_named: false,
+            confirmation: None,
+            is_lost: false,
         }
     }
 
@@ -185,6 +216,12 @@ impl Entry {
     pub fn live_order(&self, epoch: Epoch) -> Option<&Order> {
         let order = self.order.as_ref().filter(|_| self.outcome == Outcome::Pending)?;
         (order.unverified().valid_through >= epoch).then_some(order)
+    }
+
+    /// Whether its transaction expires too late for the ledger to have taken it yet, as after a loss of epochs.
+    fn is_early(&self, epoch: Epoch) -> bool {
+        let latest = epoch.plus(AccountTx::LIFE_EPOCHS);
+        self.is_lost && self.order.iter().any(|it| it.unverified().valid_through > latest)
     }
 
     /// What to ask the user, if an equal request is as likely to mean a second payment as a repeat.
@@ -237,6 +274,25 @@ impl Outbox {
         }
     }
 
+    /// Takes back each confirmation that a restart has lost, and says whether there was any.
+    pub fn follow(&mut self, network: &Network) -> bool {
+        let era = network.era();
+        if std::mem::replace(&mut self.followed, era) == era {
+            return false;
+        }
+        let is_lost = |entry: &&Entry| entry.confirmation.is_some_and(|it| it.is_lost(network));
+        let lost = Vec::from_iter(self.entries().filter(is_lost).map(|entry| entry.id));
+        for &id in &lost {
+            self.change(id, |entry| {
+                entry.outcome = Outcome::Pending;
+                entry.confirmation = None;
+                entry.is_lost = true;
+                entry.is_unreported |= entry.gift.is_some();
+            });
+        }
+        !lost.is_empty()
+    }
+
     /// What must be on disk before anything is sent.
     pub fn unsaved(&self) -> Vec<Entry> {
         self.unsaved.iter().map(|id| self.entries[id].clone()).collect()
@@ -282,19 +338,21 @@ impl Outbox {
         payments.filter_map(|it| Some((it.id, it.order.clone().filter(is_decided)?))).collect()
     }
 
-    /// Takes the ledger's answer to an entry's transaction. The ledger is known to have reached `epoch`.
+    /// Takes the ledger's answer to an entry's transaction, which was sent after this reading.
     pub fn handle_answer(
         &mut self,
         id: Digest,
-        failure: Option<&CallError>,
-        epoch: Epoch,
+        answer: Result<Confirmation, &CallError>,
+        &(ref account, epoch): &Reading,
         now: Timestamp,
     ) -> Outcome {
         self.change(id, |entry| {
             let Some(order) = entry.order.as_ref().map(Signed::unverified) else { return };
-            entry.outcome = match failure {
+            entry.outcome = match answer.err() {
                 None if entry.outcome != Outcome::Done => Outcome::Done,
                 _ if entry.outcome != Outcome::Pending => return,
+                _ if entry.is_early(epoch) && account.next_nonce > order.nonce => Outcome::NotDone,
+                _ if entry.is_early(epoch) => return,
                 // The ledger remembers a transaction that ran until it expires, and checks the expiry first.
                 Some(&CallError::Refused(Refusal::WrongNonce { expected }))
                     if expected > order.nonce =>
@@ -311,6 +369,8 @@ impl Outbox {
                 _ => return,
             };
             entry.time = now;
+            entry.confirmation = answer.ok();
+            entry.is_lost &= answer.is_err();
         });
         self.entries[&id].outcome
     }
@@ -369,6 +429,9 @@ impl Outbox {
 
     fn index(&mut self, entry: Entry) {
         let id = entry.id;
+        if let Some(confirmation) = entry.confirmation {
+            self.followed = self.followed.min(confirmation.era);
+        }
         if let Some(old) = self.entries.get(&id)
             && self.requests.get(&old.request) == Some(&id)
         {

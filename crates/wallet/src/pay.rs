@@ -18,7 +18,9 @@ use crate::error::{PaymentError, WalletError};
 use crate::gift::Gift;
 use crate::machine;
 use crate::outbox::list::{Run, Transfer};
-use crate::outbox::{self, Entry, Event, Order, Origin, Outcome, Reading, RequestId, Step};
+use crate::outbox::{
+    self, Confirmation, Entry, Event, Order, Origin, Outcome, Reading, RequestId, Step,
+};
 use crate::retry::retry;
 use crate::store::on_disk;
 use crate::wallet::Wallet;
@@ -38,7 +40,7 @@ pub struct Payment<'a> {
 pub struct Paid {
     /// The wallet's account afterwards.
     pub account: AccountState,
-    /// Whether an earlier call had signed for it.
+    /// Whether an earlier call had signed for it, and no restart had undone that.
     pub is_repeat: bool,
 }
 
@@ -191,6 +193,7 @@ impl Payment<'_> {
                 Some(guess) => guess,
                 None => driver.read_account(own).await?,
             };
+            driver.follow_losses();
             driver.settle_by(own, &reading).await?;
             let now = driver.earliest_now();
             let step = driver.outbox.lock().handle_request(request, action, event, origin, now);
@@ -198,6 +201,9 @@ impl Payment<'_> {
                 Err(error) => return Ok(Err(error)),
                 Ok(Step::Report) => return Ok(Ok(reading.0)),
                 Ok(Step::Send(id, order)) => {
+                    if driver.outbox.lock().get(request).is_some_and(|entry| entry.is_lost) {
+                        has_signed.store(true, Relaxed);
+                    }
                     driver.save_outbox().await?;
                     (id, *order)
                 }
@@ -293,7 +299,15 @@ impl Driver {
         Ok(())
     }
 
+    /// Has whatever a restart has undone looked into again.
+    pub(crate) fn follow_losses(&self) {
+        if self.outbox.lock().follow(self.ways.anonymous.network()) {
+            self.has_leftovers.notify_one();
+        }
+    }
+
     pub(crate) async fn settle(self: &Arc<Self>) -> Result<(), WalletError> {
+        self.follow_losses();
         let signers = self.outbox.lock().abandoned_signers();
         for signer in signers {
             self.settle_by(signer, &self.read_account(signer).await?).await?;
@@ -319,11 +333,13 @@ impl Driver {
         self: &Arc<Self>,
         id: Digest,
         order: Order,
-        &(_, epoch): &Reading,
+        reading: &Reading,
     ) -> (Outcome, Result<Reading, WalletError>) {
+        let era = self.ways.anonymous.network().era();
         let answer = self.order(order).await;
+        let confirmation = answer.as_ref().map(|(_, block)| Confirmation::new(era, block));
         let now = self.latest_now();
-        let outcome = self.outbox.lock().handle_answer(id, answer.as_ref().err(), epoch, now);
+        let outcome = self.outbox.lock().handle_answer(id, confirmation, reading, now);
         let reading = answer.map(|(account, checkpoint)| (account, checkpoint.epoch));
         (outcome, reading.map_err(WalletError::from))
     }
@@ -368,6 +384,7 @@ impl Driver {
         const GIFT_PAUSE: Duration = Duration::from_secs(4);
         const PAYMENT_PAUSE: Duration = Duration::from_secs(10);
         loop {
+            self.follow_losses();
             self.finish_gifts().await;
             if let Err(error) = self.settle().await {
                 tracing::debug!("a payment is still in doubt: {error}");

@@ -13,13 +13,14 @@ use crate::driver::Driver;
 use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::machine::{ATTEMPTS, Request};
-use crate::outbox::{self, Entry, Event, Outcome, RequestId};
+use crate::outbox::{self, Confirmation, Entry, Event, Outcome, RequestId};
 
 impl Driver {
     /// Takes a gift, and returns what arrived unless that has been reported. If the ledger does not answer,
     /// the wallet goes on with it.
     pub(crate) async fn redeem(self: &Arc<Self>, gift: Gift) -> Result<Amount, WalletError> {
         let _gifts = self.gift_lock.lock().await;
+        self.follow_losses();
         let entry = self.entry_of(gift).unwrap_or_else(|| Entry::of_gift(gift, self.now()));
         if let (Outcome::Done, Event::Redeemed { amount }) = (entry.outcome, entry.event) {
             return Ok(if entry.is_unreported { amount } else { Amount::ZERO });
@@ -47,7 +48,12 @@ impl Driver {
     }
 
     async fn take(self: &Arc<Self>, gift: Gift) -> Result<Amount, WalletError> {
-        let joined = || self.machine.lock().joined_with(gift.account());
+        let lost = self.entry_of(gift).filter(|entry| entry.is_lost).map(|entry| entry.event);
+        let joined = || {
+            let amount = self.machine.lock().joined_with(gift.account())?;
+            // If the withdrawal has survived, some of it may have been spent since.
+            Some(if let Some(Event::Redeemed { amount }) = lost { amount } else { amount })
+        };
         let is_signed = || self.entry_of(gift).is_some_and(|entry| entry.order.is_some());
         // A newcomer's first withdrawal takes it, which saves her three requests.
         if !is_signed()
@@ -68,16 +74,20 @@ impl Driver {
             (Outcome::Done, Ok(moved))
         } else if left > Amount::ZERO {
             (Outcome::NotDone, Err(WalletError::SmallGift { left }))
-        } else if is_signed() {
-            // It expired with no answer, and may have run.
+        } else if is_signed() || lost.is_some() {
+            // It expired with no answer, or the answer was lost in a restart, and it may have run.
             (Outcome::Unknown, Err(WalletError::UnconfirmedGift))
         } else {
             (Outcome::NotDone, Err(WalletError::SpentGift))
         };
+        let uplink = &self.ways.account;
+        let confirmation = uplink.latest().map(|it| Confirmation::new(uplink.network().era(), &it));
         self.change_entry_of(gift, |entry| {
             entry.outcome = outcome;
             if let Ok(amount) = result {
                 entry.event = Event::Redeemed { amount };
+                entry.confirmation = confirmation;
+                entry.is_lost = false;
             }
         });
         // If this fails, the outcome still stands, and the next run learns it again from what is on disk.

@@ -42,6 +42,9 @@ pub struct Movement {
     pub event: Event,
     /// Whether it ran.
     pub outcome: Outcome,
+    /// Whether a restart of the network lost the block that had confirmed it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost: bool,
 }
 
 impl Wallet {
@@ -95,14 +98,17 @@ impl Wallet {
     pub fn history(&self, channels: &[ChannelRecord]) -> Vec<Movement> {
         let params = self.network().params();
         let mut history = Vec::new();
+        self.driver.follow_losses();
         for entry in self.driver.outbox.lock().entries() {
             // A gift that waits for the ledger may turn out to be empty.
             let is_unsent = entry.outcome == Outcome::Pending && entry.order.is_none();
-            if entry.event != Event::Other && entry.outcome != Outcome::NotDone && !is_unsent {
+            let is_shown = entry.is_lost || entry.outcome != Outcome::NotDone && !is_unsent;
+            if entry.event != Event::Other && is_shown {
                 history.push(Movement {
                     time_ms: entry.time,
                     event: entry.event,
                     outcome: entry.outcome,
+                    is_lost: entry.is_lost,
                 });
             }
         }
@@ -111,6 +117,7 @@ impl Wallet {
                 time_ms: self.uplink().start_of(params.opening(expires)).unwrap_or_default(),
                 event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
                 outcome: Outcome::Done,
+                is_lost: false,
             });
         }
         history.sort_by_key(|movement| movement.time_ms);

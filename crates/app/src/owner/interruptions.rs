@@ -13,7 +13,7 @@ use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::*;
 use tollgate_testkit::{Chain, Pace};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{Gift, Movement, Origin, RequestId, Transfer, Usage, Wallet};
+use tollgate_wallet::{Gift, Movement, Origin, Outcome, RequestId, Transfer, Usage, Wallet};
 
 use super::{Caller, Home, LedgerAccess, Owner, Reply, Report, Request, files, take_over};
 
@@ -427,6 +427,63 @@ async fn a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another() {
     world.outlive_transactions();
     let told = world.redeem(Fate::Answered, gift).await.unwrap_err().to_string();
     assert!(told.contains("cut off while taking it"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_with_an_id_is_made_once_whether_or_not_a_restart_loses_it() {
+    for is_nonce_taken in [false, true] {
+        let world = World::new();
+        let send = async |to: AccountId| {
+            let request = RequestId::named(&to.to_string());
+            let send = Request::Send { request, to, amount: AMOUNT, origin: Origin::KeepsId };
+            world.command(Fate::Answered, send).await.unwrap();
+        };
+        send(OTHER).await;
+        let backup = world.chain.backup();
+        send(FRIEND).await;
+        world.chain.restart_from(&backup);
+        assert_eq!(world.balance(FRIEND), Amount::ZERO);
+        if is_nonce_taken {
+            world.send(Fate::Answered, AccountId([3; 32]), AMOUNT).await.unwrap();
+        }
+        let history = world.look_at_history().await;
+        let lost = Vec::from_iter(history.iter().filter(|it| it.is_lost).map(|it| it.outcome));
+        assert_eq!(lost, [if is_nonce_taken { Outcome::NotDone } else { Outcome::Pending }]);
+        for payee in [FRIEND, OTHER, FRIEND] {
+            send(payee).await;
+            world.replay();
+            assert_eq!([FRIEND, OTHER].map(|it| world.balance(it)), [AMOUNT; 2]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_payment_that_has_since_expired_is_neither_called_done_nor_made_again() {
+    let world = World::new();
+    let request = RequestId::named("rent");
+    let send = || Request::Send { request, to: FRIEND, amount: AMOUNT, origin: Origin::KeepsId };
+    let backup = world.chain.backup();
+    world.command(Fate::Answered, send()).await.unwrap();
+    world.chain.restart_from(&backup);
+    world.replay();
+    world.outlive_transactions();
+    let told = world.command(Fate::Answered, send()).await.map(drop).unwrap_err();
+    assert!(format!("{told:#}").contains("may have taken effect"), "{told:#}");
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_a_restart_has_undone_is_taken_again() {
+    let world = World::new();
+    let gift = Gift::new(AMOUNT);
+    world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
+    let backup = world.chain.backup();
+    assert_eq!(world.redeem(Fate::Answered, gift).await.unwrap(), Some(AMOUNT));
+    world.chain.restart_from(&backup);
+    for taken in [Some(AMOUNT), None] {
+        assert_eq!(world.redeem(Fate::Answered, gift).await.unwrap(), taken);
+    }
+    assert_eq!(world.balance(gift.account()), Amount::ZERO);
 }
 
 #[tokio::test(start_paused = true)]

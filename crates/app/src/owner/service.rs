@@ -259,6 +259,10 @@ async fn redeem(
     }
     // The wallet goes on trying a gift that it has been shown, even if the disk is full now.
     if let Some(gift) = link.gift() {
+        // Any answer tells of a restart, which may have undone what the history says.
+        if wallet.knows(gift) {
+            wallet.refresh().await.ok();
+        }
         let payment = wallet.payment(RequestId::of_gift(gift.account()));
         let amount = retry(|| payment.redeem(gift)).await?;
         if amount > Amount::ZERO {

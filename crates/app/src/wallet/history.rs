@@ -32,5 +32,6 @@ fn describe(movement: &Movement) -> String {
         Outcome::NotDone => " (not done, and now it never will be)",
         Outcome::Unknown => " (not confirmed, and too old for the ledger to say)",
     };
-    format!("{}  {:>10}  {what}{outcome}", movement.time_ms.utc(), format!("{sign}{amount}"))
+    let loss = if movement.is_lost { ", in a block that the network lost" } else { "" };
+    format!("{}  {:>10}  {what}{loss}{outcome}", movement.time_ms.utc(), format!("{sign}{amount}"))
 }

@@ -20,8 +20,9 @@ use tollgate_directory::{Directory, DirectorySecret};
 use tollgate_ledger::{Block, Event, Executed, Ledger, Settlement};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    AccountId, Allocation, Amount, Certified, Checkpoint, DrawProof, Epoch, EpochSummary, Network,
-    Params, Proof, Query, RelayId, Role, RoutedPrefix, Timestamp, Transaction,
+    AccountId, Allocation, Amount, Certified, Checkpoint, DrawProof, Epoch, EpochSummary, Era,
+    EraProof, Network, Params, Proof, Query, RelayId, Restart, Role, RoutedPrefix, Timestamp,
+    Transaction,
 };
 
 pub use self::routes::Fate;
@@ -197,6 +198,33 @@ impl Chain {
         let state = &mut *self.state.lock();
         self.authority.begin_era(state.ledger.boundary());
         state.ledger.begin_era(self.network().era());
+        self.make_block(state, None);
+    }
+
+    /// The ledger as it is now, to [restart from](Self::restart_from).
+    pub fn backup(&self) -> Vec<u8> {
+        let mut backup = Vec::new();
+        self.ledger(Ledger::snapshot).write(&mut backup).expect("memory takes any write");
+        backup
+    }
+
+    /// Begins a new log from a backup, and so loses every block since.
+    pub fn restart_from(&self, backup: &[u8]) {
+        let (network, member) = (self.network(), Authority::validator_key());
+        let (mut ledger, handover) = Ledger::restore(network, backup).expect("it is a backup");
+        // The founders have no keys, so an era first seats a member who can approve.
+        let era =
+            Era { members: vec![member.id()], ..self.authority.next_era(ledger.boundary()).era };
+        let certificate = Some(self.authority.certify(era.clone()).signature());
+        network.follow(&[EraProof { era, certificate, approvals: Vec::new() }]);
+        ledger.begin_era(network.era());
+        let restart = Some(Restart { handover, lost: None });
+        let era = Era { restart, ..self.authority.next_era(ledger.boundary()).era };
+        let approvals = vec![era.approve(network.id(), &member)];
+        network.follow(&[EraProof { era, certificate: None, approvals }]);
+        let state = &mut *self.state.lock();
+        state.ledger = ledger.into_new_log();
+        state.tip = None;
         self.make_block(state, None);
     }
 

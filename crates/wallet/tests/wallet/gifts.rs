@@ -34,6 +34,25 @@ async fn a_newcomer_has_her_first_channel_after_two_requests() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newcomer_has_her_gift_whether_or_not_a_restart_undoes_her_taking_it() {
+    for is_lost in [true, false] {
+        let world = World::new(Amount::ZERO).await;
+        let before = world.chain.backup();
+        let wallet = world.wallet_in(world.folder.path(), world.chain.uplink()).await;
+        wallet.assume_new_key();
+        wallet.expect(CLIENT);
+        assert_eq!(wallet.redeem(world.gift).await.unwrap(), world.gift.amount());
+        world.chain.restart_from(&if is_lost { before } else { world.chain.backup() });
+        wallet.refresh().await.unwrap();
+        sleep(EPOCH).await;
+        wallet.catch_up().await.unwrap();
+        assert_eq!(wallet.balance().total(), world.gift.amount(), "lost: {is_lost}");
+        let listed = wallet.history(&[]);
+        assert!(matches!(listed[..], [Movement { outcome: Done, is_lost: false, .. }]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_newcomer_whose_first_answer_is_lost_is_told_of_her_gift_after_any_absence() {
     for absence in [0, 20] {
         let world = World::new(Amount::ZERO).await;
