@@ -458,7 +458,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | Fixed |
 | [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
 | [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
-| [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | **Open** |
+| [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | Fixed |
+| [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Open** |
 
 ## Old words
 

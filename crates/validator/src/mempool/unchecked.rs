@@ -146,7 +146,9 @@ impl<T> Unchecked<T> {
                 if !std::mem::replace(&mut job.is_standing_by, true) {
                     self.weight -= job.weight;
                 }
-                let queued_for = if is_overdue { Duration::ZERO } else { now - job.arrived };
+                // Another thread may have pushed it since `now` was read.
+                let queued_for =
+                    if is_overdue { Duration::ZERO } else { now.saturating_sub(job.arrived) };
                 let wait = VOUCHED_WITHIN + 2 * self.check_time + queued_for / 2;
                 self.standing_by.insert((now + wait, digest));
             } else {
@@ -231,6 +233,14 @@ mod tests {
             assert_eq!(queue.due(), Some(now));
         }
         assert_eq!(queue.take(now, GATHER, |_| true), [1]);
+    }
+
+    #[test]
+    fn a_batch_that_arrives_after_the_clock_was_read_can_stand_by() {
+        let mut queue = Unchecked::new(1_000);
+        push(&mut queue, 0, 0, 1_000);
+        assert!(queue.take(NOW - GATHER, GATHER, |_| true).is_empty());
+        assert_eq!(queue.take(NOW + 2 * VOUCHED_WITHIN, GATHER, |_| false), [0]);
     }
 
     #[test]

@@ -64,7 +64,7 @@ impl MintWindow {
     /// A round has ended, whose requests had waited for the mint since then.
     pub fn handle_round(&mut self, since: Duration, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.changed, now));
-        if now - since <= SLOW {
+        if now.saturating_sub(since) <= SLOW {
             let step = self.largest * elapsed.div_duration_f64(RECOVERY);
             self.notes = self.largest.min(self.notes + step);
         } else if since >= self.shrunk {
