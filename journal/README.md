@@ -459,7 +459,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
 | [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
 | [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | Fixed |
-| [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Open** |
+| [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Partly fixed** |
 
 ## Old words
 

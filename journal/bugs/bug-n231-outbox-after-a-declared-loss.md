@@ -1,7 +1,8 @@
 # N231: after a declared loss, a wallet takes undone payments for done
 
-**Open.** After operators have declared a loss, a wallet still reports the payments that it undid as done: `send --id` says that it has paid, and a gift that was taken in the lost blocks is called spent. The money is back where it was.
+**Partly fixed.** After a declared loss, someone who replays a payment that the lost blocks had superseded could, by our reading, make that request pay twice.
 
-- **Found by** a tester, on a devnet whose every disk was restored.
-- **Cause.** The outbox does not reconsider its outcomes when its wallet follows the network to a log that lost blocks.
-- **Meanwhile,** send again under another id, and redeem the gift from another folder.
+- **Found by** a tester, on a devnet whose every disk was restored. `send --id` said that an undone payment had been made, and a gift that was taken in the lost blocks was called spent.
+- **Cause.** The outbox did not reconsider its outcomes when its wallet followed the network to a log that lost blocks.
+- **Fix.** Each entry records the block that confirmed it. If that block is lost, the entry is pending again, and `wallet history` says so. A payment is signed anew only once its old transaction can never run.
+- **Left.** Outcomes of "not done" from lost blocks are not reopened, which is the case above; reopening them should close it. An undone payment that expires before its wallet looks "may have taken effect", and its id does not pay again.
