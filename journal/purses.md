@@ -63,10 +63,18 @@ Two rows shaped the wallet. Exits have a purse of their own. And a purse keeps t
 The CPU is all that a validator used, idle cost included. The runs are too short for purses to run dry: the model's note for every 7 channels would add perhaps 0.1 ms.
 On 4 cores at 150 channels a second, in turns, the old code took 7.2, 11.9 and 15.2 ms, in runs that were void, and served 29 to 57% of the users. Purses took 1.4, 1.2 and 1.4 ms, and served all.
 
+With 31 validators on 32 cores without IFMA, we ran `crowd --validators 31 --validator-rtt-ms 200 --seconds 12 --warm-up-s 20 --regulars-per-s 700` four times, to find [N230](bugs/bug-n230-a-validator-panicked.md). They have not been repeated since its fix.
+
+| Newcomers a second | Outcome |
+|---|---|
+| 0 | **0.67 ms** and 2.3 requests a channel. All were served, 95% within 1.2 s. |
+| 0; 300 | A validator panicked in each. |
+| 1,250 (void: the generator fell behind) | 883 notes a second, and 17% got a first byte. 99.5% of the regular users were served, 95% within 16 s. |
+
 ## What is left
 
 - **0.3 ms is missed by a factor of two.** A channel still takes 2.7 requests. Profile first; reading change less often is the likely gain.
-- **5,000 newcomers a second with 31 validators is not shown.** In the one try, with all 31 on one machine, a validator panicked. Its message was not kept, and the cause is not known.
+- **5,000 newcomers a second with 31 validators is not shown.** One machine of 32 cores is too small for even 1,250.
 - **The mint at twice its load** reaches 90% only in its unit test's model. The real runs were void, and in one a fifth of the regular users were not served. They need a generator on other machines.
 - **A first byte takes over 5 s on an idle network,** since the second hop's payment waits for the one that carries the note. Let both carry it.
 - **A proof of work can reach another validator than the one that asked,** if the relay turns to another meanwhile. On a starved machine, 7 payments of 120 newcomers lost two proofs that way, as far as we can tell, and went on to the next validator.

@@ -45,7 +45,29 @@ We first dated the end at most 0.4 s before the block that showed it, in case th
 
 Halving the least grace also took 1 s from relays that return after an outage, and `wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_end` failed. So a postponed end has twice the grace.
 
-Real processes have run only with 10 validators, 100 relays and no witnesses, on 4 busy cores, once each. Neither run broke a promise. `thirty-one.toml` has not been run whole.
+### With 31 real validators
+
+    tollgate-lab run scenarios/thirty-one.toml --form full --out /tmp/thirty-one
+
+That is 31 validators up to 200 ms apart, 4 witnesses and 800 relays, sharing 32 EPYC cores without IFMA and one disk. Old and new ran in turns, three times each, with one seed. No run broke a promise, and none was void.
+"Before" is the commit "journal: the check of the promises on format 2, N228, and the tests' time", so the gain includes every change since. The waits are from `relays.csv`, for about 790 relays in each epoch.
+
+| Seconds, in each run | Target | Before | Now |
+| --- | --- | --- | --- |
+| Calm (epoch 1), 99% | 2.5 | 3.88, 3.75, 3.75 | 1.74, 1.71, 1.83 |
+| The next leader killed 1 s before the end (epoch 2), longest | 5 | 4.18, 4.09, 4.84 | 1.68, 2.00, 2.04 |
+| Ten cut off 2 s before the end (epoch 3), 99% | | 6.76, 6.38, 5.95 | 3.91, 3.83, 4.14 |
+| The same, longest | 5 | 23.6, 23.5, 23.7 | 4.66, 4.62, 4.61 |
+| The warm-up and the two quiet epochs, 99% in the worst | 2.5 | 4.16, 4.21, 3.77 | 1.74, 2.04, 1.77 |
+| The busiest validator's mean cores | | 0.76, 0.76, 0.75 | 0.65, 0.66, 0.64 |
+
+- With ten cut off, the margin is only a third of a second.
+- The lab predicts the next leader to within a turn. The first run's kill cost nothing, so it may have missed.
+- `honest_pay_share` was only 0.68 to 0.69, against 0.37 to 0.53 before, and 0 at the 1st percentile in both. The last two epochs scored at most 247 of the 800 relays, so the rest is probably held for want of a score. We did not confirm that.
+
+### With 10
+
+This had 100 relays and no witnesses, on 4 busy cores, once each. Neither run broke a promise.
 
     tollgate-lab run scenarios/thirty-one.toml --form full --scale 0.125 --set full.settlement_nodes=10 --set full.witnesses=0 --out /tmp/ten
 

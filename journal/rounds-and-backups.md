@@ -64,6 +64,19 @@ so **twice bare with IFMA is not shown**. Old and new ran in turns, and no run b
 | 31, `crowd --newcomers-per-s 40 --regulars-per-s 100`: a first byte, and a regular's channel, at 95% | 14.9 s; 5.1 s | 8.5 s; 2.2 s |
 | The same: notes a second; cores; written over kept | 494; 0.93; 10 | 594; 0.83; 6 |
 
+Later, with purses in, `flood --channels 2000000 --relays 40000` ran in turns against e217baac, with 4 validators on 32 such cores. No run broke a promise.
+**It shows no gain or loss in speed, and a third more memory.** The host was busy, and the rate followed the time for which it kept our cores waiting.
+
+| In each run | e217baac | Now |
+| --- | --- | --- |
+| Saved a second | 208,000, 152,000, 205,000 | 159,000, 177,000, 225,000 |
+| Core-seconds spent waiting for the host | 11, 114, 17 | 90, 60, 20 |
+| µs a receipt | 33.1, 38.6, 34.2 | 35.2, 33.8, 29.4 |
+| Times bare | 1.9, 1.7, 1.9 | 2.0, 1.9, 1.6 |
+| Logged twice | | 0.2%, 0.2%, 0 |
+| The longest wait for a payout, in seconds | 10.4, 14.7, 10.6 | 14.0, 12.7, 9.8 |
+| A validator's memory, in GiB | 1.26, 1.30, 1.25 | 1.54, 1.72, 1.64 |
+
 With IFMA we have only 7 validators on 4 cores of a very busy Xeon: 13.1 and 13.9 µs, or 1.9 and 2.2 times, with 0.4% and 2.8% logged twice. The first was before the fixes below.
 
 On those cores, 4 validators opened 60 channels a second (`crowd --newcomers-per-s 0`) for 7.2, 7.3 and 7.2 ms each, against 8.4, 9.5 and 8.6. An opening took 1.77 to 1.81 s at the median, against 1.67 to 1.90.
