@@ -460,6 +460,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
 | [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | Fixed |
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Partly fixed** |
+| [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | **Open** |
 
 ## Old words
 
