@@ -1,0 +1,150 @@
+//! How fast a UDP lane sends: its measured bandwidth, as in BBR, steered to keep a short queue.
+//!
+//! Random loss costs only the packets lost. A queue that stands above its target, or heavy loss,
+//! makes the lane believe its latest round instead of its best.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::delivery::{Bandwidth, MIN_RTT_PERIOD, Round, Rtt};
+use crate::lane::MAX_DATAGRAM_PACKET;
+
+const PACKET: f64 = MAX_DATAGRAM_PACKET as f64;
+/// Chromium's.
+const FIRST_WINDOW: f64 = 32.0 * PACKET;
+const MIN_RATE: f64 = 1.5 * PACKET;
+const STARTUP_GAIN: f64 = 2.5;
+const PROBE_GAIN: f64 = 1.25;
+/// The gain on an empty queue between probes, which makes up for that much random loss.
+const CRUISE_GAIN: f64 = 1.08;
+/// A probe has found room if the bandwidth rose by this factor.
+const GROWTH: f64 = 1.1;
+/// It has not, if this many rounds pass first.
+const FLAT_ROUNDS: u32 = 3;
+const ROUNDS_BETWEEN_PROBES: u32 = 8;
+/// Timers are no finer than 1 ms, so the pacer lets this much go at once.
+const BURST: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(crate) struct Congestion {
+    is_starting: bool,
+    /// Until a round has filled the path, its samples say little, and the first window is a floor.
+    has_filled: bool,
+    plateau: f64,
+    flat_rounds: u32,
+    climbs: u32,
+    /// After a timeout, the window grows back from nothing, as in slow start.
+    recovery_window: f64,
+    drain_began: Time,
+    /// When everything sent so far will have left, at the pacing rate.
+    paced_until: Time,
+    pub rate: f64,
+    pub window: u64,
+}
+
+impl Congestion {
+    pub fn new(rtt: &Rtt, now: Time) -> Self {
+        let mut congestion = Self {
+            is_starting: true,
+            has_filled: false,
+            plateau: 0.0,
+            flat_rounds: 0,
+            climbs: 0,
+            recovery_window: f64::INFINITY,
+            drain_began: now,
+            paced_until: now,
+            rate: 0.0,
+            window: 0,
+        };
+        congestion.update(&Bandwidth::default(), rtt, now);
+        congestion
+    }
+
+    /// The queue to aim for. A slow lane aims higher, so lanes that share a link converge on equal rates.
+    fn target(bandwidth: f64, rtt: &Rtt) -> f64 {
+        0.008 + rtt.min().as_secs_f64() / 8.0 + PACKET / 3.0 / bandwidth.max(MIN_RATE)
+    }
+
+    pub fn handle_ack(&mut self, bytes: u64, round: Option<Round>, bandwidth: &mut Bandwidth, rtt: &Rtt, now: Time) {
+        self.recovery_window += bytes as f64;
+        let pressure = rtt.queue().as_secs_f64() / Self::target(bandwidth.get(), rtt);
+        if pressure > 1.0 {
+            self.climbs = 0;
+            self.is_starting &= !bandwidth.round.is_saturated && pressure < 2.0;
+        }
+        if let Some(round) = round {
+            let is_overrun = round.lost >= 4 && 3 * round.lost > round.acked;
+            if round.is_saturated && (is_overrun || pressure > 2.0) {
+                bandwidth.replace(round.rate);
+                self.is_starting = false;
+                self.has_filled = true;
+                self.plateau = round.rate;
+                self.flat_rounds = FLAT_ROUNDS;
+                self.climbs = 0;
+            } else {
+                self.track_growth(bandwidth.get(), round.is_saturated);
+            }
+        }
+        self.update(bandwidth, rtt, now);
+    }
+
+    fn track_growth(&mut self, bandwidth: f64, is_saturated: bool) {
+        self.plateau = self.plateau.min(bandwidth);
+        if bandwidth > GROWTH * self.plateau {
+            self.plateau = bandwidth;
+            self.flat_rounds = 0;
+            self.climbs += 1;
+            self.is_starting |= self.climbs > FLAT_ROUNDS;
+        } else if is_saturated {
+            self.flat_rounds += 1;
+            if self.flat_rounds >= FLAT_ROUNDS {
+                self.is_starting = false;
+                self.has_filled = true;
+                self.climbs = 0;
+            }
+        }
+    }
+
+    pub fn handle_collapse(&mut self) {
+        self.recovery_window = PACKET;
+        self.window = PACKET as u64;
+    }
+
+    fn update(&mut self, bandwidth: &Bandwidth, rtt: &Rtt, now: Time) {
+        let min_rtt = rtt.min().as_secs_f64().max(1e-4);
+        let floor = if self.has_filled { MIN_RATE } else { FIRST_WINDOW / 2.0 / min_rtt };
+        let bandwidth = bandwidth.get().max(floor);
+        let target = Self::target(bandwidth, rtt);
+        let queue = rtt.queue().as_secs_f64();
+        // Emptying the queue now and then keeps the least round trip true.
+        if queue < target / 8.0 {
+            self.drain_began = now.saturating_sub(Duration::from_secs(1));
+        } else if now > self.drain_began + MIN_RTT_PERIOD / 2 {
+            self.drain_began = now;
+        }
+        let is_draining = (now - self.drain_began).as_secs_f64() < (2.5 * target).min(min_rtt);
+        let is_probing = self.flat_rounds < FLAT_ROUNDS || self.flat_rounds.is_multiple_of(ROUNDS_BETWEEN_PROBES);
+        let gain = if self.is_starting {
+            STARTUP_GAIN
+        } else if is_draining {
+            0.5
+        } else if queue > target {
+            (1.0 - (queue - target) / (2.0 * (min_rtt + queue))).max(0.5)
+        } else if is_probing && queue < target / 2.0 {
+            PROBE_GAIN
+        } else {
+            CRUISE_GAIN - (CRUISE_GAIN - 1.0) * queue / target
+        };
+        self.rate = (gain * bandwidth).max(MIN_RATE);
+        self.window = (bandwidth * (2.0 * min_rtt + target)).min(self.recovery_window) as u64;
+    }
+
+    /// When the pacer lets the next packet go.
+    pub fn next_send(&self) -> Time {
+        self.paced_until.saturating_sub(BURST)
+    }
+
+    pub fn handle_sent(&mut self, bytes: u64, now: Time) {
+        self.paced_until = self.paced_until.max(now) + Duration::from_secs_f64(bytes as f64 / self.rate);
+    }
+}

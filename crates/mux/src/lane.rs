@@ -1,0 +1,385 @@
+//! One way to the peer: its packets in flight, how much more it may take, and whether it has stalled.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::congestion::Congestion;
+use crate::delivery::{Bandwidth, Rtt, Stamp};
+use crate::inbound::{Inbound, MAX_ACK_DELAY};
+use crate::streams::{Item, Streams};
+use crate::{SEAL_OVERHEAD, Time, Violation};
+
+/// Lanes are numbered by the client, and a number is used once.
+pub type LaneId = u32;
+
+/// A sealed packet is 1,400 bytes, which fits PPPoE and IPv6.
+pub const MAX_DATAGRAM_PACKET: usize = 1400 - SEAL_OVERHEAD;
+/// A little under 256 KiB, so that a packet and its framing fill whole buffers of the kernel.
+pub const MAX_ORDERED_PACKET: usize = 254 << 10;
+/// With TLS's framing, this fills two TCP segments.
+const MIN_ORDERED_PACKET: usize = 2800;
+/// An ordered lane's packet holds this much of its traffic.
+const PACKET_TIME: f64 = 0.01;
+const FIRST_ORDERED_WINDOW: f64 = 48_000.0;
+/// How far urgent packets may overdraw a UDP lane's window.
+const EXPRESS_OVERDRAFT: u64 = 16 << 10;
+/// A lane that has owed an acknowledgement for this long is used only if there is no other.
+const DEAD_AFTER: Duration = Duration::from_secs(4);
+/// Until then, a stalled UDP lane is probed at least this often.
+const MAX_BACKOFF: Duration = Duration::from_millis(700);
+
+/// What carries a lane's packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    /// A reliable byte stream with its own congestion control, such as TLS over TCP.
+    Ordered,
+    /// UDP, or anything else that may lose and reorder packets.
+    Datagram,
+}
+
+/// What a lane is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It carries bulk, striped with the other main lanes.
+    Main,
+    /// It is kept free of bulk while a main lane works, so that urgent packets find it empty.
+    Spare,
+}
+
+/// What is known of a lane.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneStats {
+    /// The least recent round trip, once there has been one.
+    pub min_rtt: Option<Duration>,
+    /// The smoothed round trip.
+    pub rtt: Duration,
+    /// The best recent delivery rate, in bytes a second.
+    pub bandwidth: f64,
+    /// Bytes that are sent and not acknowledged.
+    pub in_flight: u64,
+    /// The most that may be.
+    pub window: u64,
+    /// The recent share of packets that were lost, or on an ordered lane a round trip late.
+    pub loss: f64,
+    /// Since when an acknowledgement has been owed, if it is overdue.
+    pub stalled_since: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Sent {
+    number: u64,
+    bytes: u64,
+    stamp: Stamp,
+    items: Vec<Item>,
+    is_express: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Lane {
+    pub carrier: Carrier,
+    pub role: Role,
+    pub inbound: Inbound,
+    pub wants_ping: bool,
+    pub rtt: Rtt,
+    pub loss: f64,
+    next_number: u64,
+    flight: VecDeque<Sent>,
+    in_flight: u64,
+    /// Packets that were given up, in case they were only late.
+    lost: VecDeque<Sent>,
+    /// Packets below this number have a later one acknowledged.
+    acked_end: u64,
+    reordering: Duration,
+    progress_at: Time,
+    timeouts: u32,
+    stalled_since: Option<Time>,
+    /// Bulk and express packets below these numbers have been handed to other lanes.
+    rescued: [u64; 2],
+    bytes_since_ping: u64,
+    bandwidth: Bandwidth,
+    is_bandwidth_known: bool,
+    /// A fading maximum of the waits between acknowledgements, in seconds.
+    longest_pause: f64,
+    congestion: Congestion,
+}
+
+impl Lane {
+    pub fn new(carrier: Carrier, role: Role, rtt: Duration, now: Time) -> Self {
+        let rtt = Rtt::new(rtt);
+        Self {
+            carrier,
+            role,
+            inbound: Inbound::default(),
+            wants_ping: true,
+            congestion: Congestion::new(&rtt, now),
+            rtt,
+            loss: 0.01,
+            next_number: 0,
+            flight: VecDeque::new(),
+            in_flight: 0,
+            lost: VecDeque::new(),
+            acked_end: 0,
+            reordering: Duration::from_millis(1),
+            progress_at: now,
+            timeouts: 0,
+            stalled_since: None,
+            rescued: [0; 2],
+            bytes_since_ping: 0,
+            bandwidth: Bandwidth::default(),
+            is_bandwidth_known: false,
+            longest_pause: 0.0,
+        }
+    }
+
+    pub fn stats(&self) -> LaneStats {
+        LaneStats {
+            min_rtt: self.rtt.is_measured().then(|| self.rtt.min()),
+            rtt: self.rtt.smoothed,
+            bandwidth: self.bandwidth.get(),
+            in_flight: self.in_flight,
+            window: self.window(),
+            loss: self.loss,
+            stalled_since: self.stalled_since,
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_since.is_some()
+    }
+
+    pub fn dead_at(&self) -> Option<Time> {
+        self.stalled_since.map(|since| since + DEAD_AFTER)
+    }
+
+    /// Traffic of a class goes on the lanes with the lowest rank for it.
+    pub fn rank(&self, is_express: bool, now: Time) -> u8 {
+        let is_dead = self.dead_at().is_some_and(|at| now >= at);
+        let is_main = self.role == Role::Main;
+        match self.carrier {
+            Carrier::Datagram if !self.rtt.is_measured() => 9,
+            Carrier::Datagram if is_dead => 8,
+            Carrier::Datagram => 2 * u8::from(self.is_stalled()) + u8::from(!is_main),
+            Carrier::Ordered if is_dead => 8,
+            Carrier::Ordered => 4 + 2 * u8::from(is_main == is_express) + u8::from(self.is_stalled()),
+        }
+    }
+
+    /// The rate that it would send at now, in bytes a second.
+    pub fn rate(&self) -> f64 {
+        match self.carrier {
+            Carrier::Datagram => self.congestion.rate,
+            Carrier::Ordered if self.is_bandwidth_known => self.bandwidth.get(),
+            Carrier::Ordered => self.bandwidth.get().max(FIRST_ORDERED_WINDOW / self.rtt.timeout().as_secs_f64()),
+        }
+    }
+
+    pub fn packet_size(&self) -> usize {
+        match self.carrier {
+            Carrier::Datagram => MAX_DATAGRAM_PACKET,
+            Carrier::Ordered => {
+                let size = (self.bandwidth.get() * PACKET_TIME) as usize;
+                size.clamp(MIN_ORDERED_PACKET, MAX_ORDERED_PACKET)
+            }
+        }
+    }
+
+    /// An ordered lane's window only bounds what waits in sockets and first hops. It covers two
+    /// round trips, and the pauses in which TCP repairs a loss.
+    fn window(&self) -> u64 {
+        if self.carrier == Carrier::Datagram {
+            return self.congestion.window;
+        }
+        let min_rtt = self.rtt.min().as_secs_f64();
+        let repairs = (2.0 * self.longest_pause).min(4.0 * min_rtt);
+        let gain = if self.is_bandwidth_known { 2.0 } else { 4.0 };
+        let window = self.bandwidth.get() * (gain * min_rtt + repairs + 2.0 * PACKET_TIME);
+        let floor = if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { FIRST_ORDERED_WINDOW };
+        window.max(floor) as u64
+    }
+
+    /// When it can take a packet of this class, unless it must first hear from the peer.
+    pub fn ready_at(&self, is_express: bool) -> Option<Time> {
+        let overdraft = if is_express { EXPRESS_OVERDRAFT } else { 0 };
+        if self.in_flight >= self.window() + overdraft {
+            return None;
+        }
+        let is_paced = self.carrier == Carrier::Datagram && !is_express && !self.is_stalled();
+        Some(if is_paced { self.congestion.next_send() } else { Time::ZERO })
+    }
+
+    pub fn handle_no_data(&mut self) {
+        if self.in_flight < self.window() {
+            self.bandwidth.handle_no_data(self.in_flight);
+        }
+    }
+
+    /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip.
+    pub fn should_ping(&self, bytes: u64) -> bool {
+        self.wants_ping || self.bytes_since_ping + bytes >= self.window() / 16
+    }
+
+    pub fn take_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+
+    /// Records a packet that the peer will acknowledge, and returns its number.
+    pub fn handle_sent(&mut self, bytes: u64, items: Vec<Item>, is_express: bool, is_ping: bool, now: Time) -> u64 {
+        if self.flight.is_empty() && now > self.progress_at + 2 * self.rtt.smoothed {
+            self.rtt.forget_queue();
+        }
+        let number = self.take_number();
+        let stamp = self.bandwidth.stamp(self.in_flight, now);
+        self.flight.push_back(Sent { number, bytes, stamp, items, is_express });
+        self.in_flight += bytes;
+        self.bytes_since_ping = if is_ping { 0 } else { self.bytes_since_ping + bytes };
+        self.wants_ping &= !is_ping;
+        self.congestion.handle_sent(bytes, now);
+        number
+    }
+
+    pub fn handle_ack(&mut self, delay: Duration, ranges: &[Range<u64>], streams: &mut Streams, now: Time) -> Result<(), Violation> {
+        if ranges.first().is_some_and(|range| range.end > self.next_number) {
+            return Err(Violation::FalseAck);
+        }
+        let waiting_since = self.flight.front().map(|oldest| oldest.stamp.sent_at.max(self.progress_at));
+        let mut bytes = 0;
+        let mut packets = 0;
+        let mut newest: Option<(u64, Stamp)> = None;
+        for range in ranges {
+            for (list, is_in_flight) in [(&mut self.flight, true), (&mut self.lost, false)] {
+                let first = list.partition_point(|sent| sent.number < range.start);
+                let after = list.partition_point(|sent| sent.number < range.end);
+                for sent in list.drain(first..after) {
+                    sent.items.iter().for_each(|item| streams.handle_ack(item));
+                    bytes += sent.bytes;
+                    packets += 1;
+                    if is_in_flight {
+                        self.in_flight -= sent.bytes;
+                    } else if sent.number < self.acked_end {
+                        let lateness = (now - sent.stamp.sent_at).saturating_sub(self.rtt.latest);
+                        self.reordering = self.reordering.max(lateness * 5 / 4).min(self.rtt.smoothed);
+                    }
+                    if newest.is_none_or(|(number, _)| number < sent.number) {
+                        newest = Some((sent.number, sent.stamp));
+                    }
+                }
+            }
+        }
+        let Some((number, stamp)) = newest else { return Ok(()) };
+        if number >= self.acked_end {
+            self.acked_end = number + 1;
+            let elapsed = now - stamp.sent_at;
+            self.rtt.add(elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8), now);
+        }
+        self.progress_at = now;
+        self.timeouts = 0;
+        self.stalled_since = None;
+        self.bandwidth.round.acked += packets;
+        let is_late = self.carrier == Carrier::Ordered && self.rtt.latest > 2 * self.rtt.min() + MAX_ACK_DELAY;
+        (0..packets).for_each(|_| self.count_loss(is_late));
+        self.detect_losses(streams, now);
+        let round = self.bandwidth.handle_ack(bytes, stamp, self.rtt.min(), now);
+        match self.carrier {
+            Carrier::Datagram => self.congestion.handle_ack(bytes, round, &mut self.bandwidth, &self.rtt, now),
+            Carrier::Ordered => {
+                let pause = waiting_since.map_or(0.0, |since| (now - since).as_secs_f64());
+                if !stamp.is_app_limited {
+                    self.longest_pause = self.longest_pause.max(pause);
+                }
+                if let Some(round) = round.filter(|round| round.is_saturated) {
+                    self.longest_pause *= 0.9;
+                    self.is_bandwidth_known |= round.rate < self.bandwidth.get();
+                    if self.rtt.queue() > 8 * self.rtt.min() + 4 * MAX_ACK_DELAY {
+                        self.bandwidth.replace(round.rate);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn count_loss(&mut self, is_lost: bool) {
+        self.loss += (f64::from(u8::from(is_lost)) - self.loss) / 1024.0;
+    }
+
+    /// When the oldest packet counts as lost, since a later one has arrived (RACK, RFC 8985).
+    fn loss_at(&self) -> Option<Time> {
+        let oldest = self.flight.front().filter(|oldest| oldest.number < self.acked_end)?;
+        Some(oldest.stamp.sent_at + self.rtt.latest + self.reordering)
+    }
+
+    fn detect_losses(&mut self, streams: &mut Streams, now: Time) {
+        while self.loss_at().is_some_and(|at| at <= now) {
+            self.count_loss(true);
+            self.give_up_oldest(streams);
+        }
+        let memory = 4 * self.rtt.timeout() + MAX_BACKOFF;
+        while self.lost.pop_front_if(|sent| now > sent.stamp.sent_at + memory).is_some() {}
+    }
+
+    fn give_up_oldest(&mut self, streams: &mut Streams) {
+        if let Some(sent) = self.flight.pop_front() {
+            sent.items.iter().for_each(|item| streams.handle_loss(item));
+            self.in_flight -= sent.bytes;
+            self.bandwidth.round.lost += 1;
+            self.lost.push_back(sent);
+        }
+    }
+
+    pub fn give_up_all(&mut self, streams: &mut Streams) {
+        while !self.flight.is_empty() {
+            self.give_up_oldest(streams);
+        }
+    }
+
+    fn stall_at(&self) -> Option<Time> {
+        if self.carrier == Carrier::Ordered && self.is_stalled() {
+            return None;
+        }
+        let since = self.flight.front()?.stamp.sent_at.max(self.progress_at);
+        let timeout = self.rtt.timeout();
+        let is_dead = self.stalled_since.is_some_and(|stalled| since > stalled + DEAD_AFTER);
+        let longest = if is_dead { 8 * DEAD_AFTER } else { MAX_BACKOFF };
+        Some(since + (timeout * (1 << self.timeouts.min(16))).min(longest).max(timeout))
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        [self.loss_at(), self.stall_at()].into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, streams: &mut Streams, now: Time) {
+        self.detect_losses(streams, now);
+        if self.stall_at().is_none_or(|at| now < at) {
+            return;
+        }
+        let since = self.flight.front().map_or(now, |oldest| oldest.stamp.sent_at.max(self.progress_at));
+        self.stalled_since.get_or_insert(since);
+        self.timeouts += 1;
+        if self.carrier == Carrier::Datagram {
+            // Losing the last packet or two of a burst says nothing about the path.
+            if self.in_flight > self.window() / 4 || self.timeouts > 2 && self.rtt.is_measured() {
+                self.congestion.handle_collapse();
+            }
+            self.give_up_all(streams);
+            self.wants_ping = true;
+        }
+    }
+
+    /// The peer is there, perhaps at a new address, so a stalled UDP lane tries again at once.
+    pub fn handle_peer_moved(&mut self, streams: &mut Streams) {
+        self.give_up_all(streams);
+        self.timeouts = 0;
+        self.wants_ping = true;
+    }
+
+    /// Lets other lanes send the oldest packet of a class that this one still holds.
+    pub fn rescue(&mut self, is_express: bool, streams: &mut Streams) -> bool {
+        let rescued = &mut self.rescued[usize::from(is_express)];
+        let first = self.flight.partition_point(|sent| sent.number < *rescued);
+        let found = self.flight.range(first..).find(|sent| sent.is_express == is_express);
+        *rescued = found.map_or(self.next_number, |sent| sent.number + 1);
+        found.inspect(|sent| sent.items.iter().for_each(|item| streams.handle_loss(item))).is_some()
+    }
+}
