@@ -159,20 +159,20 @@ pub async fn run(options: Options) -> io::Result<()> {
         }).await
     });
     for hop in &client.hops {
-        tokio::spawn(client.clone().keep_tls(hop.clone(), None, false, true));
+        tokio::spawn(client.clone().keep_tls(hop.clone(), None, 0, true));
         tokio::spawn(client.clone().keep_udp(hop.clone(), None, true));
     }
     for exit in &client.exits {
         let ways: Vec<_> = if client.hops.is_empty() { vec![None] } else { client.hops.iter().cloned().map(Some).collect() };
         for (n, via) in ways.iter().enumerate() {
             tokio::spawn(client.clone().keep_udp(exit.clone(), via.clone(), n == 0));
-            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), true, true));
+            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), if n < knob("BULKS", 1) as usize { 1 } else { 2 }, true));
         }
-        for via in ways.iter().cycle().skip(ways.len()).take((knob("MAINS", 2) as usize).saturating_sub(ways.len())) {
-            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), true, false));
+        for via in ways.iter().cycle().skip(ways.len()).take((knob("BULKS", 1) as usize).saturating_sub(ways.len())) {
+            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), 1, false));
         }
-        for via in ways.iter().cycle().take(knob("SPARES", 2) as usize) {
-            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), false, false));
+        for via in ways.iter().cycle().take(knob("SPARES", 3) as usize) {
+            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), 0, false));
         }
     }
     tokio::spawn(client.clone().supervise());
@@ -191,7 +191,7 @@ pub async fn run(options: Options) -> io::Result<()> {
 
 impl Client {
     /// Keeps one TLS lane. Unless it `is_first`, it is made only for a relay in use that UDP does not reach.
-    async fn keep_tls(self: Arc<Self>, peer: Arc<Peer>, via: Option<Arc<Peer>>, is_main: bool, is_first: bool) {
+    async fn keep_tls(self: Arc<Self>, peer: Arc<Peer>, via: Option<Arc<Peer>>, mut kind: u8, is_first: bool) {
         while !is_first {
             let waited = peer.link.0.lock().mux.min_rtt().map(|rtt| 2 * rtt + TICK);
             sleep(waited.unwrap_or(TICK)).await;
@@ -200,12 +200,15 @@ impl Client {
             }
         }
         while peer.is_alive() {
-            let Ok(Ok((id, local))) = timeout(Duration::from_secs(10), self.dial(&peer, via.as_ref(), is_main)).await else {
+            let Ok(Ok((id, local))) = timeout(Duration::from_secs(10), self.dial(&peer, via.as_ref(), kind)).await else {
                 sleep(TICK).await;
                 continue;
             };
             loop {
                 sleep(TICK).await;
+                if kind == 2 && self.promote(&peer, via.as_ref(), id) {
+                    kind = 1;
+                }
                 let state = peer.link.0.lock();
                 let is_stuck = state.mux.lane(id).and_then(|lane| lane.stalled_since).is_some_and(|since| now() > since + Duration::from_secs(20));
                 if !state.has_tls(id) || is_stuck || std::net::UdpSocket::bind((local, 0)).is_err() {
@@ -219,7 +222,7 @@ impl Client {
         }
     }
 
-    async fn dial(&self, peer: &Peer, via: Option<&Arc<Peer>>, is_main: bool) -> io::Result<(LaneId, IpAddr)> {
+    async fn dial(&self, peer: &Peer, via: Option<&Arc<Peer>>, kind: u8) -> io::Result<(LaneId, IpAddr)> {
         let stream = dial(via.map_or(peer.address, |hop| hop.address), self.options.source).await?;
         let local = stream.local_addr()?.ip();
         let fd = tune(&stream);
@@ -232,8 +235,8 @@ impl Client {
             }
         };
         let lane = peer.next_lane.fetch_add(1, Relaxed);
-        let preface = Preface::Join { ticket: peer.ticket, lane, is_main, payer: peer.key.verifying_key().to_bytes(), secret: peer.secret };
-        peer.link.with(|state| state.add_tls(lane, is_main, io, fd, frame(&preface)));
+        let preface = Preface::Join { ticket: peer.ticket, lane, kind, payer: peer.key.verifying_key().to_bytes(), secret: peer.secret };
+        peer.link.with(|state| state.add_tls(lane, kind, io, fd, frame(&preface)));
         Ok((lane, local))
     }
 
@@ -249,7 +252,7 @@ impl Client {
         sleep(TICK / 10).await;
         self.routes.lock().insert(route, peer.link.clone());
         peer.link.with(|state| {
-            state.mux.add_lane(lane, Carrier::Datagram, role(is_main), now());
+            state.mux.add_lane(lane, Carrier::Datagram, role(is_main.into()), now());
             state.udp.push(UdpLane {
                 id: lane,
                 route,
@@ -260,21 +263,27 @@ impl Client {
                 meter: via.as_ref().map_or_else(Arc::default, |hop| hop.books.forwarded.clone()),
             });
         });
-        let earlier = self.hops.iter().take_while(|hop| via.as_ref().is_some_and(|via| !Arc::ptr_eq(hop, via))).last();
         let mut is_main = is_main;
         while peer.is_alive() {
             sleep(TICK).await;
             if peer.link.0.lock().mux.lane(lane).is_some_and(|lane| lane.min_rtt.is_some()) {
                 peer.has_udp.store(true, Relaxed);
             }
-            if !is_main && earlier.is_some_and(|hop| hop.is_small()) {
-                is_main = true;
-                peer.link.with(|state| {
-                    state.mux.set_role(lane, Role::Main);
-                    state.tell(&Control::Promote(lane));
-                });
-            }
+            is_main = is_main || self.promote(&peer, via.as_ref(), lane);
         }
+    }
+
+    /// Stripes over a first hop once the one before it is full.
+    fn promote(&self, peer: &Peer, via: Option<&Arc<Peer>>, lane: LaneId) -> bool {
+        let earlier = self.hops.iter().take_while(|hop| via.is_some_and(|via| !Arc::ptr_eq(hop, via))).last();
+        let is_wanted = earlier.is_some_and(|hop| hop.is_small());
+        if is_wanted {
+            peer.link.with(|state| {
+                state.mux.set_role(lane, Role::Main);
+                state.tell(&Control::Promote(lane));
+            });
+        }
+        is_wanted
     }
 
     /// Measures each relay, and gives up an exit that stays silent while another answers.

@@ -22,7 +22,7 @@ use crate::net::{EPOCH, Io, Udp, frame, knob, now, set};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Preface {
-    Join { ticket: u128, lane: LaneId, is_main: bool, payer: [u8; 32], secret: [u8; 32] },
+    Join { ticket: u128, lane: LaneId, kind: u8, payer: [u8; 32], secret: [u8; 32] },
     Forward { ticket: u128, payer: [u8; 32], to: SocketAddr },
 }
 
@@ -44,8 +44,8 @@ pub struct Request {
     pub is_udp: bool,
 }
 
-pub fn role(is_main: bool) -> Role {
-    if is_main { Role::Main } else { Role::Spare }
+pub fn role(kind: u8) -> Role {
+    [Role::Spare, Role::Main, Role::Standby][usize::from(kind)]
 }
 
 /// What a lane has carried, for paying its first hop.
@@ -64,6 +64,7 @@ pub struct TlsLane {
     written: usize,
     is_flushed: bool,
     unsent_limit: u32,
+    _governor: Option<Arc<crate::net::Governor>>,
 }
 
 pub struct UdpLane {
@@ -103,9 +104,9 @@ impl State {
         (self.control.len() >= 4 + length).then(|| borsh::from_slice(&self.control.split_to(4 + length)[4..]).unwrap())
     }
 
-    pub fn add_tls(&mut self, id: LaneId, is_main: bool, io: Box<dyn Io>, fd: RawFd, preface: Vec<u8>) {
-        self.mux.add_lane(id, Carrier::Ordered, role(is_main), now());
-        self.tls.push(TlsLane { id, io, fd, input: BytesMut::new(), output: preface, written: 0, is_flushed: false, unsent_limit: 0 });
+    pub fn add_tls(&mut self, id: LaneId, kind: u8, io: Box<dyn Io>, fd: RawFd, preface: Vec<u8>) {
+        self.mux.add_lane(id, Carrier::Ordered, role(kind), now());
+        self.tls.push(TlsLane { id, io, fd, input: BytesMut::new(), output: preface, written: 0, is_flushed: false, unsent_limit: 0, _governor: (kind != 0).then(|| crate::net::Governor::spawn(fd)) });
     }
 
     pub fn has_tls(&self, id: LaneId) -> bool {
@@ -128,9 +129,6 @@ impl State {
             let size = datagram.len() as u64;
             let expected = self.mux.expected(lane.id);
             let Some((number, packet)) = lane.seal.open(&mut datagram, expected) else { continue };
-            if lane.peer.is_none() {
-                self.mux.add_lane(lane.id, Carrier::Datagram, Role::Spare, now);
-            }
             match self.mux.handle_packet(lane.id, number, datagram.freeze().slice(packet), now) {
                 Ok(is_new) => drop(lane.meter.bytes.fetch_add(size * u64::from(is_new), Relaxed)),
                 Err(error) => panic!("{error}"),
@@ -222,7 +220,7 @@ impl TlsLane {
         }
         let length = self.output.len() as u32 - 4;
         self.output[..4].copy_from_slice(&length.to_be_bytes());
-        let limit = (4 * length).next_power_of_two().clamp(16 << 10, 512 << 10);
+        let limit = (2 * length).next_power_of_two().clamp(16 << 10, 512 << 10);
         if limit > self.unsent_limit {
             self.unsent_limit = limit;
             set(self.fd, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, limit);

@@ -149,3 +149,55 @@ pub fn acceptor(cert: &str, key: &str) -> TlsAcceptor {
 pub async fn handshake<T: Io>(connector: &TlsConnector, io: T) -> io::Result<tokio_rustls::client::TlsStream<T>> {
     connector.connect_with("site.test".try_into().unwrap(), io, |tls| tls.set_buffer_limit(None)).await
 }
+
+/// Holds a socket's pacing to what it delivers, from heavy loss until its queue has gone.
+#[derive(Default)]
+pub struct Governor {
+    /// What it delivers, in bytes a second.
+    pub rate: std::sync::atomic::AtomicU64,
+}
+
+impl Governor {
+    pub fn spawn(fd: RawFd) -> Arc<Self> {
+        const STEP: f64 = 0.2;
+        let governor = Arc::<Self>::default();
+        let weak = Arc::downgrade(&governor);
+        let floor = knob("FLOOR", 3000) as f64;
+        tokio::spawn(async move {
+            let mut history = std::collections::VecDeque::new();
+            let mut cap: Option<f64> = None;
+            let mut least = f64::MAX;
+            loop {
+                tokio::time::sleep(Time::from_secs_f64(STEP)).await;
+                let Some(governor) = weak.upgrade() else { return };
+                let mut info = [0u32; 60];
+                let mut size = 240;
+                unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size) };
+                let (unacked, sacked, lost, resent, rtt) = (info[6], info[7], info[8], info[9], f64::from(info[17]) / 1e6);
+                let (min_rtt, segments, delivered) = (f64::from(info[37]) / 1e6, info[39], info[48]);
+                least = least.min(min_rtt);
+                let gone = i64::from(segments) - i64::from(delivered) - (i64::from(unacked + resent) - i64::from(sacked + lost));
+                history.push_back((delivered, gone));
+                if history.len() > 3 && let Some(before) = history.pop_front() {
+                    let (delivered, gone) = (f64::from(delivered - before.0), (gone - before.1) as f64);
+                    let rate = delivered * 1448.0 / (3.0 * STEP);
+                    governor.rate.store(rate as u64, std::sync::atomic::Ordering::Relaxed);
+                    let old = cap;
+                    if gone >= 12.0 && gone > 2.0 * delivered {
+                        cap = Some(cap.unwrap_or(f64::MAX).min(rate).max(floor));
+                    } else if let Some(held) = cap {
+                        let queue = rtt - least;
+                        let gain = if gone > 0.0 || queue > 0.3 { 0.95 } else if queue > 0.1 { 1.01 } else { 1.0 + 0.3 * (1.0 - queue / 0.12) };
+                        cap = Some((held * gain).max(floor)).filter(|&cap| cap < 200e3);
+                    }
+                    if cap != old {
+                        set(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, cap.map_or(u32::MAX, |cap| cap as u32));
+                        set(fd, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, if cap.is_some() { 2048 } else { 16 << 10 });
+                        if knob("TRACE", 0) > 0 { eprintln!("{:.2} fd {fd} cap {cap:.0?} rate {rate:.0} gone {gone} rtt {rtt} unacked {unacked} sacked {sacked} cwnd {}", now().as_secs_f64(), info[20]); }
+                    }
+                }
+            }
+        });
+        governor
+    }
+}

@@ -71,10 +71,10 @@ pub async fn run(options: Options) -> io::Result<()> {
             let fd = tune(&stream);
             let mut tls = acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await?;
             match read_message(&mut tls).await? {
-                Preface::Join { ticket, lane, is_main, payer, secret } => {
+                Preface::Join { ticket, lane, kind, payer, secret } => {
                     let (link, channel) = relay.session(ticket, payer);
                     channel.account.lock().secret = secret;
-                    link.with(|state| state.add_tls(lane, is_main, Box::new(tls), fd, Vec::new()));
+                    link.with(|state| state.add_tls(lane, kind, Box::new(tls), fd, Vec::new()));
                 }
                 Preface::Forward { ticket, payer, to } => {
                     let (_, channel) = relay.session(ticket, payer);
@@ -82,7 +82,7 @@ pub async fn run(options: Options) -> io::Result<()> {
                     set(tune(&onward), libc::SOL_SOCKET, libc::SO_RCVBUF, knob("HOP_BUFFER", 128 << 10) as u32);
                     let (near_reader, near_writer) = tokio::io::split(tls);
                     let (far_reader, far_writer) = onward.split();
-                    tokio::try_join!(forward(near_reader, far_writer, &channel, false), forward(far_reader, near_writer, &channel, true))?;
+                    tokio::try_join!(forward(near_reader, far_writer, &channel, None), forward(far_reader, near_writer, &channel, Some(Governor::spawn(fd))))?;
                 }
             }
             io::Result::Ok(())
@@ -90,13 +90,14 @@ pub async fn run(options: Options) -> io::Result<()> {
     }
 }
 
-async fn forward(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, channel: &Channel, needs_credit: bool) -> io::Result<()> {
+async fn forward(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, channel: &Channel, governor: Option<Arc<Governor>>) -> io::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     loop {
-        while needs_credit && !channel.has_credit() {
+        while governor.is_some() && !channel.has_credit() {
             channel.paid.notified().await;
         }
-        let count = from.read(&mut buffer).await?;
+        let rate = governor.as_ref().map_or(u64::MAX, |governor| governor.rate.load(std::sync::atomic::Ordering::Relaxed));
+        let count = from.read(&mut buffer[..(rate / 100).clamp(2874, 16 << 10) as usize]).await?;
         if count == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -126,7 +127,7 @@ impl Relay {
             Some(Route::Onward { socket, to, client, channel }) => {
                 *client.lock() = Some(from);
                 channel.account.lock().forwarded += run.len() as u64;
-                run.chunks_mut(stride).for_each(|datagram| drop(self.mask.apply(datagram)));
+                run.chunks_mut(stride).for_each(|datagram| _ = self.mask.apply(datagram));
                 socket.send(*to, run, stride);
             }
             None => {}
@@ -143,7 +144,7 @@ impl Relay {
                 if let Some(client) = *client.lock() && from == to && channel.has_credit() {
                     channel.account.lock().forwarded += batch.len() as u64;
                     // It costs what changing one relay's mask for the other's would.
-                    batch.chunks_mut(stride).for_each(|datagram| drop((relay.mask.apply(datagram), relay.mask.apply(datagram))));
+                    batch.chunks_mut(stride).for_each(|datagram| _ = (relay.mask.apply(datagram), relay.mask.apply(datagram)));
                     relay.udp.send(client, batch, stride);
                 }
             }).await
@@ -176,7 +177,7 @@ impl Relay {
                 Control::Lost(bytes) => channel.account.lock().forgiven = bytes,
                 Control::UdpLane { lane, route, is_main } => {
                     let seal = Seal::new(&channel.account.lock().secret, lane, Side::Relay);
-                    state.mux.add_lane(lane, Carrier::Datagram, role(is_main), now);
+                    state.mux.add_lane(lane, Carrier::Datagram, role(is_main.into()), now);
                     state.udp.push(UdpLane { id: lane, route, socket: self.udp.clone(), peer: None, seal, mask: self.mask.clone(), meter: Arc::default() });
                     self.routes.lock().insert(route, Route::Own(link.clone()));
                 }

@@ -24,12 +24,15 @@ const FLAT_ROUNDS: u32 = 3;
 const ROUNDS_BETWEEN_PROBES: u32 = 8;
 /// Timers are no finer than 1 ms, so the pacer lets this much go at once.
 const BURST: Duration = Duration::from_millis(2);
+/// A sender that was woken late may make up for this much.
+const CATCH_UP: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub(crate) struct Congestion {
     is_starting: bool,
     /// Until a round has filled the path, its samples say little, and the first window is a floor.
     has_filled: bool,
+    has_queued: bool,
     plateau: f64,
     flat_rounds: u32,
     climbs: u32,
@@ -47,6 +50,7 @@ impl Congestion {
         let mut congestion = Self {
             is_starting: true,
             has_filled: false,
+            has_queued: false,
             plateau: 0.0,
             flat_rounds: 0,
             climbs: 0,
@@ -66,11 +70,17 @@ impl Congestion {
     }
 
     pub fn handle_ack(&mut self, bytes: u64, round: Option<Round>, bandwidth: &mut Bandwidth, rtt: &Rtt, now: Time) {
-        self.recovery_window += bytes as f64;
         let pressure = rtt.queue().as_secs_f64() / Self::target(bandwidth.get(), rtt);
+        let losses = round.unwrap_or(bandwidth.round);
+        if losses.lost >= 8 && losses.lost > 2 * losses.acked && pressure > 2.0 {
+            self.recovery_window = self.recovery_window.min(f64::from(losses.acked) * PACKET);
+        } else if pressure < 2.0 {
+            self.recovery_window += bytes as f64;
+        }
+        self.has_queued |= pressure > 0.5;
         if pressure > 1.0 {
             self.climbs = 0;
-            self.is_starting &= !bandwidth.round.is_saturated && pressure < 2.0;
+            self.is_starting &= !bandwidth.round.is_saturated;
         }
         if let Some(round) = round {
             let is_overrun = round.lost >= 4 && 3 * round.lost > round.acked;
@@ -82,8 +92,12 @@ impl Congestion {
                 self.flat_rounds = FLAT_ROUNDS;
                 self.climbs = 0;
             } else {
+                // Only a round that met the path's limit is evidence that the bandwidth has fallen.
+                let has_met_limit = self.has_queued || 8 * round.lost > round.acked;
+                bandwidth.record(round.rate, round.is_saturated && has_met_limit);
                 self.track_growth(bandwidth.get(), round.is_saturated);
             }
+            self.has_queued = false;
         }
         self.update(bandwidth, rtt, now);
     }
@@ -145,6 +159,6 @@ impl Congestion {
     }
 
     pub fn handle_sent(&mut self, bytes: u64, now: Time) {
-        self.paced_until = self.paced_until.max(now) + Duration::from_secs_f64(bytes as f64 / self.rate);
+        self.paced_until = self.paced_until.max(now.saturating_sub(CATCH_UP)) + Duration::from_secs_f64(bytes as f64 / self.rate);
     }
 }

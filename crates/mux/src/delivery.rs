@@ -163,11 +163,14 @@ impl Bandwidth {
             return None;
         }
         self.round_ends = self.delivered;
-        let round = std::mem::take(&mut self.round);
-        if round.is_saturated || round.rate > self.get() {
-            self.recent.push_front(round.rate);
+        Some(std::mem::take(&mut self.round))
+    }
+
+    /// Records a round's rate. Unless it `is_limit`, it can only raise the estimate.
+    pub fn record(&mut self, rate: f64, is_limit: bool) {
+        if is_limit || rate > self.get() {
+            self.recent.push_front(rate);
             self.recent.truncate(ROUNDS);
         }
-        Some(round)
     }
 }

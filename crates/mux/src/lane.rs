@@ -21,13 +21,20 @@ pub const MAX_ORDERED_PACKET: usize = 254 << 10;
 const MIN_ORDERED_PACKET: usize = 2800;
 /// An ordered lane's packet holds this much of its traffic.
 const PACKET_TIME: f64 = 0.01;
+/// A lane that has had nothing to send for less than this was only waiting for its host.
+const REFILL_TIME: Duration = Duration::from_millis(2);
 const FIRST_ORDERED_WINDOW: f64 = 48_000.0;
+/// The loss rate is a mean over about this many packets.
+const LOSS_MEMORY: f64 = 1024.0;
 /// How far urgent packets may overdraw a UDP lane's window.
 const EXPRESS_OVERDRAFT: u64 = 16 << 10;
 /// A lane that has owed an acknowledgement for this long is used only if there is no other.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// Until then, a stalled UDP lane is probed at least this often.
 const MAX_BACKOFF: Duration = Duration::from_millis(700);
+
+/// The rank of a UDP lane that has never been answered.
+pub(crate) const UNPROVEN: u8 = u8::MAX;
 
 /// What carries a lane's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +50,8 @@ pub enum Carrier {
 pub enum Role {
     /// It carries bulk, striped with the other main lanes.
     Main,
+    /// It takes the bulk when the main lanes stall.
+    Standby,
     /// It is kept free of bulk while a main lane works, so that urgent packets find it empty.
     Spare,
 }
@@ -83,6 +92,7 @@ pub(crate) struct Lane {
     pub wants_ping: bool,
     pub rtt: Rtt,
     pub loss: f64,
+    loss_samples: f64,
     next_number: u64,
     flight: VecDeque<Sent>,
     in_flight: u64,
@@ -96,6 +106,9 @@ pub(crate) struct Lane {
     stalled_since: Option<Time>,
     /// Bulk and express packets below these numbers have been handed to other lanes.
     rescued: [u64; 2],
+    /// One more than the number of the last packet of bulk.
+    bulk_end: u64,
+    dry_since: Option<Time>,
     bytes_since_ping: u64,
     bandwidth: Bandwidth,
     is_bandwidth_known: bool,
@@ -114,7 +127,8 @@ impl Lane {
             wants_ping: true,
             congestion: Congestion::new(&rtt, now),
             rtt,
-            loss: 0.01,
+            loss: 0.02,
+            loss_samples: 16.0,
             next_number: 0,
             flight: VecDeque::new(),
             in_flight: 0,
@@ -125,6 +139,8 @@ impl Lane {
             timeouts: 0,
             stalled_since: None,
             rescued: [0; 2],
+            bulk_end: 0,
+            dry_since: None,
             bytes_since_ping: 0,
             bandwidth: Bandwidth::default(),
             is_bandwidth_known: false,
@@ -157,11 +173,20 @@ impl Lane {
         let is_dead = self.dead_at().is_some_and(|at| now >= at);
         let is_main = self.role == Role::Main;
         match self.carrier {
-            Carrier::Datagram if !self.rtt.is_measured() => 9,
-            Carrier::Datagram if is_dead => 8,
+            Carrier::Datagram if !self.rtt.is_measured() => UNPROVEN,
+            // Whatever holds up the main lanes would hold up a spare one, and then nothing would be urgent.
+            Carrier::Ordered if self.role == Role::Spare && !is_express => 11,
+            Carrier::Ordered if is_dead => 9,
+            Carrier::Datagram if is_dead => 10,
             Carrier::Datagram => 2 * u8::from(self.is_stalled()) + u8::from(!is_main),
-            Carrier::Ordered if is_dead => 8,
-            Carrier::Ordered => 4 + 2 * u8::from(is_main == is_express) + u8::from(self.is_stalled()),
+            Carrier::Ordered => match (self.role, is_express, self.is_stalled()) {
+                (Role::Main, false, false) | (Role::Spare, true, false) => 4,
+                (_, true, false) if self.bulk_end <= self.acked_end && self.bandwidth.get() * self.rtt.min().as_secs_f64() > FIRST_ORDERED_WINDOW => 4,
+                (Role::Standby, _, false) => 5,
+                (Role::Main | Role::Standby, false, true) | (Role::Spare, true, true) => 6,
+                (_, _, false) => 7,
+                (_, _, true) => 8,
+            },
         }
     }
 
@@ -191,7 +216,7 @@ impl Lane {
             return self.congestion.window;
         }
         let min_rtt = self.rtt.min().as_secs_f64();
-        let repairs = (2.0 * self.longest_pause).min(4.0 * min_rtt);
+        let repairs = (4.0 * self.longest_pause).min(6.0 * min_rtt);
         let gain = if self.is_bandwidth_known { 2.0 } else { 4.0 };
         let window = self.bandwidth.get() * (gain * min_rtt + repairs + 2.0 * PACKET_TIME);
         let floor = if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { FIRST_ORDERED_WINDOW };
@@ -208,9 +233,13 @@ impl Lane {
         Some(if is_paced { self.congestion.next_send() } else { Time::ZERO })
     }
 
-    pub fn handle_no_data(&mut self) {
+    pub fn packets_in_flight(&self) -> usize {
+        self.flight.len()
+    }
+
+    pub fn handle_no_data(&mut self, now: Time) {
         if self.in_flight < self.window() {
-            self.bandwidth.handle_no_data(self.in_flight);
+            self.dry_since.get_or_insert(now);
         }
     }
 
@@ -228,6 +257,12 @@ impl Lane {
     pub fn handle_sent(&mut self, bytes: u64, items: Vec<Item>, is_express: bool, is_ping: bool, now: Time) -> u64 {
         if self.flight.is_empty() && now > self.progress_at + 2 * self.rtt.smoothed {
             self.rtt.forget_queue();
+        }
+        if self.dry_since.take().is_some_and(|since| now > since + REFILL_TIME) || self.flight.is_empty() && is_express {
+            self.bandwidth.handle_no_data(self.in_flight);
+        }
+        if !is_express && !items.is_empty() {
+            self.bulk_end = self.next_number + 1;
         }
         let number = self.take_number();
         let stamp = self.bandwidth.stamp(self.in_flight, now);
@@ -277,21 +312,25 @@ impl Lane {
         self.timeouts = 0;
         self.stalled_since = None;
         self.bandwidth.round.acked += packets;
-        let is_late = self.carrier == Carrier::Ordered && self.rtt.latest > 2 * self.rtt.min() + MAX_ACK_DELAY;
-        (0..packets).for_each(|_| self.count_loss(is_late));
+        // TCP hides its losses, but each one stops the acknowledgements for a round trip.
+        let pause = waiting_since.map_or(Duration::ZERO, |since| now - since);
+        let is_late = self.carrier == Carrier::Ordered && self.rtt.latest > self.rtt.min() * 7 / 4 + MAX_ACK_DELAY && pause > self.rtt.min() * 3 / 4;
+        (0..packets).for_each(|packet| self.count_loss(is_late && packet == 0));
         self.detect_losses(streams, now);
         let round = self.bandwidth.handle_ack(bytes, stamp, self.rtt.min(), now);
         match self.carrier {
             Carrier::Datagram => self.congestion.handle_ack(bytes, round, &mut self.bandwidth, &self.rtt, now),
             Carrier::Ordered => {
-                let pause = waiting_since.map_or(0.0, |since| (now - since).as_secs_f64());
-                if !stamp.is_app_limited {
-                    self.longest_pause = self.longest_pause.max(pause);
+                if is_late {
+                    self.longest_pause = self.longest_pause.max(pause.as_secs_f64());
+                }
+                if let Some(round) = round {
+                    self.bandwidth.record(round.rate, round.is_saturated);
                 }
                 if let Some(round) = round.filter(|round| round.is_saturated) {
                     self.longest_pause *= 0.9;
                     self.is_bandwidth_known |= round.rate < self.bandwidth.get();
-                    if self.rtt.queue() > 8 * self.rtt.min() + 4 * MAX_ACK_DELAY {
+                    if self.rtt.queue() > 12 * self.rtt.min() + 4 * MAX_ACK_DELAY {
                         self.bandwidth.replace(round.rate);
                     }
                 }
@@ -301,7 +340,8 @@ impl Lane {
     }
 
     fn count_loss(&mut self, is_lost: bool) {
-        self.loss += (f64::from(u8::from(is_lost)) - self.loss) / 1024.0;
+        self.loss_samples = (self.loss_samples + 1.0).min(LOSS_MEMORY);
+        self.loss += (f64::from(u8::from(is_lost)) - self.loss) / self.loss_samples;
     }
 
     /// When the oldest packet counts as lost, since a later one has arrived (RACK, RFC 8985).

@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 
 use crate::echo::Echoes;
 use crate::frame::{Frame, StreamFrame};
-use crate::lane::{Carrier, Lane, LaneStats, MAX_DATAGRAM_PACKET, MAX_ORDERED_PACKET, Role};
+use crate::lane::{Carrier, Lane, LaneStats, MAX_DATAGRAM_PACKET, MAX_ORDERED_PACKET, Role, UNPROVEN};
 use crate::streams::{Item, Streams};
 use crate::{CONTROL, LaneId, Time, Violation};
 
@@ -164,7 +164,7 @@ impl Session {
 
     fn has_duty(&self, lane: &Lane, is_express: bool, now: Time) -> bool {
         let rank = lane.rank(is_express, now);
-        self.lanes.values().all(|other| other.rank(is_express, now) >= rank)
+        rank != UNPROVEN && self.lanes.values().all(|other| other.rank(is_express, now) >= rank)
     }
 
     /// Appends the lane's next packet to `out`, and returns its number.
@@ -215,8 +215,18 @@ impl Session {
         let is_udp = lane.carrier == Carrier::Datagram;
         let has_duty = self.has_duty(lane, true, now);
         let may_echo = has_duty || is_udp && lane.rtt.is_measured() && !lane.is_stalled();
-        let (loss, rate) = (lane.loss, lane.rate());
-        if may_echo && let Some(echo) = self.echoes.take(id, is_udp, end - frames, now) {
+        let loss = self.lanes.values().filter(|other| other.carrier == lane.carrier && other.rtt.is_measured()).map(|other| other.loss);
+        let loss = loss.fold(0.0, f64::max);
+        let rate = lane.rate();
+        // TCP's window counts packets, and a lane with a hole holds more of them. So the emptiest goes first.
+        let rank = lane.rank(true, now);
+        let is_emptiest = |except: Option<LaneId>| {
+            is_udp || self.lanes.iter().all(|(&other_id, other)| {
+                Some(other_id) == except || other.rank(true, now) != rank || other.packets_in_flight() >= lane.packets_in_flight() || other.ready_at(true).is_none()
+            })
+        };
+        let has_duty = has_duty && is_emptiest(None);
+        if may_echo && let Some(echo) = self.echoes.take(id, is_udp, end - frames, |first| is_emptiest(Some(first)), now) {
             out.extend_from_slice(&echo.frames);
             *items = echo.items;
             return;
@@ -253,7 +263,7 @@ impl Session {
             && !(has_duty && self.streams.has_bulk())
             && let Some(lane) = self.lanes.get_mut(&id)
         {
-            lane.handle_no_data();
+            lane.handle_no_data(now);
         }
     }
 
