@@ -210,7 +210,7 @@ impl Client {
                     kind = 1;
                 }
                 let state = peer.link.0.lock();
-                let is_stuck = state.mux.lane(id).and_then(|lane| lane.stalled_since).is_some_and(|since| now() > since + Duration::from_secs(20));
+                let is_stuck = state.mux.lane(id).and_then(|lane| Some(lane.stalled_since?.max(lane.heard_at))).is_some_and(|since| now() > since + Duration::from_secs(20));
                 if !state.has_tls(id) || is_stuck || std::net::UdpSocket::bind((local, 0)).is_err() {
                     break;
                 }

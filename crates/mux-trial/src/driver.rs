@@ -105,6 +105,7 @@ impl State {
     }
 
     pub fn add_tls(&mut self, id: LaneId, kind: u8, io: Box<dyn Io>, fd: RawFd, preface: Vec<u8>) {
+        if kind == 0 && knob("CUBIC", 0) > 0 { unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, libc::TCP_CONGESTION, b"reno".as_ptr().cast(), 4) }; }
         self.mux.add_lane(id, Carrier::Ordered, role(kind), now());
         self.tls.push(TlsLane { id, io, fd, input: BytesMut::new(), output: preface, written: 0, is_flushed: false, unsent_limit: 0, _governor: (kind != 0).then(|| crate::net::Governor::spawn(fd)) });
     }

@@ -187,7 +187,7 @@ impl Governor {
                         cap = Some(cap.unwrap_or(f64::MAX).min(rate).max(floor));
                     } else if let Some(held) = cap {
                         let queue = rtt - least;
-                        let gain = if gone > 0.0 || queue > 0.3 { 0.95 } else if queue > 0.1 { 1.01 } else { 1.0 + 0.3 * (1.0 - queue / 0.12) };
+                        let gain = if gone > 0.0 || queue > 0.25 { 0.95 } else if queue > 0.1 || delivered == 0.0 { 1.0 } else { 1.0 + 0.3 * (1.0 - queue / 0.12) };
                         cap = Some((held * gain).max(floor)).filter(|&cap| cap < 200e3);
                     }
                     if cap != old {

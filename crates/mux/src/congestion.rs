@@ -33,6 +33,7 @@ pub(crate) struct Congestion {
     /// Until a round has filled the path, its samples say little, and the first window is a floor.
     has_filled: bool,
     has_queued: bool,
+    was_congested: bool,
     plateau: f64,
     flat_rounds: u32,
     climbs: u32,
@@ -51,6 +52,7 @@ impl Congestion {
             is_starting: true,
             has_filled: false,
             has_queued: false,
+            was_congested: false,
             plateau: 0.0,
             flat_rounds: 0,
             climbs: 0,
@@ -84,7 +86,9 @@ impl Congestion {
         }
         if let Some(round) = round {
             let is_overrun = round.lost >= 4 && 3 * round.lost > round.acked;
-            if round.is_saturated && (is_overrun || pressure > 2.0) {
+            let is_congested = round.is_saturated && (is_overrun || pressure > 2.0);
+            // One such round may be a pause of either host.
+            if std::mem::replace(&mut self.was_congested, is_congested) && is_congested {
                 bandwidth.replace(round.rate);
                 self.is_starting = false;
                 self.has_filled = true;
@@ -117,6 +121,11 @@ impl Congestion {
                 self.climbs = 0;
             }
         }
+    }
+
+    /// A packet that was given up has arrived after all.
+    pub fn handle_false_loss(&mut self, bytes: u64) {
+        self.recovery_window += bytes as f64;
     }
 
     pub fn handle_collapse(&mut self) {

@@ -55,14 +55,16 @@ impl Rtt {
         }
     }
 
-    pub fn add(&mut self, sample: Duration, now: Time) {
+    /// Unless the lane `may_reroute`, its least round trip never rises.
+    pub fn add(&mut self, sample: Duration, may_reroute: bool, now: Time) {
         if !self.is_measured() {
             *self = Self::new(sample);
         }
         self.latest = sample;
         self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (7 * self.smoothed + sample) / 8;
-        self.base.add(sample, MIN_RTT_PERIOD, now);
+        let least = if may_reroute { sample } else { sample.min(self.min()) };
+        self.base.add(least, MIN_RTT_PERIOD, now);
         self.standing.add(sample, self.smoothed / 6, now);
     }
 

@@ -73,6 +73,8 @@ pub struct LaneStats {
     pub loss: f64,
     /// Since when an acknowledgement has been owed, if it is overdue.
     pub stalled_since: Option<Time>,
+    /// When a packet last arrived on it.
+    pub heard_at: Time,
 }
 
 #[derive(Debug)]
@@ -90,6 +92,7 @@ pub(crate) struct Lane {
     pub role: Role,
     pub inbound: Inbound,
     pub wants_ping: bool,
+    pub heard_at: Time,
     pub rtt: Rtt,
     pub loss: f64,
     loss_samples: f64,
@@ -125,6 +128,7 @@ impl Lane {
             role,
             inbound: Inbound::default(),
             wants_ping: true,
+            heard_at: now,
             congestion: Congestion::new(&rtt, now),
             rtt,
             loss: 0.02,
@@ -157,6 +161,7 @@ impl Lane {
             window: self.window(),
             loss: self.loss,
             stalled_since: self.stalled_since,
+            heard_at: self.heard_at,
         }
     }
 
@@ -292,7 +297,11 @@ impl Lane {
                     packets += 1;
                     if is_in_flight {
                         self.in_flight -= sent.bytes;
-                    } else if sent.number < self.acked_end {
+                    } else {
+                        self.bandwidth.round.lost = self.bandwidth.round.lost.saturating_sub(1);
+                        self.congestion.handle_false_loss(sent.bytes);
+                    }
+                    if !is_in_flight && sent.number < self.acked_end {
                         let lateness = (now - sent.stamp.sent_at).saturating_sub(self.rtt.latest);
                         self.reordering = self.reordering.max(lateness * 5 / 4).min(self.rtt.smoothed);
                     }
@@ -306,7 +315,7 @@ impl Lane {
         if number >= self.acked_end {
             self.acked_end = number + 1;
             let elapsed = now - stamp.sent_at;
-            self.rtt.add(elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8), now);
+            self.rtt.add(elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8), self.carrier == Carrier::Datagram, now);
         }
         self.progress_at = now;
         self.timeouts = 0;

@@ -49,6 +49,7 @@ pub struct Session {
     payload_at: Time,
     payload_gap: Duration,
     nudge_at: Option<Time>,
+    is_nudging: bool,
 }
 
 impl Session {
@@ -64,6 +65,7 @@ impl Session {
             payload_at: now,
             payload_gap: Duration::ZERO,
             nudge_at: None,
+            is_nudging: false,
         }
     }
 
@@ -132,6 +134,7 @@ impl Session {
             return Ok(false);
         }
         self.heard_at = now;
+        lane.heard_at = now;
         self.unanswered_since = None;
         let is_ping = packet.try_get_u8().map_err(|_| Violation::Malformed)? == PING;
         let mut wants_ack = is_ping;
@@ -240,7 +243,7 @@ impl Session {
             while self.rescue(id, true) {}
             self.streams.fill_express(out, end, items);
             self.streams.fill_datagrams(out, end);
-            if out.len() > frames && loss > ECHO_LOSS {
+            if out.len() > frames && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS) {
                 self.echoes.offer(&out[frames..], items, id, rate, now);
             }
         }
@@ -293,6 +296,9 @@ impl Session {
             lane.handle_timeout(&mut self.streams, now);
         }
         if self.nudge_at.take_if(|at| *at <= now).is_some() && self.streams.count() > 0 {
+            // The lane in use may have died with its last acknowledgements, so another repeats this.
+            self.streams.report_taken();
+            self.is_nudging = true;
             let best = self.lanes.values().map(|lane| lane.rank(true, now)).min();
             for lane in self.lanes.values_mut() {
                 lane.wants_ping |= Some(lane.rank(true, now)) == best;

@@ -249,6 +249,16 @@ impl Streams {
         }
     }
 
+    /// Tells the writers all that has been taken, which also acknowledges it.
+    pub fn report_taken(&mut self) {
+        for (&id, stream) in &mut self.all {
+            if stream.recv.taken > stream.reported_taken && !stream.recv.is_over() {
+                stream.unacked_notes.insert(Note::Taken);
+                self.notes.insert((id, Note::Taken));
+            }
+        }
+    }
+
     /// Confirms to the writer that everything, and the end, has been passed on.
     pub fn take_end(&mut self, id: StreamId) {
         if let Some(Stream { recv, .. }) = self.all.get_mut(&id)
