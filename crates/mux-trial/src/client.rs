@@ -77,20 +77,40 @@ impl Peer {
             if total == signed {
                 return None;
             }
-            let due = *unpaid_since.get_or_insert(now) + Duration::from_secs(if total - signed < 32 << 10 { 10 } else { 1 });
-            if total - signed < (signed / 64).clamp(64 << 10, 4 << 20).min(own.capacity.load(Relaxed) / 8).max(64 << 10) && now < due {
+            let due = *unpaid_since.get_or_insert(now)
+                + Duration::from_secs(if total - signed < 32 << 10 { 10 } else { 1 });
+            if total - signed
+                < (signed / 64)
+                    .clamp(64 << 10, 4 << 20)
+                    .min(own.capacity.load(Relaxed) / 8)
+                    .max(64 << 10)
+                && now < due
+            {
                 return Some(due);
             }
             unpaid_since = None;
             own.signed.store(total, Relaxed);
-            state.tell(&Control::Receipt { total, signature: own_key.sign(&total.to_be_bytes()).to_bytes() });
+            state.tell(&Control::Receipt {
+                total,
+                signature: own_key.sign(&total.to_be_bytes()).to_bytes(),
+            });
             let lost = own.forwarded.lost.load(Relaxed);
             if std::mem::replace(&mut told_lost, lost) < lost {
                 state.tell(&Control::Lost(lost));
             }
             None
         });
-        Arc::new(Self { address, link, ticket: rand::random(), secret: rand::random(), key, books, next_lane: 0.into(), has_udp: false.into(), is_used: false.into() })
+        Arc::new(Self {
+            address,
+            link,
+            ticket: rand::random(),
+            secret: rand::random(),
+            key,
+            books,
+            next_lane: 0.into(),
+            has_udp: false.into(),
+            is_used: false.into(),
+        })
     }
 
     /// Whether the relay's own link is what limits it, so that another would add to it.
@@ -108,16 +128,26 @@ impl Peer {
 struct Metered<T>(T, Arc<Peer>);
 
 impl<T: Io> AsyncRead for Metered<T> {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
-        self.1.link.with(|_| self.1.books.forwarded.bytes.fetch_add((buffer.filled().len() - before) as u64, Relaxed));
+        self.1.link.with(|_| {
+            self.1.books.forwarded.bytes.fetch_add((buffer.filled().len() - before) as u64, Relaxed)
+        });
         Poll::Ready(Ok(()))
     }
 }
 
 impl<T: Io> AsyncWrite for Metered<T> {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         let count = ready!(Pin::new(&mut self.0).poll_write(context, bytes))?;
         self.1.books.forwarded.bytes.fetch_add(count as u64, Relaxed);
         Poll::Ready(Ok(count))
@@ -147,28 +177,44 @@ pub async fn run(options: Options) -> io::Result<()> {
     });
     let own = client.clone();
     tokio::spawn(async move {
-        own.udp.serve(|batch, stride, from| {
-            by_route(&own.mask, batch, stride, |route, run| {
-                if let Some(link) = own.routes.lock().get(&route) {
-                    link.with(|state| state.handle_datagrams(route, run, stride, from));
-                }
-                if let Some(hop) = own.hops.iter().find(|hop| hop.address == from) {
-                    hop.link.with(|_| ());
-                }
+        own.udp
+            .serve(|batch, stride, from| {
+                by_route(&own.mask, batch, stride, |route, run| {
+                    if let Some(link) = own.routes.lock().get(&route) {
+                        link.with(|state| state.handle_datagrams(route, run, stride, from));
+                    }
+                    if let Some(hop) = own.hops.iter().find(|hop| hop.address == from) {
+                        hop.link.with(|_| ());
+                    }
+                })
             })
-        }).await
+            .await
     });
     for hop in &client.hops {
         tokio::spawn(client.clone().keep_tls(hop.clone(), None, 0, true));
         tokio::spawn(client.clone().keep_udp(hop.clone(), None, true));
     }
     for exit in &client.exits {
-        let ways: Vec<_> = if client.hops.is_empty() { vec![None] } else { client.hops.iter().cloned().map(Some).collect() };
+        let ways: Vec<_> = if client.hops.is_empty() {
+            vec![None]
+        } else {
+            client.hops.iter().cloned().map(Some).collect()
+        };
         for (n, via) in ways.iter().enumerate() {
             tokio::spawn(client.clone().keep_udp(exit.clone(), via.clone(), n == 0));
-            tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), if n < knob("BULKS", 1) as usize { 1 } else { 2 }, true));
+            tokio::spawn(client.clone().keep_tls(
+                exit.clone(),
+                via.clone(),
+                if n < knob("BULKS", 1) as usize { 1 } else { 2 },
+                true,
+            ));
         }
-        for via in ways.iter().cycle().skip(ways.len()).take((knob("BULKS", 1) as usize).saturating_sub(ways.len())) {
+        for via in ways
+            .iter()
+            .cycle()
+            .skip(ways.len())
+            .take((knob("BULKS", 1) as usize).saturating_sub(ways.len()))
+        {
             tokio::spawn(client.clone().keep_tls(exit.clone(), via.clone(), 1, false));
         }
         for via in ways.iter().cycle().take(knob("SPARES", 3) as usize) {
@@ -180,8 +226,15 @@ pub async fn run(options: Options) -> io::Result<()> {
     tokio::spawn(async move {
         while let Ok((mut caller, _)) = api.accept().await {
             let _ = caller.read(&mut [0; 4096]).await;
-            let rows: Vec<_> = own.hops.iter().chain(&own.exits).map(|peer| format!("{{\"signed_bytes\":{}}}", peer.books.signed.load(Relaxed))).collect();
-            let _ = caller.write_all(format!("HTTP/1.0 200 OK\r\n\r\n[{}]", rows.join(",")).as_bytes()).await;
+            let rows: Vec<_> = own
+                .hops
+                .iter()
+                .chain(&own.exits)
+                .map(|peer| format!("{{\"signed_bytes\":{}}}", peer.books.signed.load(Relaxed)))
+                .collect();
+            let _ = caller
+                .write_all(format!("HTTP/1.0 200 OK\r\n\r\n[{}]", rows.join(",")).as_bytes())
+                .await;
         }
     });
     loop {
@@ -191,7 +244,13 @@ pub async fn run(options: Options) -> io::Result<()> {
 
 impl Client {
     /// Keeps one TLS lane. Unless it `is_first`, it is made only for a relay in use that UDP does not reach.
-    async fn keep_tls(self: Arc<Self>, peer: Arc<Peer>, via: Option<Arc<Peer>>, mut kind: u8, is_first: bool) {
+    async fn keep_tls(
+        self: Arc<Self>,
+        peer: Arc<Peer>,
+        via: Option<Arc<Peer>>,
+        mut kind: u8,
+        is_first: bool,
+    ) {
         while !is_first {
             let waited = peer.link.0.lock().mux.min_rtt().map(|rtt| 2 * rtt + TICK);
             sleep(waited.unwrap_or(TICK)).await;
@@ -200,7 +259,9 @@ impl Client {
             }
         }
         while peer.is_alive() {
-            let Ok(Ok((id, local))) = timeout(Duration::from_secs(10), self.dial(&peer, via.as_ref(), kind)).await else {
+            let Ok(Ok((id, local))) =
+                timeout(Duration::from_secs(10), self.dial(&peer, via.as_ref(), kind)).await
+            else {
                 sleep(TICK).await;
                 continue;
             };
@@ -210,8 +271,13 @@ impl Client {
                     kind = 1;
                 }
                 let state = peer.link.0.lock();
-                let is_stuck = state.mux.lane(id).and_then(|lane| Some(lane.stalled_since?.max(lane.heard_at))).is_some_and(|since| now() > since + Duration::from_secs(20));
-                if !state.has_tls(id) || is_stuck || std::net::UdpSocket::bind((local, 0)).is_err() {
+                let is_stuck = state
+                    .mux
+                    .lane(id)
+                    .and_then(|lane| Some(lane.stalled_since?.max(lane.heard_at)))
+                    .is_some_and(|since| now() > since + Duration::from_secs(20));
+                if !state.has_tls(id) || is_stuck || std::net::UdpSocket::bind((local, 0)).is_err()
+                {
                     break;
                 }
             }
@@ -222,20 +288,37 @@ impl Client {
         }
     }
 
-    async fn dial(&self, peer: &Peer, via: Option<&Arc<Peer>>, kind: u8) -> io::Result<(LaneId, IpAddr)> {
+    async fn dial(
+        &self,
+        peer: &Peer,
+        via: Option<&Arc<Peer>>,
+        kind: u8,
+    ) -> io::Result<(LaneId, IpAddr)> {
         let stream = dial(via.map_or(peer.address, |hop| hop.address), self.options.source).await?;
         let local = stream.local_addr()?.ip();
         let fd = tune(&stream);
-        let mut tls = handshake(&self.connector, BufReader::with_capacity(256 << 10, stream)).await?;
+        let mut tls =
+            handshake(&self.connector, BufReader::with_capacity(256 << 10, stream)).await?;
         let io: Box<dyn Io> = match via {
             None => Box::new(tls),
             Some(hop) => {
-                tls.write_all(&frame(&Preface::Forward { ticket: hop.ticket, payer: hop.key.verifying_key().to_bytes(), to: peer.address })).await?;
+                tls.write_all(&frame(&Preface::Forward {
+                    ticket: hop.ticket,
+                    payer: hop.key.verifying_key().to_bytes(),
+                    to: peer.address,
+                }))
+                .await?;
                 Box::new(handshake(&self.connector, Metered(tls, hop.clone())).await?)
             }
         };
         let lane = peer.next_lane.fetch_add(1, Relaxed);
-        let preface = Preface::Join { ticket: peer.ticket, lane, kind, payer: peer.key.verifying_key().to_bytes(), secret: peer.secret };
+        let preface = Preface::Join {
+            ticket: peer.ticket,
+            lane,
+            kind,
+            payer: peer.key.verifying_key().to_bytes(),
+            secret: peer.secret,
+        };
         peer.link.with(|state| state.add_tls(lane, kind, io, fd, frame(&preface)));
         Ok((lane, local))
     }
@@ -275,7 +358,8 @@ impl Client {
 
     /// Stripes over a first hop once the one before it is full.
     fn promote(&self, peer: &Peer, via: Option<&Arc<Peer>>, lane: LaneId) -> bool {
-        let earlier = self.hops.iter().take_while(|hop| via.is_some_and(|via| !Arc::ptr_eq(hop, via))).last();
+        let earlier =
+            self.hops.iter().take_while(|hop| via.is_some_and(|via| !Arc::ptr_eq(hop, via))).last();
         let is_wanted = earlier.is_some_and(|hop| hop.is_small());
         if is_wanted {
             peer.link.with(|state| {
@@ -295,18 +379,33 @@ impl Client {
             sleep(TICK).await;
             let now = now();
             for (peer, history) in peers.iter().zip(&mut history) {
-                let total = peer.link.0.lock().mux.streams.totals().arrived + peer.books.forwarded.bytes.load(Relaxed);
+                let total = peer.link.0.lock().mux.streams.totals().arrived
+                    + peer.books.forwarded.bytes.load(Relaxed);
                 history.push_back((now, total));
-                if history.len() > 5 && let Some((then, before)) = history.pop_front() {
-                    peer.books.peak.fetch_max(((total - before) as f64 / (now - then).as_secs_f64()) as u64, Relaxed);
+                if history.len() > 5
+                    && let Some((then, before)) = history.pop_front()
+                {
+                    peer.books.peak.fetch_max(
+                        ((total - before) as f64 / (now - then).as_secs_f64()) as u64,
+                        Relaxed,
+                    );
                 }
             }
             let silence = |exit: &Peer| {
                 let state = exit.link.0.lock();
-                let rtt = state.mux.min_rtt().filter(|_| !state.is_closed && state.mux.streams.count() > 0)?;
-                state.mux.unanswered_since().filter(|&since| now > since + 2 * rtt + 4 * TICK).map(|since| (since, rtt))
+                let rtt = state
+                    .mux
+                    .min_rtt()
+                    .filter(|_| !state.is_closed && state.mux.streams.count() > 0)?;
+                state
+                    .mux
+                    .unanswered_since()
+                    .filter(|&since| now > since + 2 * rtt + 4 * TICK)
+                    .map(|since| (since, rtt))
             };
-            let Some((silent, (since, rtt))) = self.exits.iter().find_map(|exit| Some((exit, silence(exit)?))) else {
+            let Some((silent, (since, rtt))) =
+                self.exits.iter().find_map(|exit| Some((exit, silence(exit)?)))
+            else {
                 asked = None;
                 continue;
             };
@@ -315,7 +414,9 @@ impl Client {
                 self.exits.iter().for_each(|exit| exit.link.with(|state| state.mux.ping()));
             }
             let (at, answered) = asked.as_mut().unwrap();
-            if self.exits.iter().any(|exit| exit.link.0.lock().mux.heard_at() > *at) && now > *answered.get_or_insert(now) + 4 * rtt + 6 * TICK {
+            if self.exits.iter().any(|exit| exit.link.0.lock().mux.heard_at() > *at)
+                && now > *answered.get_or_insert(now) + 4 * rtt + 6 * TICK
+            {
                 eprintln!("{now:?}: giving up {}", silent.address);
                 silent.link.with(|state| state.is_closed = true);
             }
@@ -326,10 +427,16 @@ impl Client {
     fn open(&self, to: SocketAddr, is_udp: bool) -> (Link, StreamId) {
         let mut sites = self.sites.lock();
         let alive = || (0..self.exits.len()).filter(|&n| self.exits[n].is_alive());
-        let load = |n: usize| sites.values().filter(|(exit, streams)| *exit == n && *streams > 0).count();
+        let load =
+            |n: usize| sites.values().filter(|(exit, streams)| *exit == n && *streams > 0).count();
         let first = alive().next().unwrap_or(0);
-        let kept = sites.get(&to.ip()).filter(|(exit, streams)| *streams > 0 && self.exits[*exit].is_alive()).map(|site| site.0);
-        let chosen = kept.or_else(|| alive().filter(|_| self.exits[first].is_small()).min_by_key(|&n| load(n))).unwrap_or(first);
+        let kept = sites
+            .get(&to.ip())
+            .filter(|(exit, streams)| *streams > 0 && self.exits[*exit].is_alive())
+            .map(|site| site.0);
+        let chosen = kept
+            .or_else(|| alive().filter(|_| self.exits[first].is_small()).min_by_key(|&n| load(n)))
+            .unwrap_or(first);
         let site = sites.entry(to.ip()).or_default();
         *site = (chosen, site.1 + 1);
         let exit = &self.exits[chosen];
@@ -351,7 +458,12 @@ impl Client {
         app.read_exact(&mut bytes[..methods]).await?;
         app.write_all(&[5, 0]).await?;
         app.read_exact(&mut bytes[..10]).await?;
-        let address = |bytes: &[u8]| SocketAddr::from(([bytes[4], bytes[5], bytes[6], bytes[7]], u16::from_be_bytes([bytes[8], bytes[9]])));
+        let address = |bytes: &[u8]| {
+            SocketAddr::from((
+                [bytes[4], bytes[5], bytes[6], bytes[7]],
+                u16::from_be_bytes([bytes[8], bytes[9]]),
+            ))
+        };
         if bytes[1] == 1 {
             let to = address(&bytes);
             app.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;

@@ -29,11 +29,21 @@ pub enum Preface {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Control {
     Capacity(u64),
-    Receipt { total: u64, signature: [u8; 64] },
+    Receipt {
+        total: u64,
+        signature: [u8; 64],
+    },
     /// What arrived on UDP routes, and what was lost there.
     Lost(u64),
-    UdpLane { lane: LaneId, route: u32, is_main: bool },
-    Route { route: u32, to: SocketAddr },
+    UdpLane {
+        lane: LaneId,
+        route: u32,
+        is_main: bool,
+    },
+    Route {
+        route: u32,
+        to: SocketAddr,
+    },
     Promote(LaneId),
     Close(LaneId),
 }
@@ -101,13 +111,34 @@ impl State {
             self.control.extend_from_slice(&bytes);
         }
         let length = u32::from_le_bytes(*self.control.first_chunk()?) as usize;
-        (self.control.len() >= 4 + length).then(|| borsh::from_slice(&self.control.split_to(4 + length)[4..]).unwrap())
+        (self.control.len() >= 4 + length)
+            .then(|| borsh::from_slice(&self.control.split_to(4 + length)[4..]).unwrap())
     }
 
     pub fn add_tls(&mut self, id: LaneId, kind: u8, io: Box<dyn Io>, fd: RawFd, preface: Vec<u8>) {
-        if kind == 0 && knob("CUBIC", 0) > 0 { unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, libc::TCP_CONGESTION, b"reno".as_ptr().cast(), 4) }; }
+        if kind == 0 && knob("CUBIC", 0) > 0 {
+            unsafe {
+                libc::setsockopt(
+                    fd,
+                    libc::IPPROTO_TCP,
+                    libc::TCP_CONGESTION,
+                    b"reno".as_ptr().cast(),
+                    4,
+                )
+            };
+        }
         self.mux.add_lane(id, Carrier::Ordered, role(kind), now());
-        self.tls.push(TlsLane { id, io, fd, input: BytesMut::new(), output: preface, written: 0, is_flushed: false, unsent_limit: 0, _governor: (kind != 0).then(|| crate::net::Governor::spawn(fd)) });
+        self.tls.push(TlsLane {
+            id,
+            io,
+            fd,
+            input: BytesMut::new(),
+            output: preface,
+            written: 0,
+            is_flushed: false,
+            unsent_limit: 0,
+            _governor: (kind != 0).then(|| crate::net::Governor::spawn(fd)),
+        });
     }
 
     pub fn has_tls(&self, id: LaneId) -> bool {
@@ -180,13 +211,15 @@ impl State {
 impl TlsLane {
     fn receive(&mut self, mux: &mut Session, context: &mut Context, now: Time) -> io::Result<()> {
         loop {
-            while let Some(length) = self.input.first_chunk().map(|bytes| u32::from_be_bytes(*bytes) as usize)
+            while let Some(length) =
+                self.input.first_chunk().map(|bytes| u32::from_be_bytes(*bytes) as usize)
                 && self.input.len() >= 4 + length
             {
                 let packet = self.input.split_to(4 + length).freeze().slice(4..);
                 mux.handle_packet(self.id, mux.expected(self.id), packet, now).unwrap();
             }
-            let wanted = self.input.first_chunk().map_or(0, |bytes| u32::from_be_bytes(*bytes) as usize + 4);
+            let wanted =
+                self.input.first_chunk().map_or(0, |bytes| u32::from_be_bytes(*bytes) as usize + 4);
             self.input.reserve(wanted.saturating_sub(self.input.len()).max(256));
             // Stopping at the next header keeps each packet in one allocation, with no copy.
             let most = if wanted > 4096 { wanted + 4 - self.input.len() } else { 4096 };
@@ -201,7 +234,11 @@ impl TlsLane {
 
     fn flush(&mut self, context: &mut Context) -> io::Result<bool> {
         while self.written < self.output.len() {
-            let Poll::Ready(count) = Pin::new(&mut self.io).poll_write(context, &self.output[self.written..])? else { return Ok(false) };
+            let Poll::Ready(count) =
+                Pin::new(&mut self.io).poll_write(context, &self.output[self.written..])?
+            else {
+                return Ok(false);
+            };
             self.written += count;
         }
         self.is_flushed = self.is_flushed || Pin::new(&mut self.io).poll_flush(context)?.is_ready();
@@ -233,7 +270,10 @@ impl TlsLane {
 
 impl Link {
     /// `host` is called each time before packets are built, and returns when it next wants to be.
-    pub fn spawn(side: Side, mut host: impl FnMut(&Link, &mut State, Time) -> Option<Time> + Send + 'static) -> Self {
+    pub fn spawn(
+        side: Side,
+        mut host: impl FnMut(&Link, &mut State, Time) -> Option<Time> + Send + 'static,
+    ) -> Self {
         let buffer = if side == Side::Client { 64 << 20 } else { 16 << 20 };
         let state = State {
             mux: Session::new(side, buffer, now()),
@@ -261,7 +301,9 @@ impl Link {
             state.driver = Some(context.waker().clone());
             let now = now();
             let mux = &mut state.mux;
-            state.tls.retain_mut(|lane| lane.receive(mux, context, now).inspect_err(|_| mux.remove_lane(lane.id)).is_ok());
+            state.tls.retain_mut(|lane| {
+                lane.receive(mux, context, now).inspect_err(|_| mux.remove_lane(lane.id)).is_ok()
+            });
             state.mux.handle_timeout(now);
             let wanted = host(&own, state, now);
             state.send(context, &mut batch, now);
@@ -270,10 +312,23 @@ impl Link {
             }
             if !trace.is_zero() && now > traced + trace {
                 traced = now;
-                for id in state.tls.iter().map(|lane| lane.id).chain(state.udp.iter().map(|lane| lane.id)) {
+                for id in
+                    state.tls.iter().map(|lane| lane.id).chain(state.udp.iter().map(|lane| lane.id))
+                {
                     let Some(lane) = state.mux.lane(id) else { continue };
-                    eprintln!("{:.2} {:x} lane {id} min {:.0?} rtt {:.0?} kB/s {:.0} flight {} window {} loss {:.3} stalled {} sent {}", now.as_secs_f64(), Arc::as_ptr(&own.0) as usize & 0xfffff,
-                        lane.min_rtt.unwrap_or_default(), lane.rtt, lane.bandwidth / 1e3, lane.in_flight, lane.window, lane.loss, lane.stalled_since.is_some(), state.mux.streams.totals().sent);
+                    eprintln!(
+                        "{:.2} {:x} lane {id} min {:.0?} rtt {:.0?} kB/s {:.0} flight {} window {} loss {:.3} stalled {} sent {}",
+                        now.as_secs_f64(),
+                        Arc::as_ptr(&own.0) as usize & 0xfffff,
+                        lane.min_rtt.unwrap_or_default(),
+                        lane.rtt,
+                        lane.bandwidth / 1e3,
+                        lane.in_flight,
+                        lane.window,
+                        lane.loss,
+                        lane.stalled_since.is_some(),
+                        state.mux.streams.totals().sent
+                    );
                 }
             }
             if let Some(at) = state.mux.next_timer(now).into_iter().chain(wanted).min() {
@@ -298,7 +353,11 @@ impl Link {
         outcome
     }
 
-    pub async fn wait<T>(&self, id: StreamId, mut look: impl FnMut(&mut Streams) -> Option<T>) -> io::Result<T> {
+    pub async fn wait<T>(
+        &self,
+        id: StreamId,
+        mut look: impl FnMut(&mut Streams) -> Option<T>,
+    ) -> io::Result<T> {
         poll_fn(|context| {
             let mut state = self.0.lock();
             if state.is_closed {
@@ -328,7 +387,15 @@ impl Link {
             let mut buffer = BytesMut::new();
             loop {
                 let is_open = |streams: &Streams| streams.send_state(id) == SendState::Open;
-                let room = self.wait(id, |streams| if is_open(streams) { Some(streams.room(id)).filter(|&room| room > 0) } else { Some(0) }).await?;
+                let room = self
+                    .wait(id, |streams| {
+                        if is_open(streams) {
+                            Some(streams.room(id)).filter(|&room| room > 0)
+                        } else {
+                            Some(0)
+                        }
+                    })
+                    .await?;
                 if room == 0 {
                     return Err(reset());
                 }
@@ -347,14 +414,19 @@ impl Link {
         let inward = async {
             let mut chunks = Vec::<Bytes>::new();
             loop {
-                let last = self.wait(id, |streams| loop {
-                    match streams.read(id) {
-                        Read::Data(bytes) => chunks.push(bytes),
-                        Read::Blocked if chunks.is_empty() => return None,
-                        last => return Some(last),
-                    }
-                }).await?;
-                let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk.chunk())).collect();
+                let last = self
+                    .wait(id, |streams| {
+                        loop {
+                            match streams.read(id) {
+                                Read::Data(bytes) => chunks.push(bytes),
+                                Read::Blocked if chunks.is_empty() => return None,
+                                last => return Some(last),
+                            }
+                        }
+                    })
+                    .await?;
+                let mut slices: Vec<_> =
+                    chunks.iter().map(|chunk| IoSlice::new(chunk.chunk())).collect();
                 let mut rest = &mut slices[..];
                 while !rest.is_empty() {
                     let count = writer.write_vectored(rest).await?;

@@ -35,7 +35,9 @@ impl Channel {
     /// All that may have been carried by now.
     fn limit(&self) -> u64 {
         let Account { paid, forgiven, .. } = *self.account.lock();
-        paid + (paid / 4).min(self.rate).min(32 << 20).max(1 << 20) + paid / 32 + forgiven.min(paid / 8)
+        paid + (paid / 4).min(self.rate).min(32 << 20).max(1 << 20)
+            + paid / 32
+            + forgiven.min(paid / 8)
     }
 
     fn has_credit(&self) -> bool {
@@ -45,7 +47,12 @@ impl Channel {
 
 enum Route {
     Own(Link),
-    Onward { socket: Arc<Udp>, to: SocketAddr, client: Arc<Mutex<Option<SocketAddr>>>, channel: Arc<Channel> },
+    Onward {
+        socket: Arc<Udp>,
+        to: SocketAddr,
+        client: Arc<Mutex<Option<SocketAddr>>>,
+        channel: Arc<Channel>,
+    },
 }
 
 struct Relay {
@@ -61,9 +68,17 @@ pub async fn run(options: Options) -> io::Result<()> {
     let listener = TcpListener::bind(listen).await?;
     let acceptor = acceptor(&options.cert, options.key.as_ref().unwrap());
     let mask = Mask::new(options.secret.as_bytes());
-    let relay = Arc::new(Relay { udp: Udp::bind(listen)?, mask, options, sessions: Mutex::default(), routes: Mutex::default() });
+    let relay = Arc::new(Relay {
+        udp: Udp::bind(listen)?,
+        mask,
+        options,
+        sessions: Mutex::default(),
+        routes: Mutex::default(),
+    });
     let own = relay.clone();
-    tokio::spawn(async move { own.udp.serve(|batch, stride, from| own.handle_datagrams(batch, stride, from)).await });
+    tokio::spawn(async move {
+        own.udp.serve(|batch, stride, from| own.handle_datagrams(batch, stride, from)).await
+    });
     loop {
         let (stream, _) = listener.accept().await?;
         let (relay, acceptor) = (relay.clone(), acceptor.clone());
@@ -79,10 +94,18 @@ pub async fn run(options: Options) -> io::Result<()> {
                 Preface::Forward { ticket, payer, to } => {
                     let (_, channel) = relay.session(ticket, payer);
                     let mut onward = dial(to, None).await?;
-                    set(tune(&onward), libc::SOL_SOCKET, libc::SO_RCVBUF, knob("HOP_BUFFER", 128 << 10) as u32);
+                    set(
+                        tune(&onward),
+                        libc::SOL_SOCKET,
+                        libc::SO_RCVBUF,
+                        knob("HOP_BUFFER", 128 << 10) as u32,
+                    );
                     let (near_reader, near_writer) = tokio::io::split(tls);
                     let (far_reader, far_writer) = onward.split();
-                    tokio::try_join!(forward(near_reader, far_writer, &channel, None), forward(far_reader, near_writer, &channel, Some(Governor::spawn(fd))))?;
+                    tokio::try_join!(
+                        forward(near_reader, far_writer, &channel, None),
+                        forward(far_reader, near_writer, &channel, Some(Governor::spawn(fd)))
+                    )?;
                 }
             }
             io::Result::Ok(())
@@ -90,13 +113,20 @@ pub async fn run(options: Options) -> io::Result<()> {
     }
 }
 
-async fn forward(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, channel: &Channel, governor: Option<Arc<Governor>>) -> io::Result<()> {
+async fn forward(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    channel: &Channel,
+    governor: Option<Arc<Governor>>,
+) -> io::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     loop {
         while governor.is_some() && !channel.has_credit() {
             channel.paid.notified().await;
         }
-        let rate = governor.as_ref().map_or(u64::MAX, |governor| governor.rate.load(std::sync::atomic::Ordering::Relaxed));
+        let rate = governor
+            .as_ref()
+            .map_or(u64::MAX, |governor| governor.rate.load(std::sync::atomic::Ordering::Relaxed));
         let count = from.read(&mut buffer[..(rate / 100).clamp(2874, 16 << 10) as usize]).await?;
         if count == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -108,7 +138,12 @@ async fn forward(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unp
 }
 
 /// Unmasks a batch, and calls `handle` for each run of datagrams with one route.
-pub fn by_route(mask: &Mask, batch: &mut [u8], stride: usize, mut handle: impl FnMut(u32, &mut [u8])) {
+pub fn by_route(
+    mask: &Mask,
+    batch: &mut [u8],
+    stride: usize,
+    mut handle: impl FnMut(u32, &mut [u8]),
+) {
     let routes: Vec<_> = batch.chunks_mut(stride).map(|datagram| mask.apply(datagram)).collect();
     let mut start = 0;
     for run in routes.chunk_by(|a, b| a == b) {
@@ -123,7 +158,9 @@ pub fn by_route(mask: &Mask, batch: &mut [u8], stride: usize, mut handle: impl F
 impl Relay {
     fn handle_datagrams(&self, batch: &mut [u8], stride: usize, from: SocketAddr) {
         by_route(&self.mask, batch, stride, |route, run| match self.routes.lock().get(&route) {
-            Some(Route::Own(link)) => link.with(|state| state.handle_datagrams(route, run, stride, from)),
+            Some(Route::Own(link)) => {
+                link.with(|state| state.handle_datagrams(route, run, stride, from))
+            }
             Some(Route::Onward { socket, to, client, channel }) => {
                 *client.lock() = Some(from);
                 channel.account.lock().forwarded += run.len() as u64;
@@ -137,36 +174,63 @@ impl Relay {
     fn add_route(self: &Arc<Self>, route: u32, to: SocketAddr, channel: Arc<Channel>) {
         let socket = Udp::bind(([0, 0, 0, 0], 0).into()).unwrap();
         let client = Arc::new(Mutex::new(None));
-        self.routes.lock().insert(route, Route::Onward { socket: socket.clone(), to, client: client.clone(), channel: channel.clone() });
+        self.routes.lock().insert(
+            route,
+            Route::Onward {
+                socket: socket.clone(),
+                to,
+                client: client.clone(),
+                channel: channel.clone(),
+            },
+        );
         let relay = self.clone();
         tokio::spawn(async move {
-            socket.serve(|batch, stride, from| {
-                if let Some(client) = *client.lock() && from == to && channel.has_credit() {
-                    channel.account.lock().forwarded += batch.len() as u64;
-                    // It costs what changing one relay's mask for the other's would.
-                    batch.chunks_mut(stride).for_each(|datagram| _ = (relay.mask.apply(datagram), relay.mask.apply(datagram)));
-                    relay.udp.send(client, batch, stride);
-                }
-            }).await
+            socket
+                .serve(|batch, stride, from| {
+                    if let Some(client) = *client.lock()
+                        && from == to
+                        && channel.has_credit()
+                    {
+                        channel.account.lock().forwarded += batch.len() as u64;
+                        // It costs what changing one relay's mask for the other's would.
+                        batch.chunks_mut(stride).for_each(|datagram| {
+                            _ = (relay.mask.apply(datagram), relay.mask.apply(datagram))
+                        });
+                        relay.udp.send(client, batch, stride);
+                    }
+                })
+                .await
         });
     }
 
     fn session(self: &Arc<Self>, ticket: u128, payer: [u8; 32]) -> (Link, Arc<Channel>) {
-        self.sessions.lock().entry(ticket).or_insert_with(|| {
-            let rate = (self.options.mbps * 125_000.0) as u64;
-            let channel = Arc::new(Channel { account: Mutex::default(), paid: Notify::new(), rate });
-            let payer = VerifyingKey::from_bytes(&payer).unwrap();
-            let (relay, own) = (self.clone(), channel.clone());
-            let link = Link::spawn(Side::Relay, move |link, state, now| {
-                relay.serve(link, state, &own, &payer, now);
-                None
-            });
-            link.with(|state| state.tell(&Control::Capacity(rate)));
-            (link, channel)
-        }).clone()
+        self.sessions
+            .lock()
+            .entry(ticket)
+            .or_insert_with(|| {
+                let rate = (self.options.mbps * 125_000.0) as u64;
+                let channel =
+                    Arc::new(Channel { account: Mutex::default(), paid: Notify::new(), rate });
+                let payer = VerifyingKey::from_bytes(&payer).unwrap();
+                let (relay, own) = (self.clone(), channel.clone());
+                let link = Link::spawn(Side::Relay, move |link, state, now| {
+                    relay.serve(link, state, &own, &payer, now);
+                    None
+                });
+                link.with(|state| state.tell(&Control::Capacity(rate)));
+                (link, channel)
+            })
+            .clone()
     }
 
-    fn serve(self: &Arc<Self>, link: &Link, state: &mut State, channel: &Arc<Channel>, payer: &VerifyingKey, now: Time) {
+    fn serve(
+        self: &Arc<Self>,
+        link: &Link,
+        state: &mut State,
+        channel: &Arc<Channel>,
+        payer: &VerifyingKey,
+        now: Time,
+    ) {
         while let Some(message) = state.poll_control() {
             match message {
                 Control::Receipt { total, signature } => {
@@ -178,7 +242,15 @@ impl Relay {
                 Control::UdpLane { lane, route, is_main } => {
                     let seal = Seal::new(&channel.account.lock().secret, lane, Side::Relay);
                     state.mux.add_lane(lane, Carrier::Datagram, role(is_main.into()), now);
-                    state.udp.push(UdpLane { id: lane, route, socket: self.udp.clone(), peer: None, seal, mask: self.mask.clone(), meter: Arc::default() });
+                    state.udp.push(UdpLane {
+                        id: lane,
+                        route,
+                        socket: self.udp.clone(),
+                        peer: None,
+                        seal,
+                        mask: self.mask.clone(),
+                        meter: Arc::default(),
+                    });
                     self.routes.lock().insert(route, Route::Own(link.clone()));
                 }
                 Control::Route { route, to } => self.add_route(route, to, channel.clone()),

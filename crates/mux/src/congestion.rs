@@ -71,7 +71,14 @@ impl Congestion {
         0.008 + rtt.min().as_secs_f64() / 8.0 + PACKET / 3.0 / bandwidth.max(MIN_RATE)
     }
 
-    pub fn handle_ack(&mut self, bytes: u64, round: Option<Round>, bandwidth: &mut Bandwidth, rtt: &Rtt, now: Time) {
+    pub fn handle_ack(
+        &mut self,
+        bytes: u64,
+        round: Option<Round>,
+        bandwidth: &mut Bandwidth,
+        rtt: &Rtt,
+        now: Time,
+    ) {
         let pressure = rtt.queue().as_secs_f64() / Self::target(bandwidth.get(), rtt);
         let losses = round.unwrap_or(bandwidth.round);
         if losses.lost >= 8 && losses.lost > 2 * losses.acked && pressure > 2.0 {
@@ -146,7 +153,8 @@ impl Congestion {
             self.drain_began = now;
         }
         let is_draining = (now - self.drain_began).as_secs_f64() < (2.5 * target).min(min_rtt);
-        let is_probing = self.flat_rounds < FLAT_ROUNDS || self.flat_rounds.is_multiple_of(ROUNDS_BETWEEN_PROBES);
+        let is_probing = self.flat_rounds < FLAT_ROUNDS
+            || self.flat_rounds.is_multiple_of(ROUNDS_BETWEEN_PROBES);
         let gain = if self.is_starting {
             STARTUP_GAIN
         } else if is_draining {
@@ -168,6 +176,7 @@ impl Congestion {
     }
 
     pub fn handle_sent(&mut self, bytes: u64, now: Time) {
-        self.paced_until = self.paced_until.max(now.saturating_sub(CATCH_UP)) + Duration::from_secs_f64(bytes as f64 / self.rate);
+        self.paced_until = self.paced_until.max(now.saturating_sub(CATCH_UP))
+            + Duration::from_secs_f64(bytes as f64 / self.rate);
     }
 }

@@ -152,7 +152,13 @@ impl Bandwidth {
     }
 
     /// Takes an acknowledgement of `bytes`, whose newest packet has `stamp`. Returns a round that ended.
-    pub fn handle_ack(&mut self, bytes: u64, stamp: Stamp, min_rtt: Duration, now: Time) -> Option<Round> {
+    pub fn handle_ack(
+        &mut self,
+        bytes: u64,
+        stamp: Stamp,
+        min_rtt: Duration,
+        now: Time,
+    ) -> Option<Round> {
         self.delivered += bytes;
         self.delivered_at = now;
         self.flight_began = self.flight_began.max(stamp.sent_at);

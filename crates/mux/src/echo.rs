@@ -36,14 +36,29 @@ impl Echoes {
         let earned_at = self.earned_at.max(now) + cost;
         if earned_at <= now + Duration::from_secs_f64(SAVING) {
             self.earned_at = earned_at;
-            self.queue.push_back(Echo { frames: frames.to_vec(), items: items.to_vec(), first_lane: lane, first_at: now });
+            self.queue.push_back(Echo {
+                frames: frames.to_vec(),
+                items: items.to_vec(),
+                first_lane: lane,
+                first_at: now,
+            });
         }
     }
 
     /// The oldest copy that `lane` may send in `room` bytes.
-    pub fn take(&mut self, lane: LaneId, may_repeat: bool, room: usize, is_best: impl Fn(LaneId) -> bool, now: Time) -> Option<Echo> {
+    pub fn take(
+        &mut self,
+        lane: LaneId,
+        may_repeat: bool,
+        room: usize,
+        is_best: impl Fn(LaneId) -> bool,
+        now: Time,
+    ) -> Option<Echo> {
         while self.queue.pop_front_if(|echo| now > echo.first_at + LIFETIME).is_some() {}
-        let is_due = |echo: &Echo| echo.first_lane != lane && is_best(echo.first_lane) || may_repeat && now >= echo.first_at + SPACING;
+        let is_due = |echo: &Echo| {
+            echo.first_lane != lane && is_best(echo.first_lane)
+                || may_repeat && now >= echo.first_at + SPACING
+        };
         let at = self.queue.iter().position(|echo| echo.frames.len() <= room && is_due(echo))?;
         self.queue.remove(at)
     }

@@ -14,7 +14,10 @@ pub(crate) const MAX_ACK_RANGES: usize = 24;
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
     /// Packets of this lane that arrived, newest first, and how long ago the newest did.
-    Ack { delay: Duration, ranges: Vec<Range<u64>> },
+    Ack {
+        delay: Duration,
+        ranges: Vec<Range<u64>>,
+    },
     /// The peer may send this much payload in all.
     Limit(u64),
     Stream(StreamId, StreamFrame),
@@ -22,18 +25,35 @@ pub(crate) enum Frame {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum StreamFrame {
-    Data { offset: u64, bytes: Bytes },
-    Datagram { number: u64, bytes: Bytes },
+    Data {
+        offset: u64,
+        bytes: Bytes,
+    },
+    Datagram {
+        number: u64,
+        bytes: Bytes,
+    },
     /// The request that opens a stream, or its answer.
     Head(Bytes),
     /// The stream ends after `size` bytes, which are all to be read.
-    End { size: u64, code: u64 },
+    End {
+        size: u64,
+        code: u64,
+    },
     /// The stream is abandoned after `size` bytes, which need not be read.
-    Reset { size: u64, code: u64 },
+    Reset {
+        size: u64,
+        code: u64,
+    },
     /// The reader has passed on this much, and perhaps the end.
-    Taken { offset: u64, is_end: bool },
+    Taken {
+        offset: u64,
+        is_end: bool,
+    },
     /// The reader wants no more.
-    Stop { code: u64 },
+    Stop {
+        code: u64,
+    },
 }
 
 const ACK: u8 = 0;

@@ -186,7 +186,13 @@ impl Lane {
             Carrier::Datagram => 2 * u8::from(self.is_stalled()) + u8::from(!is_main),
             Carrier::Ordered => match (self.role, is_express, self.is_stalled()) {
                 (Role::Main, false, false) | (Role::Spare, true, false) => 4,
-                (_, true, false) if self.bulk_end <= self.acked_end && self.bandwidth.get() * self.rtt.min().as_secs_f64() > FIRST_ORDERED_WINDOW => 4,
+                (_, true, false)
+                    if self.bulk_end <= self.acked_end
+                        && self.bandwidth.get() * self.rtt.min().as_secs_f64()
+                            > FIRST_ORDERED_WINDOW =>
+                {
+                    4
+                }
                 (Role::Standby, _, false) => 5,
                 (Role::Main | Role::Standby, false, true) | (Role::Spare, true, true) => 6,
                 (_, _, false) => 7,
@@ -200,7 +206,9 @@ impl Lane {
         match self.carrier {
             Carrier::Datagram => self.congestion.rate,
             Carrier::Ordered if self.is_bandwidth_known => self.bandwidth.get(),
-            Carrier::Ordered => self.bandwidth.get().max(FIRST_ORDERED_WINDOW / self.rtt.timeout().as_secs_f64()),
+            Carrier::Ordered => {
+                self.bandwidth.get().max(FIRST_ORDERED_WINDOW / self.rtt.timeout().as_secs_f64())
+            }
         }
     }
 
@@ -224,7 +232,8 @@ impl Lane {
         let repairs = (4.0 * self.longest_pause).min(6.0 * min_rtt);
         let gain = if self.is_bandwidth_known { 2.0 } else { 4.0 };
         let window = self.bandwidth.get() * (gain * min_rtt + repairs + 2.0 * PACKET_TIME);
-        let floor = if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { FIRST_ORDERED_WINDOW };
+        let floor =
+            if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { FIRST_ORDERED_WINDOW };
         window.max(floor) as u64
     }
 
@@ -259,11 +268,20 @@ impl Lane {
     }
 
     /// Records a packet that the peer will acknowledge, and returns its number.
-    pub fn handle_sent(&mut self, bytes: u64, items: Vec<Item>, is_express: bool, is_ping: bool, now: Time) -> u64 {
+    pub fn handle_sent(
+        &mut self,
+        bytes: u64,
+        items: Vec<Item>,
+        is_express: bool,
+        is_ping: bool,
+        now: Time,
+    ) -> u64 {
         if self.flight.is_empty() && now > self.progress_at + 2 * self.rtt.smoothed {
             self.rtt.forget_queue();
         }
-        if self.dry_since.take().is_some_and(|since| now > since + REFILL_TIME) || self.flight.is_empty() && is_express {
+        if self.dry_since.take().is_some_and(|since| now > since + REFILL_TIME)
+            || self.flight.is_empty() && is_express
+        {
             self.bandwidth.handle_no_data(self.in_flight);
         }
         if !is_express && !items.is_empty() {
@@ -279,11 +297,18 @@ impl Lane {
         number
     }
 
-    pub fn handle_ack(&mut self, delay: Duration, ranges: &[Range<u64>], streams: &mut Streams, now: Time) -> Result<(), Violation> {
+    pub fn handle_ack(
+        &mut self,
+        delay: Duration,
+        ranges: &[Range<u64>],
+        streams: &mut Streams,
+        now: Time,
+    ) -> Result<(), Violation> {
         if ranges.first().is_some_and(|range| range.end > self.next_number) {
             return Err(Violation::FalseAck);
         }
-        let waiting_since = self.flight.front().map(|oldest| oldest.stamp.sent_at.max(self.progress_at));
+        let waiting_since =
+            self.flight.front().map(|oldest| oldest.stamp.sent_at.max(self.progress_at));
         let mut bytes = 0;
         let mut packets = 0;
         let mut newest: Option<(u64, Stamp)> = None;
@@ -303,7 +328,8 @@ impl Lane {
                     }
                     if !is_in_flight && sent.number < self.acked_end {
                         let lateness = (now - sent.stamp.sent_at).saturating_sub(self.rtt.latest);
-                        self.reordering = self.reordering.max(lateness * 5 / 4).min(self.rtt.smoothed);
+                        self.reordering =
+                            self.reordering.max(lateness * 5 / 4).min(self.rtt.smoothed);
                     }
                     if newest.is_none_or(|(number, _)| number < sent.number) {
                         newest = Some((sent.number, sent.stamp));
@@ -315,7 +341,11 @@ impl Lane {
         if number >= self.acked_end {
             self.acked_end = number + 1;
             let elapsed = now - stamp.sent_at;
-            self.rtt.add(elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8), self.carrier == Carrier::Datagram, now);
+            self.rtt.add(
+                elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8),
+                self.carrier == Carrier::Datagram,
+                now,
+            );
         }
         self.progress_at = now;
         self.timeouts = 0;
@@ -323,12 +353,16 @@ impl Lane {
         self.bandwidth.round.acked += packets;
         // TCP hides its losses, but each one stops the acknowledgements for a round trip.
         let pause = waiting_since.map_or(Duration::ZERO, |since| now - since);
-        let is_late = self.carrier == Carrier::Ordered && self.rtt.latest > self.rtt.min() * 7 / 4 + MAX_ACK_DELAY && pause > self.rtt.min() * 3 / 4;
+        let is_late = self.carrier == Carrier::Ordered
+            && self.rtt.latest > self.rtt.min() * 7 / 4 + MAX_ACK_DELAY
+            && pause > self.rtt.min() * 3 / 4;
         (0..packets).for_each(|packet| self.count_loss(is_late && packet == 0));
         self.detect_losses(streams, now);
         let round = self.bandwidth.handle_ack(bytes, stamp, self.rtt.min(), now);
         match self.carrier {
-            Carrier::Datagram => self.congestion.handle_ack(bytes, round, &mut self.bandwidth, &self.rtt, now),
+            Carrier::Datagram => {
+                self.congestion.handle_ack(bytes, round, &mut self.bandwidth, &self.rtt, now)
+            }
             Carrier::Ordered => {
                 if is_late {
                     self.longest_pause = self.longest_pause.max(pause.as_secs_f64());
@@ -403,7 +437,8 @@ impl Lane {
         if self.stall_at().is_none_or(|at| now < at) {
             return;
         }
-        let since = self.flight.front().map_or(now, |oldest| oldest.stamp.sent_at.max(self.progress_at));
+        let since =
+            self.flight.front().map_or(now, |oldest| oldest.stamp.sent_at.max(self.progress_at));
         self.stalled_since.get_or_insert(since);
         self.timeouts += 1;
         if self.carrier == Carrier::Datagram {

@@ -62,7 +62,11 @@ impl Seal {
     }
 
     /// Opens an unmasked datagram in place, and returns its number and where its packet lies.
-    pub fn open(&self, datagram: &mut [u8], expected: u64) -> Option<(u64, std::ops::Range<usize>)> {
+    pub fn open(
+        &self,
+        datagram: &mut [u8],
+        expected: u64,
+    ) -> Option<(u64, std::ops::Range<usize>)> {
         let (header, sealed) = datagram.split_first_chunk_mut::<HEADER>()?;
         let ahead = (u64::from_be_bytes(*header) as u32).wrapping_sub(expected as u32) as i32;
         let number = expected.checked_add_signed(ahead.into())?;

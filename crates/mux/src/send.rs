@@ -93,7 +93,8 @@ impl Send {
         self.lost.remove(range.clone());
         self.acked.insert(range);
         let prefix = self.acked_prefix();
-        while self.chunks.pop_front_if(|(at, chunk)| *at + chunk.len() as u64 <= prefix).is_some() {}
+        while self.chunks.pop_front_if(|(at, chunk)| *at + chunk.len() as u64 <= prefix).is_some() {
+        }
     }
 
     pub fn handle_loss(&mut self, mut range: Range<u64>) {

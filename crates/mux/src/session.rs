@@ -7,7 +7,9 @@ use bytes::{Buf, Bytes};
 
 use crate::echo::Echoes;
 use crate::frame::{Frame, StreamFrame};
-use crate::lane::{Carrier, Lane, LaneStats, MAX_DATAGRAM_PACKET, MAX_ORDERED_PACKET, Role, UNPROVEN};
+use crate::lane::{
+    Carrier, Lane, LaneStats, MAX_DATAGRAM_PACKET, MAX_ORDERED_PACKET, Role, UNPROVEN,
+};
 use crate::streams::{Item, Streams};
 use crate::{CONTROL, LaneId, Time, Violation};
 
@@ -127,7 +129,13 @@ impl Session {
     }
 
     /// Takes a packet, and says whether it is new. An ordered lane's are numbered from 0.
-    pub fn handle_packet(&mut self, id: LaneId, number: u64, mut packet: Bytes, now: Time) -> Result<bool, Violation> {
+    pub fn handle_packet(
+        &mut self,
+        id: LaneId,
+        number: u64,
+        mut packet: Bytes,
+        now: Time,
+    ) -> Result<bool, Violation> {
         let Some(lane) = self.lanes.get_mut(&id) else { return Ok(false) };
         let expected = lane.inbound.expected();
         if !lane.inbound.admit(number) {
@@ -205,11 +213,22 @@ impl Session {
         self.unanswered_since.get_or_insert(now);
         let number = lane.handle_sent(bytes, items, is_express, is_ping, now);
         // A ping behind a burst shows a loss at its end in one round trip, without a timeout.
-        lane.wants_ping |= has_frames && !is_express && is_dry && lane.carrier == Carrier::Datagram && lane.loss > ECHO_LOSS;
+        lane.wants_ping |= has_frames
+            && !is_express
+            && is_dry
+            && lane.carrier == Carrier::Datagram
+            && lane.loss > ECHO_LOSS;
         Some(number)
     }
 
-    fn fill_express(&mut self, id: LaneId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>, now: Time) {
+    fn fill_express(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+        now: Time,
+    ) {
         let lane = &self.lanes[&id];
         if lane.ready_at(true).is_none() {
             return;
@@ -218,18 +237,29 @@ impl Session {
         let is_udp = lane.carrier == Carrier::Datagram;
         let has_duty = self.has_duty(lane, true, now);
         let may_echo = has_duty || is_udp && lane.rtt.is_measured() && !lane.is_stalled();
-        let loss = self.lanes.values().filter(|other| other.carrier == lane.carrier && other.rtt.is_measured()).map(|other| other.loss);
+        let loss = self
+            .lanes
+            .values()
+            .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured())
+            .map(|other| other.loss);
         let loss = loss.fold(0.0, f64::max);
         let rate = lane.rate();
         // TCP's window counts packets, and a lane with a hole holds more of them. So the emptiest goes first.
         let rank = lane.rank(true, now);
         let is_emptiest = |except: Option<LaneId>| {
-            is_udp || self.lanes.iter().all(|(&other_id, other)| {
-                Some(other_id) == except || other.rank(true, now) != rank || other.packets_in_flight() >= lane.packets_in_flight() || other.ready_at(true).is_none()
-            })
+            is_udp
+                || self.lanes.iter().all(|(&other_id, other)| {
+                    Some(other_id) == except
+                        || other.rank(true, now) != rank
+                        || other.packets_in_flight() >= lane.packets_in_flight()
+                        || other.ready_at(true).is_none()
+                })
         };
         let has_duty = has_duty && is_emptiest(None);
-        if may_echo && let Some(echo) = self.echoes.take(id, is_udp, end - frames, |first| is_emptiest(Some(first)), now) {
+        if may_echo
+            && let Some(echo) =
+                self.echoes.take(id, is_udp, end - frames, |first| is_emptiest(Some(first)), now)
+        {
             out.extend_from_slice(&echo.frames);
             *items = echo.items;
             return;
@@ -249,7 +279,14 @@ impl Session {
         }
     }
 
-    fn fill_bulk(&mut self, id: LaneId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>, now: Time) {
+    fn fill_bulk(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+        now: Time,
+    ) {
         let lane = &self.lanes[&id];
         let has_duty = self.has_duty(lane, false, now);
         if has_duty && lane.ready_at(false).is_some_and(|at| at <= now) {

@@ -368,7 +368,11 @@ impl Streams {
         self.limits.peer_limit = self.limits.peer_limit.max(total);
     }
 
-    pub(crate) fn handle_frame(&mut self, id: StreamId, frame: StreamFrame) -> Result<(), Violation> {
+    pub(crate) fn handle_frame(
+        &mut self,
+        id: StreamId,
+        frame: StreamFrame,
+    ) -> Result<(), Violation> {
         if self.side == Side::Relay && !self.opened.contains(id) {
             if self.all.len().max(self.opened.len()) > MAX_STREAMS {
                 return Err(Violation::TooManyStreams);
@@ -399,7 +403,8 @@ impl Streams {
                 self.change_recv(id, |recv| recv.handle_end(size, code)).transpose()?;
             }
             StreamFrame::Reset { size, code } => {
-                let reset = |recv: &mut Recv| recv.handle_end(size, code).map(|()| recv.abandon(code));
+                let reset =
+                    |recv: &mut Recv| recv.handle_end(size, code).map(|()| recv.abandon(code));
                 self.change_recv(id, reset).transpose()?;
             }
             StreamFrame::Taken { offset, is_end } => {
@@ -482,7 +487,9 @@ impl Streams {
             && out.len() + MAX_HEADER < end
         {
             let is_thin = self.all.get(&id).is_some_and(|stream| stream.is_thin(id));
-            if is_thin && (self.emit_lost(id, out, end, items) || self.emit_fresh(id, out, end, items) > 0) {
+            if is_thin
+                && (self.emit_lost(id, out, end, items) || self.emit_fresh(id, out, end, items) > 0)
+            {
                 continue;
             }
             self.thin.remove(&id);
@@ -542,7 +549,12 @@ impl Streams {
 
     /// Appends repairs, and then fresh bulk. Returns whether it repaired a stream that has nothing
     /// else to send, whose reader is therefore waiting for just this packet.
-    pub(crate) fn fill_bulk(&mut self, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>) -> bool {
+    pub(crate) fn fill_bulk(
+        &mut self,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+    ) -> bool {
         let mut is_last_repair = false;
         while let Some(&id) = self.repairs.first()
             && out.len() + MAX_HEADER < end
@@ -573,7 +585,13 @@ impl Streams {
         is_last_repair
     }
 
-    fn emit_lost(&mut self, id: StreamId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>) -> bool {
+    fn emit_lost(
+        &mut self,
+        id: StreamId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+    ) -> bool {
         let Some(stream) = self.all.get_mut(&id) else { return false };
         let Some(lost) = stream.send.first_lost() else { return false };
         let range = begin_data(id, lost, out, end);
@@ -582,7 +600,13 @@ impl Streams {
         true
     }
 
-    fn emit_fresh(&mut self, id: StreamId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>) -> u64 {
+    fn emit_fresh(
+        &mut self,
+        id: StreamId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+    ) -> u64 {
         let allowance = if id == CONTROL { u64::MAX } else { self.allowance() };
         let Some(stream) = self.all.get_mut(&id) else { return 0 };
         let mut wanted = stream.send.fresh();
