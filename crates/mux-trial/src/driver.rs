@@ -167,7 +167,7 @@ impl State {
             }
             lane.meter.lost.fetch_add(number.saturating_sub(expected) * 1400, Relaxed);
             if number >= expected && lane.peer.replace(from).is_some_and(|old| old != from) {
-                self.mux.handle_peer_moved(lane.id);
+                self.mux.handle_peer_moved(lane.id, crate::net::now().as_nanos() as u64);
             }
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::delivery::{Bandwidth, MIN_RTT_PERIOD, Round, Rtt};
-use crate::lane::MAX_DATAGRAM_PACKET;
+use crate::path::MAX_DATAGRAM_PACKET;
 
 const PACKET: f64 = MAX_DATAGRAM_PACKET as f64;
 /// Chromium's.
@@ -22,6 +22,14 @@ const GROWTH: f64 = 1.1;
 /// It has not, if this many rounds pass first.
 const FLAT_ROUNDS: u32 = 3;
 const ROUNDS_BETWEEN_PROBES: u32 = 8;
+/// Each lane keeps so many packets queued, unless they would wait longer than so many seconds.
+const OWN_PACKETS: f64 = 6.0;
+const LONGEST_OWN_QUEUE: f64 = 0.05;
+/// The most that the target rises for another sender, in seconds, and the part of that which a round keeps.
+const MOST_SLACK: f64 = 0.15;
+const SLACK_KEPT: f64 = 0.93;
+const LONG_RUN: u64 = 4;
+const LONG_QUEUE: Duration = Duration::from_millis(200);
 /// Timers are no finer than 1 ms, so the pacer lets this much go at once.
 const BURST: Duration = Duration::from_millis(2);
 /// A sender that was woken late may make up for this much.
@@ -39,7 +47,13 @@ pub(crate) struct Congestion {
     climbs: u32,
     /// After a timeout, the window grows back from nothing, as in slow start.
     recovery_window: f64,
-    drain_began: Time,
+    /// What is added to the target beside a sender that fills the queue, in seconds.
+    slack: f64,
+    slow_rounds: u32,
+    last_queue: f64,
+    least_pressure: f64,
+    /// The last round's rate, if a queue stood all through it. The best of several would then be too much.
+    share: Option<f64>,
     /// When everything sent so far will have left, at the pacing rate.
     paced_until: Time,
     pub rate: f64,
@@ -57,7 +71,11 @@ impl Congestion {
             flat_rounds: 0,
             climbs: 0,
             recovery_window: f64::INFINITY,
-            drain_began: now,
+            slack: 0.0,
+            slow_rounds: 0,
+            least_pressure: f64::INFINITY,
+            last_queue: 0.0,
+            share: None,
             paced_until: now,
             rate: 0.0,
             window: 0,
@@ -66,9 +84,25 @@ impl Congestion {
         congestion
     }
 
-    /// The queue to aim for. A slow lane aims higher, so lanes that share a link converge on equal rates.
-    fn target(bandwidth: f64, rtt: &Rtt) -> f64 {
-        0.008 + rtt.min().as_secs_f64() / 8.0 + PACKET / 3.0 / bandwidth.max(MIN_RATE)
+    /// The queue to aim for, in seconds. A slow lane aims higher, so lanes that share a link
+    /// converge on equal rates, as in FAST TCP.
+    fn target(&self, bandwidth: f64, rtt: &Rtt) -> f64 {
+        let packet_time = PACKET / bandwidth.max(MIN_RATE);
+        let own = (OWN_PACKETS * packet_time).min(LONGEST_OWN_QUEUE).max(packet_time / 3.0);
+        0.004 + rtt.min().as_secs_f64() / 12.0 + own + self.slack
+    }
+
+    /// A queue that stays above the target while this lane slows down is another sender's. Yielding
+    /// to it would starve this lane, so the target follows it up, and sinks back slowly.
+    fn track_slack(&mut self, queue: f64, target: f64, round: Round) {
+        let is_draining = queue < 0.9 * std::mem::replace(&mut self.last_queue, queue);
+        let is_held_down = queue > target && round.is_saturated && !is_draining;
+        self.slow_rounds = if is_held_down { self.slow_rounds + 1 } else { 0 };
+        if self.slow_rounds >= FLAT_ROUNDS && 8 * round.lost < round.acked {
+            self.slack = (self.slack + queue - target).min(MOST_SLACK);
+        } else if queue <= target {
+            self.slack *= SLACK_KEPT;
+        }
     }
 
     pub fn handle_ack(
@@ -79,13 +113,10 @@ impl Congestion {
         rtt: &Rtt,
         now: Time,
     ) {
-        let pressure = rtt.queue().as_secs_f64() / Self::target(bandwidth.get(), rtt);
-        let losses = round.unwrap_or(bandwidth.round);
-        if losses.lost >= 8 && losses.lost > 2 * losses.acked && pressure > 2.0 {
-            self.recovery_window = self.recovery_window.min(f64::from(losses.acked) * PACKET);
-        } else if pressure < 2.0 {
-            self.recovery_window += bytes as f64;
-        }
+        let target = self.target(self.share.unwrap_or(bandwidth.get()), rtt);
+        let pressure = rtt.queue().as_secs_f64() / target;
+        self.recovery_window += bytes as f64 * (1.0 - pressure / 2.0).max(0.0).powi(2);
+        self.least_pressure = self.least_pressure.min(pressure);
         self.has_queued |= pressure > 0.5;
         if pressure > 1.0 {
             self.climbs = 0;
@@ -109,6 +140,9 @@ impl Congestion {
                 self.track_growth(bandwidth.get(), round.is_saturated);
             }
             self.has_queued = false;
+            let least_pressure = std::mem::replace(&mut self.least_pressure, f64::INFINITY);
+            self.share = (round.is_saturated && least_pressure > 0.5).then_some(round.rate);
+            self.track_slack(least_pressure * target, 1.15 * target, round);
         }
         self.update(bandwidth, rtt, now);
     }
@@ -135,6 +169,14 @@ impl Congestion {
         self.recovery_window += bytes as f64;
     }
 
+    /// Takes a run of `lost` packets in a row. Behind a long queue, a long run means that the link has shrunk.
+    pub fn handle_run(&mut self, lost: u64, rtt: &Rtt) {
+        let queue = rtt.latest.saturating_sub(rtt.min());
+        if lost >= LONG_RUN && queue > rtt.min().max(LONG_QUEUE) {
+            self.handle_collapse();
+        }
+    }
+
     pub fn handle_collapse(&mut self) {
         self.recovery_window = PACKET;
         self.window = PACKET as u64;
@@ -143,16 +185,14 @@ impl Congestion {
     fn update(&mut self, bandwidth: &Bandwidth, rtt: &Rtt, now: Time) {
         let min_rtt = rtt.min().as_secs_f64().max(1e-4);
         let floor = if self.has_filled { MIN_RATE } else { FIRST_WINDOW / 2.0 / min_rtt };
-        let bandwidth = bandwidth.get().max(floor);
-        let target = Self::target(bandwidth, rtt);
         let queue = rtt.queue().as_secs_f64();
-        // Emptying the queue now and then keeps the least round trip true.
-        if queue < target / 8.0 {
-            self.drain_began = now.saturating_sub(Duration::from_secs(1));
-        } else if now > self.drain_began + MIN_RTT_PERIOD / 2 {
-            self.drain_began = now;
-        }
-        let is_draining = (now - self.drain_began).as_secs_f64() < (2.5 * target).min(min_rtt);
+        let share = self.share.filter(|&share| queue > self.target(share, rtt) / 4.0);
+        let bandwidth = share.unwrap_or(bandwidth.get().max(floor));
+        let target = self.target(bandwidth, rtt);
+        // Emptying the queue now and then keeps the least round trip true. Lanes on one clock do it together.
+        let since_drain = now.as_secs_f64() % (MIN_RTT_PERIOD / 2).as_secs_f64();
+        let is_draining =
+            since_drain < (3.0 * (target - self.slack)).min(min_rtt) && queue > target / 8.0;
         let is_probing = self.flat_rounds < FLAT_ROUNDS
             || self.flat_rounds.is_multiple_of(ROUNDS_BETWEEN_PROBES);
         let gain = if self.is_starting {

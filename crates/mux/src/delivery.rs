@@ -41,7 +41,11 @@ pub(crate) struct Rtt {
     pub smoothed: Duration,
     variation: Duration,
     base: RecentMin,
+    /// The way out alone, plus an unknown constant: its least, and its least of late.
+    outward_base: RecentMin,
     standing: RecentMin,
+    /// This end's clock less the peer's, at the first acknowledgement.
+    clock_offset: Option<u32>,
 }
 
 impl Rtt {
@@ -51,12 +55,15 @@ impl Rtt {
             smoothed: guess,
             variation: guess / 2,
             base: RecentMin::default(),
+            outward_base: RecentMin::default(),
             standing: RecentMin::default(),
+            clock_offset: None,
         }
     }
 
-    /// Unless the lane `may_reroute`, its least round trip never rises.
-    pub fn add(&mut self, sample: Duration, may_reroute: bool, now: Time) {
+    /// Unless the lane `may_reroute`, its least round trip never rises. With the peer's `clock`, a
+    /// queue on the way back is told from one on the way out, as in LEDBAT (RFC 6817).
+    pub fn add(&mut self, sample: Duration, clock: Option<u32>, may_reroute: bool, now: Time) {
         if !self.is_measured() {
             *self = Self::new(sample);
         }
@@ -65,7 +72,18 @@ impl Rtt {
         self.smoothed = (7 * self.smoothed + sample) / 8;
         let least = if may_reroute { sample } else { sample.min(self.min()) };
         self.base.add(least, MIN_RTT_PERIOD, now);
-        self.standing.add(sample, self.smoothed / 6, now);
+        let outward = clock.map_or(sample, |clock| {
+            let offset = (now.as_micros() as u32).wrapping_sub(clock);
+            let first = *self.clock_offset.get_or_insert(offset);
+            sample + Duration::from_micros(first.wrapping_sub(offset).wrapping_add(1 << 31).into())
+        });
+        let least = self
+            .outward_base
+            .get()
+            .filter(|_| !may_reroute)
+            .map_or(outward, |least| least.min(outward));
+        self.outward_base.add(least, MIN_RTT_PERIOD, now);
+        self.standing.add(outward, self.smoothed / 6, now);
     }
 
     pub fn is_measured(&self) -> bool {
@@ -78,7 +96,8 @@ impl Rtt {
 
     /// The delay that every recent packet had, as in Copa. Jitter does not add to it.
     pub fn queue(&self) -> Duration {
-        self.standing.get().unwrap_or_default().saturating_sub(self.min())
+        let base = self.outward_base.get().unwrap_or_default();
+        self.standing.get().unwrap_or_default().saturating_sub(base)
     }
 
     pub fn forget_queue(&mut self) {

@@ -1,4 +1,4 @@
-//! Second copies of urgent packets. Where each is lost with probability `p`, both are with `p²`.
+//! Copies of urgent packets. Where each is lost or held up with probability `p`, two are with `p²`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,17 +10,19 @@ use crate::{LaneId, Time};
 const SPACING: Duration = Duration::from_millis(5);
 /// A copy that has not left by then would add little.
 const LIFETIME: Duration = Duration::from_millis(100);
-/// Copies may take this part of the lanes' rate,
+/// Copies may take this part of the session's rate,
 const SHARE: f64 = 1.0 / 16.0;
 /// and save up for this many seconds.
 const SAVING: f64 = 2.0;
 
 #[derive(Debug)]
-pub(crate) struct Echo {
-    pub frames: Vec<u8>,
-    pub items: Vec<Item>,
-    pub first_lane: LaneId,
-    pub first_at: Time,
+struct Echo {
+    frames: Vec<u8>,
+    items: Vec<Item>,
+    /// The lanes that have sent it.
+    lanes: Vec<LaneId>,
+    copies_left: u32,
+    sent_at: Time,
 }
 
 #[derive(Debug, Default)]
@@ -31,39 +33,70 @@ pub(crate) struct Echoes {
 }
 
 impl Echoes {
-    pub fn offer(&mut self, frames: &[u8], items: &[Item], lane: LaneId, rate: f64, now: Time) {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Queues copies of a packet that `lane` has just sent, if a session at `rate` can afford them.
+    pub fn offer(
+        &mut self,
+        frames: &[u8],
+        items: &[Item],
+        lane: LaneId,
+        copies: u32,
+        rate: f64,
+        now: Time,
+    ) {
         let cost = Duration::from_secs_f64(frames.len() as f64 / (SHARE * rate.max(1.0)));
-        let earned_at = self.earned_at.max(now) + cost;
+        let earned_at = self.earned_at.max(now) + copies * cost;
         if earned_at <= now + Duration::from_secs_f64(SAVING) {
             self.earned_at = earned_at;
+            let (frames, items) = (frames.to_vec(), items.to_vec());
             self.queue.push_back(Echo {
-                frames: frames.to_vec(),
-                items: items.to_vec(),
-                first_lane: lane,
-                first_at: now,
+                frames,
+                items,
+                lanes: vec![lane],
+                copies_left: copies,
+                sent_at: now,
             });
         }
     }
 
-    /// The oldest copy that `lane` may send in `room` bytes.
-    pub fn take(
+    /// Appends the oldest copy that `lane` may send before `end`, and returns what it holds.
+    /// `is_best` is given the lanes that have sent it.
+    pub fn emit(
         &mut self,
         lane: LaneId,
         may_repeat: bool,
-        room: usize,
-        is_best: impl Fn(LaneId) -> bool,
+        is_best: impl Fn(&[LaneId]) -> bool,
+        out: &mut Vec<u8>,
+        end: usize,
         now: Time,
-    ) -> Option<Echo> {
-        while self.queue.pop_front_if(|echo| now > echo.first_at + LIFETIME).is_some() {}
+    ) -> Option<Vec<Item>> {
         let is_due = |echo: &Echo| {
-            echo.first_lane != lane && is_best(echo.first_lane)
-                || may_repeat && now >= echo.first_at + SPACING
+            !echo.lanes.contains(&lane) && is_best(&echo.lanes)
+                || may_repeat && now >= echo.sent_at + SPACING
         };
-        let at = self.queue.iter().position(|echo| echo.frames.len() <= room && is_due(echo))?;
-        self.queue.remove(at)
+        let at = self
+            .queue
+            .iter()
+            .position(|echo| out.len() + echo.frames.len() <= end && is_due(echo))?;
+        let echo = &mut self.queue[at];
+        out.extend_from_slice(&echo.frames);
+        echo.lanes.push(lane);
+        echo.copies_left -= 1;
+        if echo.copies_left > 0 {
+            Some(echo.items.clone())
+        } else {
+            self.queue.remove(at).map(|echo| echo.items)
+        }
     }
 
     pub fn next_timer(&self, now: Time) -> Option<Time> {
-        self.queue.iter().map(|echo| echo.first_at + SPACING).find(|&at| at > now)
+        self.queue.iter().map(|echo| echo.sent_at + SPACING).find(|&at| at > now)
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        while self.queue.pop_front_if(|echo| now > echo.sent_at + LIFETIME).is_some() {}
     }
 }

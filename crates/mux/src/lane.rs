@@ -7,14 +7,13 @@ use std::time::Duration;
 use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::inbound::{Inbound, MAX_ACK_DELAY};
+use crate::path::Path;
 use crate::streams::{Item, Streams};
-use crate::{SEAL_OVERHEAD, Time, Violation};
+use crate::{Time, Violation};
 
 /// Lanes are numbered by the client, and a number is used once.
 pub type LaneId = u32;
 
-/// A sealed packet is 1,400 bytes, which fits PPPoE and IPv6.
-pub const MAX_DATAGRAM_PACKET: usize = 1400 - SEAL_OVERHEAD;
 /// A little under 256 KiB, so that a packet and its framing fill whole buffers of the kernel.
 pub const MAX_ORDERED_PACKET: usize = 254 << 10;
 /// With TLS's framing, this fills two TCP segments.
@@ -32,9 +31,6 @@ const EXPRESS_OVERDRAFT: u64 = 16 << 10;
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// Until then, a stalled UDP lane is probed at least this often.
 const MAX_BACKOFF: Duration = Duration::from_millis(700);
-
-/// The rank of a UDP lane that has never been answered.
-pub(crate) const UNPROVEN: u8 = u8::MAX;
 
 /// What carries a lane's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +71,23 @@ pub struct LaneStats {
     pub stalled_since: Option<Time>,
     /// When a packet last arrived on it.
     pub heard_at: Time,
+    /// The delay that recent packets met on their way out.
+    pub queue: Duration,
+    /// Whether it may carry payload. A UDP lane must first pass a full packet to a proven address.
+    pub is_proven: bool,
+    /// What it has carried.
+    pub counts: Counts,
+}
+
+/// A lane's running totals, of the packets that ask to be acknowledged.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    /// Packets sent.
+    pub sent: u64,
+    /// Packets given up. It falls if one was only late.
+    pub lost: u64,
+    /// Bytes acknowledged.
+    pub delivered: u64,
 }
 
 #[derive(Debug)]
@@ -94,6 +107,10 @@ pub(crate) struct Lane {
     pub wants_ping: bool,
     pub heard_at: Time,
     pub rtt: Rtt,
+    pub path: Path,
+    /// When the newest packet that has been acknowledged was sent.
+    pub newest_acked_at: Time,
+    counts: Counts,
     pub loss: f64,
     loss_samples: f64,
     next_number: u64,
@@ -107,6 +124,8 @@ pub(crate) struct Lane {
     progress_at: Time,
     timeouts: u32,
     stalled_since: Option<Time>,
+    /// The stall is more than the loss of a burst's last packets.
+    has_collapsed: bool,
     /// Bulk and express packets below these numbers have been handed to other lanes.
     rescued: [u64; 2],
     /// One more than the number of the last packet of bulk.
@@ -131,6 +150,10 @@ impl Lane {
             heard_at: now,
             congestion: Congestion::new(&rtt, now),
             rtt,
+            path: Path::default(),
+            newest_acked_at: Time::ZERO,
+            counts: Counts::default(),
+            has_collapsed: false,
             loss: 0.02,
             loss_samples: 16.0,
             next_number: 0,
@@ -162,6 +185,9 @@ impl Lane {
             loss: self.loss,
             stalled_since: self.stalled_since,
             heard_at: self.heard_at,
+            queue: self.rtt.queue(),
+            is_proven: self.carrier == Carrier::Ordered || self.path.is_proven(),
+            counts: self.counts,
         }
     }
 
@@ -173,32 +199,19 @@ impl Lane {
         self.stalled_since.map(|since| since + DEAD_AFTER)
     }
 
-    /// Traffic of a class goes on the lanes with the lowest rank for it.
-    pub fn rank(&self, is_express: bool, now: Time) -> u8 {
-        let is_dead = self.dead_at().is_some_and(|at| now >= at);
-        let is_main = self.role == Role::Main;
-        match self.carrier {
-            Carrier::Datagram if !self.rtt.is_measured() => UNPROVEN,
-            // Whatever holds up the main lanes would hold up a spare one, and then nothing would be urgent.
-            Carrier::Ordered if self.role == Role::Spare && !is_express => 11,
-            Carrier::Ordered if is_dead => 9,
-            Carrier::Datagram if is_dead => 10,
-            Carrier::Datagram => 2 * u8::from(self.is_stalled()) + u8::from(!is_main),
-            Carrier::Ordered => match (self.role, is_express, self.is_stalled()) {
-                (Role::Main, false, false) | (Role::Spare, true, false) => 4,
-                (_, true, false)
-                    if self.bulk_end <= self.acked_end
-                        && self.bandwidth.get() * self.rtt.min().as_secs_f64()
-                            > FIRST_ORDERED_WINDOW =>
-                {
-                    4
-                }
-                (Role::Standby, _, false) => 5,
-                (Role::Main | Role::Standby, false, true) | (Role::Spare, true, true) => 6,
-                (_, _, false) => 7,
-                (_, _, true) => 8,
-            },
-        }
+    pub fn collapsed_since(&self) -> Option<Time> {
+        self.stalled_since.filter(|_| self.has_collapsed)
+    }
+
+    /// Whether it has bulk in flight.
+    pub fn is_busy(&self) -> bool {
+        self.bulk_end > self.acked_end
+    }
+
+    /// Whether it has no bulk in flight, and TCP's window has grown past its first.
+    pub fn is_wide_and_empty(&self) -> bool {
+        !self.is_busy()
+            && self.bandwidth.get() * self.rtt.min().as_secs_f64() > FIRST_ORDERED_WINDOW
     }
 
     /// The rate that it would send at now, in bytes a second.
@@ -214,7 +227,7 @@ impl Lane {
 
     pub fn packet_size(&self) -> usize {
         match self.carrier {
-            Carrier::Datagram => MAX_DATAGRAM_PACKET,
+            Carrier::Datagram => self.path.packet_size(),
             Carrier::Ordered => {
                 let size = (self.bandwidth.get() * PACKET_TIME) as usize;
                 size.clamp(MIN_ORDERED_PACKET, MAX_ORDERED_PACKET)
@@ -291,6 +304,7 @@ impl Lane {
         let stamp = self.bandwidth.stamp(self.in_flight, now);
         self.flight.push_back(Sent { number, bytes, stamp, items, is_express });
         self.in_flight += bytes;
+        self.counts.sent += 1;
         self.bytes_since_ping = if is_ping { 0 } else { self.bytes_since_ping + bytes };
         self.wants_ping &= !is_ping;
         self.congestion.handle_sent(bytes, now);
@@ -300,6 +314,7 @@ impl Lane {
     pub fn handle_ack(
         &mut self,
         delay: Duration,
+        clock: Option<u32>,
         ranges: &[Range<u64>],
         streams: &mut Streams,
         now: Time,
@@ -320,10 +335,12 @@ impl Lane {
                     sent.items.iter().for_each(|item| streams.handle_ack(item));
                     bytes += sent.bytes;
                     packets += 1;
+                    self.path.handle_acked(sent.bytes);
                     if is_in_flight {
                         self.in_flight -= sent.bytes;
                     } else {
                         self.bandwidth.round.lost = self.bandwidth.round.lost.saturating_sub(1);
+                        self.counts.lost -= 1;
                         self.congestion.handle_false_loss(sent.bytes);
                     }
                     if !is_in_flight && sent.number < self.acked_end {
@@ -340,9 +357,11 @@ impl Lane {
         let Some((number, stamp)) = newest else { return Ok(()) };
         if number >= self.acked_end {
             self.acked_end = number + 1;
+            self.newest_acked_at = stamp.sent_at;
             let elapsed = now - stamp.sent_at;
             self.rtt.add(
                 elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8),
+                clock,
                 self.carrier == Carrier::Datagram,
                 now,
             );
@@ -350,6 +369,10 @@ impl Lane {
         self.progress_at = now;
         self.timeouts = 0;
         self.stalled_since = None;
+        self.has_collapsed = false;
+        self.counts.delivered += bytes;
+        self.wants_ping |=
+            self.carrier == Carrier::Datagram && self.path.is_probing() && self.flight.is_empty();
         self.bandwidth.round.acked += packets;
         // TCP hides its losses, but each one stops the acknowledgements for a round trip.
         let pause = waiting_since.map_or(Duration::ZERO, |since| now - since);
@@ -394,12 +417,28 @@ impl Lane {
     }
 
     fn detect_losses(&mut self, streams: &mut Streams, now: Time) {
+        let before = self.counts.lost;
         while self.loss_at().is_some_and(|at| at <= now) {
             self.count_loss(true);
+            self.handle_probe_lost();
             self.give_up_oldest(streams);
         }
+        self.congestion.handle_run(self.counts.lost - before, &self.rtt);
+        // A window that has shrunk lets out no packet that could show the fate of the rest.
+        let is_overdrawn = self.carrier == Carrier::Datagram
+            && self.in_flight > 2 * self.window() + self.packet_size() as u64;
+        self.wants_ping |= is_overdrawn
+            && self.flight.back().is_some_and(|last| !last.items.is_empty() && !last.is_express);
         let memory = 4 * self.rtt.timeout() + MAX_BACKOFF;
         while self.lost.pop_front_if(|sent| now > sent.stamp.sent_at + memory).is_some() {}
+    }
+
+    fn handle_probe_lost(&mut self) {
+        let is_full = |oldest: &Sent| oldest.bytes >= self.path.packet_size() as u64;
+        if self.path.is_probing() && self.flight.front().is_some_and(is_full) {
+            self.path.handle_probe_lost();
+            self.wants_ping = true;
+        }
     }
 
     fn give_up_oldest(&mut self, streams: &mut Streams) {
@@ -407,6 +446,7 @@ impl Lane {
             sent.items.iter().for_each(|item| streams.handle_loss(item));
             self.in_flight -= sent.bytes;
             self.bandwidth.round.lost += 1;
+            self.counts.lost += 1;
             self.lost.push_back(sent);
         }
     }
@@ -422,7 +462,12 @@ impl Lane {
             return None;
         }
         let since = self.flight.front()?.stamp.sent_at.max(self.progress_at);
-        let timeout = self.rtt.timeout();
+        // A lane that has never been answered has only a guess, whose variation says nothing.
+        let timeout = if self.rtt.is_measured() || self.carrier == Carrier::Ordered {
+            self.rtt.timeout()
+        } else {
+            self.rtt.smoothed + MAX_ACK_DELAY
+        };
         let is_dead = self.stalled_since.is_some_and(|stalled| since > stalled + DEAD_AFTER);
         let longest = if is_dead { 8 * DEAD_AFTER } else { MAX_BACKOFF };
         Some(since + (timeout * (1 << self.timeouts.min(16))).min(longest).max(timeout))
@@ -443,16 +488,21 @@ impl Lane {
         self.timeouts += 1;
         if self.carrier == Carrier::Datagram {
             // Losing the last packet or two of a burst says nothing about the path.
-            if self.in_flight > self.window() / 4 || self.timeouts > 2 && self.rtt.is_measured() {
+            if self.path.is_proven() && (self.in_flight > self.window() / 4 || self.timeouts > 1) {
+                self.has_collapsed = true;
+            }
+            if self.has_collapsed && (self.in_flight > self.window() / 4 || self.timeouts > 2) {
                 self.congestion.handle_collapse();
             }
+            self.handle_probe_lost();
             self.give_up_all(streams);
             self.wants_ping = true;
         }
     }
 
-    /// The peer is there, perhaps at a new address, so a stalled UDP lane tries again at once.
-    pub fn handle_peer_moved(&mut self, streams: &mut Streams) {
+    /// What was sent to the old address is lost, and the new one is challenged at once.
+    pub fn handle_peer_moved(&mut self, token: u64, streams: &mut Streams) {
+        self.path.handle_moved(token);
         self.give_up_all(streams);
         self.timeouts = 0;
         self.wants_ping = true;

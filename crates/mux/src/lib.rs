@@ -10,10 +10,14 @@
 
 mod congestion;
 mod delivery;
+mod duty;
 mod echo;
+mod fallback;
 mod frame;
+mod header;
 mod inbound;
 mod lane;
+mod path;
 mod ranges;
 mod recv;
 mod seal;
@@ -21,7 +25,9 @@ mod send;
 mod session;
 mod streams;
 
-pub use lane::{Carrier, LaneId, LaneStats, MAX_DATAGRAM_PACKET, MAX_ORDERED_PACKET, Role};
+pub use header::PADDING;
+pub use lane::{Carrier, Counts, LaneId, LaneStats, MAX_ORDERED_PACKET, Role};
+pub use path::MAX_DATAGRAM_PACKET;
 pub use recv::Read;
 pub use seal::{Mask, SEAL_OVERHEAD, Seal};
 pub use send::SendState;

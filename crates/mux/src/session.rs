@@ -3,22 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 
+use crate::duty::Rank;
 use crate::echo::Echoes;
+use crate::fallback::Fallback;
 use crate::frame::{Frame, StreamFrame};
-use crate::lane::{
-    Carrier, Lane, LaneStats, MAX_DATAGRAM_PACKET, MAX_ORDERED_PACKET, Role, UNPROVEN,
-};
+use crate::header::{Header, PADDING};
+use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role};
 use crate::streams::{Item, Streams};
 use crate::{CONTROL, LaneId, Time, Violation};
 
-/// A packet's first byte, if its sender wants an acknowledgement at once. It is 0 otherwise.
-const PING: u8 = 1;
 /// Urgent packets are sent twice on a lane that loses more than this,
 const ECHO_LOSS: f64 = 0.002;
 /// and so are the last repairs of a stream on one that loses more than this.
 const ECHO_REPAIR_LOSS: f64 = 0.02;
+/// A loss holds up all that follows it on an ordered lane, so there this calls for a third copy.
+const SECOND_ECHO_LOSS: f64 = 0.012;
+/// Room in a UDP packet for its header, with no token.
+const HEADER_BYTES: usize = 5;
 /// A client whose download pauses for longer than its usual gaps pings within these bounds.
 const MIN_NUDGE: Duration = Duration::from_millis(100);
 const MAX_NUDGE: Duration = Duration::from_secs(2);
@@ -46,6 +49,7 @@ pub struct Session {
     side: Side,
     lanes: BTreeMap<LaneId, Lane>,
     echoes: Echoes,
+    fallback: Fallback,
     heard_at: Time,
     unanswered_since: Option<Time>,
     payload_at: Time,
@@ -62,6 +66,7 @@ impl Session {
             side,
             lanes: BTreeMap::new(),
             echoes: Echoes::default(),
+            fallback: Fallback::default(),
             heard_at: now,
             unanswered_since: None,
             payload_at: now,
@@ -91,10 +96,11 @@ impl Session {
         }
     }
 
-    /// Says that a UDP lane's peer has a new address, so what was sent to the old one is lost.
-    pub fn handle_peer_moved(&mut self, id: LaneId) {
+    /// Says that a UDP lane's peer has a new address, or its first. The lane carries no payload
+    /// until the peer has sent back `token`, which must be unpredictable.
+    pub fn handle_peer_moved(&mut self, id: LaneId, token: u64) {
         if let Some(lane) = self.lanes.get_mut(&id) {
-            lane.handle_peer_moved(&mut self.streams);
+            lane.handle_peer_moved(token, &mut self.streams);
         }
     }
 
@@ -144,13 +150,18 @@ impl Session {
         self.heard_at = now;
         lane.heard_at = now;
         self.unanswered_since = None;
-        let is_ping = packet.try_get_u8().map_err(|_| Violation::Malformed)? == PING;
+        let header = Header::decode(&mut packet)?;
+        if lane.carrier == Carrier::Datagram {
+            lane.wants_ping |= lane.path.handle_packet(header.challenge, header.response);
+            lane.wants_ping |= lane.path.challenge.is_some();
+        }
+        let is_ping = header.is_ping;
         let mut wants_ack = is_ping;
         let mut has_payload = false;
-        while !packet.is_empty() {
+        while packet.first().is_some_and(|&kind| kind != PADDING) {
             match Frame::decode(&mut packet)? {
                 Frame::Ack { delay, ranges } => {
-                    lane.handle_ack(delay, &ranges, &mut self.streams, now)?;
+                    lane.handle_ack(delay, header.clock, &ranges, &mut self.streams, now)?;
                     continue;
                 }
                 Frame::Limit(total) => self.streams.handle_limit(total),
@@ -173,18 +184,33 @@ impl Session {
         Ok(true)
     }
 
+    fn rank(&self, lane: &Lane, is_express: bool, now: Time) -> Rank {
+        Rank::of(lane, is_express, self.fallback.preference(), now)
+    }
+
     fn has_duty(&self, lane: &Lane, is_express: bool, now: Time) -> bool {
-        let rank = lane.rank(is_express, now);
-        rank != UNPROVEN && self.lanes.values().all(|other| other.rank(is_express, now) >= rank)
+        let rank = self.rank(lane, is_express, now);
+        rank != Rank::Unproven
+            && self.lanes.values().all(|other| self.rank(other, is_express, now) >= rank)
+    }
+
+    /// The rate of the lanes that have bulk in flight, or else of the fastest.
+    fn rate(&self) -> f64 {
+        let busy: f64 = self.lanes.values().filter(|lane| lane.is_busy()).map(Lane::rate).sum();
+        if busy > 0.0 { busy } else { self.lanes.values().map(Lane::rate).fold(0.0, f64::max) }
     }
 
     /// Appends the lane's next packet to `out`, and returns its number.
     pub fn poll_packet(&mut self, id: LaneId, out: &mut Vec<u8>, now: Time) -> Option<u64> {
-        let lane = self.lanes.get(&id)?;
+        let lane = self.lanes.get(&id).filter(|lane| lane.path.may_send())?;
+        let is_udp = lane.carrier == Carrier::Datagram;
         let start = out.len();
         let end = start + lane.packet_size();
-        out.push(0);
-        if lane.inbound.ack_at.is_some() {
+        let has_ack = lane.inbound.ack_at.is_some();
+        let clock = (is_udp && has_ack).then_some(now.as_micros() as u32);
+        let (challenge, response) = (lane.path.challenge, lane.path.response);
+        Header { is_ping: false, clock, challenge, response }.encode(out);
+        if has_ack {
             lane.inbound.ack(now).encode(out);
         }
         let frames = out.len();
@@ -201,23 +227,25 @@ impl Session {
             out.truncate(start);
             return None;
         }
-        if lane.inbound.ack_at.is_some() {
+        if has_ack {
             lane.inbound.handle_ack_sent();
         }
+        lane.path.handle_sent();
         if !has_frames && !lane.wants_ping {
             return Some(lane.take_number());
         }
+        if is_udp && lane.path.is_probing() {
+            out.resize(end, PADDING);
+        }
         let bytes = (out.len() - start) as u64;
         let is_ping = lane.should_ping(bytes);
-        out[start] = if is_ping { PING } else { 0 };
+        if is_ping {
+            Header::mark_ping(&mut out[start..]);
+        }
         self.unanswered_since.get_or_insert(now);
         let number = lane.handle_sent(bytes, items, is_express, is_ping, now);
         // A ping behind a burst shows a loss at its end in one round trip, without a timeout.
-        lane.wants_ping |= has_frames
-            && !is_express
-            && is_dry
-            && lane.carrier == Carrier::Datagram
-            && lane.loss > ECHO_LOSS;
+        lane.wants_ping |= has_frames && !is_express && is_dry && is_udp && lane.loss > ECHO_LOSS;
         Some(number)
     }
 
@@ -229,53 +257,63 @@ impl Session {
         items: &mut Vec<Item>,
         now: Time,
     ) {
+        let is_held = |lane: &Lane| lane.carrier == Carrier::Ordered && lane.is_stalled();
+        let has_work = self.streams.has_express()
+            || !self.echoes.is_empty()
+            || self.lanes.values().any(is_held);
         let lane = &self.lanes[&id];
-        if lane.ready_at(true).is_none() {
+        if !has_work || lane.ready_at(true).is_none() {
             return;
         }
         let frames = out.len();
         let is_udp = lane.carrier == Carrier::Datagram;
-        let has_duty = self.has_duty(lane, true, now);
-        let may_echo = has_duty || is_udp && lane.rtt.is_measured() && !lane.is_stalled();
-        let loss = self
+        // A datagram that may be too long for UDP goes on any ordered lane.
+        let longest = self
             .lanes
             .values()
-            .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured())
-            .map(|other| other.loss);
-        let loss = loss.fold(0.0, f64::max);
-        let rate = lane.rate();
+            .filter(|other| other.carrier == Carrier::Datagram)
+            .map(Lane::packet_size)
+            .min();
+        let longest = longest.map_or(usize::MAX, |size| size - HEADER_BYTES);
+        if let Some(size) =
+            self.streams.next_datagram().filter(|&size| size > longest.min(end - frames))
+            && !is_udp
+        {
+            return self.streams.fill_datagrams(out, frames + size);
+        }
+        if !self.has_duty(lane, true, now) {
+            return;
+        }
         // TCP's window counts packets, and a lane with a hole holds more of them. So the emptiest goes first.
-        let rank = lane.rank(true, now);
-        let is_emptiest = |except: Option<LaneId>| {
+        let preference = self.fallback.preference();
+        let rank = self.rank(lane, true, now);
+        let is_emptiest = |except: &[LaneId]| {
             is_udp
-                || self.lanes.iter().all(|(&other_id, other)| {
-                    Some(other_id) == except
-                        || other.rank(true, now) != rank
-                        || other.packets_in_flight() >= lane.packets_in_flight()
+                || self.lanes.iter().all(|(other_id, other)| {
+                    other.packets_in_flight() >= lane.packets_in_flight()
+                        || except.contains(other_id)
+                        || Rank::of(other, true, preference, now) != rank
                         || other.ready_at(true).is_none()
                 })
         };
-        let has_duty = has_duty && is_emptiest(None);
-        if may_echo
-            && let Some(echo) =
-                self.echoes.take(id, is_udp, end - frames, |first| is_emptiest(Some(first)), now)
-        {
-            out.extend_from_slice(&echo.frames);
-            *items = echo.items;
+        if let Some(echoed) = self.echoes.emit(id, is_udp, is_emptiest, out, end, now) {
+            *items = echoed;
             return;
         }
-        // A datagram that is too long for UDP goes on any ordered lane.
-        if !is_udp && self.streams.next_datagram().is_some_and(|size| size >= MAX_DATAGRAM_PACKET) {
-            let size = self.streams.next_datagram().unwrap_or(0);
-            return self.streams.fill_datagrams(out, frames + size);
+        if !is_emptiest(&[]) {
+            return;
         }
-        if has_duty {
-            while self.rescue(id, true) {}
-            self.streams.fill_express(out, end, items);
-            self.streams.fill_datagrams(out, end);
-            if out.len() > frames && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS) {
-                self.echoes.offer(&out[frames..], items, id, rate, now);
-            }
+        let alike = self
+            .lanes
+            .values()
+            .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured());
+        let loss = alike.map(|other| other.loss).fold(0.0, f64::max);
+        while self.rescue(id, true) {}
+        self.streams.fill_express(out, end, items);
+        self.streams.fill_datagrams(out, end);
+        if out.len() > frames && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS) {
+            let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
+            self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
         }
     }
 
@@ -296,7 +334,7 @@ impl Session {
             let frames = out.len();
             while !self.streams.has_repairs() && self.rescue(id, false) {}
             if self.streams.fill_bulk(out, end, items) && is_lossy {
-                self.echoes.offer(&out[frames..], items, id, rate, now);
+                self.echoes.offer(&out[frames..], items, id, 1, rate, now);
             }
         }
         if items.is_empty()
@@ -332,13 +370,17 @@ impl Session {
         for lane in self.lanes.values_mut() {
             lane.handle_timeout(&mut self.streams, now);
         }
+        self.fallback.update(&mut self.lanes, now);
+        self.echoes.handle_timeout(now);
         if self.nudge_at.take_if(|at| *at <= now).is_some() && self.streams.count() > 0 {
             // The lane in use may have died with its last acknowledgements, so another repeats this.
             self.streams.report_taken();
             self.is_nudging = true;
-            let best = self.lanes.values().map(|lane| lane.rank(true, now)).min();
+            let preference = self.fallback.preference();
+            let rank = |lane: &Lane| Rank::of(lane, true, preference, now);
+            let best = self.lanes.values().map(rank).min();
             for lane in self.lanes.values_mut() {
-                lane.wants_ping |= Some(lane.rank(true, now)) == best;
+                lane.wants_ping |= Some(rank(lane)) == best;
             }
         }
     }

@@ -466,6 +466,11 @@ impl Streams {
         credit.min(limits.peer_limit - limits.stream_bytes_sent)
     }
 
+    pub(crate) fn has_express(&self) -> bool {
+        self.limits.is_advertisement_due
+            || !(self.notes.is_empty() && self.thin.is_empty() && self.datagrams.is_empty())
+    }
+
     pub(crate) fn has_repairs(&self) -> bool {
         !self.repairs.is_empty()
     }
