@@ -207,7 +207,8 @@ impl Congestion {
             CRUISE_GAIN - (CRUISE_GAIN - 1.0) * queue / target
         };
         self.rate = (gain * bandwidth).max(MIN_RATE);
-        self.window = (bandwidth * (2.0 * min_rtt + target)).min(self.recovery_window) as u64;
+        self.window =
+            (bandwidth * (2.0 * min_rtt + target)).min(self.recovery_window).max(PACKET) as u64;
     }
 
     /// When the pacer lets the next packet go.

@@ -52,9 +52,10 @@ impl Fallback {
 
     pub fn update(&mut self, lanes: &mut BTreeMap<LaneId, Lane>, now: Time) {
         let (mut udp, mut tls) = (None, None::<&mut Lane>);
-        for lane in lanes.values_mut().filter(|lane| lane.role == Role::Main) {
+        for lane in lanes.values_mut() {
             match lane.carrier {
                 Carrier::Datagram => udp = Some(&*lane),
+                Carrier::Ordered if lane.role != Role::Main => {}
                 Carrier::Ordered if !lane.is_stalled() || tls.is_none() => tls = Some(lane),
                 Carrier::Ordered => {}
             }
