@@ -185,8 +185,14 @@ impl State {
                 } else {
                     batch.truncate(start);
                 }
-                if !batch.is_empty() && (batch.len() - start < 1400 || batch.len() > 63_000) {
-                    lane.socket.send(peer, batch, 1400);
+                if !batch.is_empty() && (batch.len() - start != 1392 || batch.len() > 63_000) {
+                    let (full, last) = batch.split_at(if batch.len() - start > 1392 {
+                        start
+                    } else {
+                        batch.len()
+                    });
+                    lane.socket.send(peer, full, 1392);
+                    lane.socket.send(peer, last, 1400);
                     batch.clear();
                 }
                 if number.is_none() {

@@ -79,6 +79,9 @@ impl Udp {
     }
 
     pub fn send(&self, destination: SocketAddr, contents: &[u8], stride: usize) {
+        if contents.is_empty() {
+            return;
+        }
         let segment_size = (contents.len() > stride).then_some(stride);
         let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
         let _ = self.state.try_send((&self.socket).into(), &transmit);

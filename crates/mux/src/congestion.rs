@@ -27,7 +27,7 @@ const OWN_PACKETS: f64 = 6.0;
 const LONGEST_OWN_QUEUE: f64 = 0.05;
 /// The most that the target rises for another sender, in seconds, and the part of that which a round keeps.
 const MOST_SLACK: f64 = 0.15;
-const SLACK_KEPT: f64 = 0.93;
+const SLACK_KEPT: f64 = 0.95;
 const LONG_RUN: u64 = 4;
 const LONG_QUEUE: Duration = Duration::from_millis(200);
 /// Timers are no finer than 1 ms, so the pacer lets this much go at once.
@@ -98,7 +98,7 @@ impl Congestion {
         let is_draining = queue < 0.9 * std::mem::replace(&mut self.last_queue, queue);
         let is_held_down = queue > target && round.is_saturated && !is_draining;
         self.slow_rounds = if is_held_down { self.slow_rounds + 1 } else { 0 };
-        if self.slow_rounds >= FLAT_ROUNDS && 8 * round.lost < round.acked {
+        if self.slow_rounds >= 2 && 8 * round.lost < round.acked {
             self.slack = (self.slack + queue - target).min(MOST_SLACK);
         } else if queue <= target {
             self.slack *= SLACK_KEPT;

@@ -11,6 +11,7 @@ const PING: u8 = 1;
 const CLOCK: u8 = 2;
 const CHALLENGE: u8 = 4;
 const RESPONSE: u8 = 8;
+const SHARD: u8 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Header {
@@ -21,6 +22,17 @@ pub(crate) struct Header {
     /// A token for the peer to send back, which shows that it receives at its address.
     pub challenge: Option<u64>,
     pub response: Option<u64>,
+    /// The rest of the packet is parity, and not frames.
+    pub shard: Option<Shard>,
+}
+
+/// Parity number `index` of `total`, over `count` packets, of which the first is `back` before this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shard {
+    pub back: u16,
+    pub count: u16,
+    pub total: u8,
+    pub index: u8,
 }
 
 impl Header {
@@ -30,13 +42,19 @@ impl Header {
             flag(PING, self.is_ping)
                 | flag(CLOCK, self.clock.is_some())
                 | flag(CHALLENGE, self.challenge.is_some())
-                | flag(RESPONSE, self.response.is_some()),
+                | flag(RESPONSE, self.response.is_some())
+                | flag(SHARD, self.shard.is_some()),
         );
         if let Some(clock) = self.clock {
             out.put_u32(clock);
         }
         for token in [self.challenge, self.response].into_iter().flatten() {
             out.put_u64(token);
+        }
+        if let Some(Shard { back, count, total, index }) = self.shard {
+            out.put_u16(back);
+            out.put_u16(count);
+            out.extend([total, index]);
         }
     }
 
@@ -56,6 +74,12 @@ impl Header {
             clock: field(CLOCK, 4)?.map(|clock| clock as u32),
             challenge: field(CHALLENGE, 8)?,
             response: field(RESPONSE, 8)?,
+            shard: field(SHARD, 6)?.map(|bits| Shard {
+                back: (bits >> 32) as u16,
+                count: (bits >> 16) as u16,
+                total: (bits >> 8) as u8,
+                index: bits as u8,
+            }),
         })
     }
 }

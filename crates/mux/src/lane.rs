@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::inbound::{Inbound, MAX_ACK_DELAY};
+use crate::parity::{PARITY_OVERHEAD, Protector, Rebuilder};
 use crate::path::Path;
 use crate::streams::{Item, Streams};
 use crate::{Time, Violation};
@@ -108,6 +109,8 @@ pub(crate) struct Lane {
     pub heard_at: Time,
     pub rtt: Rtt,
     pub path: Path,
+    pub protector: Protector,
+    pub rebuilder: Rebuilder,
     /// When the newest packet that has been acknowledged was sent.
     pub newest_acked_at: Time,
     counts: Counts,
@@ -151,6 +154,8 @@ impl Lane {
             congestion: Congestion::new(&rtt, now),
             rtt,
             path: Path::default(),
+            protector: Protector::default(),
+            rebuilder: Rebuilder::default(),
             newest_acked_at: Time::ZERO,
             counts: Counts::default(),
             has_collapsed: false,
@@ -227,7 +232,7 @@ impl Lane {
 
     pub fn packet_size(&self) -> usize {
         match self.carrier {
-            Carrier::Datagram => self.path.packet_size(),
+            Carrier::Datagram => self.path.packet_size() - PARITY_OVERHEAD,
             Carrier::Ordered => {
                 let size = (self.bandwidth.get() * PACKET_TIME) as usize;
                 size.clamp(MIN_ORDERED_PACKET, MAX_ORDERED_PACKET)
@@ -273,6 +278,15 @@ impl Lane {
     /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip.
     pub fn should_ping(&self, bytes: u64) -> bool {
         self.wants_ping || self.bytes_since_ping + bytes >= self.window() / 16
+    }
+
+    /// Appends a packet of parity, if one is due.
+    pub fn poll_parity(&mut self, out: &mut Vec<u8>, now: Time) -> Option<u64> {
+        self.ready_at(false)
+            .filter(|&at| at <= now && self.protector.has_shards() && self.path.is_proven())?;
+        let start = out.len();
+        self.protector.emit(self.next_number, out);
+        Some(self.handle_sent((out.len() - start) as u64, Vec::new(), false, false, now))
     }
 
     pub fn take_number(&mut self) -> u64 {
@@ -357,6 +371,7 @@ impl Lane {
         let Some((number, stamp)) = newest else { return Ok(()) };
         if number >= self.acked_end {
             self.acked_end = number + 1;
+            self.protector.handle_acked(self.acked_end);
             self.newest_acked_at = stamp.sent_at;
             let elapsed = now - stamp.sent_at;
             self.rtt.add(
@@ -474,11 +489,12 @@ impl Lane {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        [self.loss_at(), self.stall_at()].into_iter().flatten().min()
+        [self.loss_at(), self.stall_at(), self.protector.next_timer()].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, streams: &mut Streams, now: Time) {
         self.detect_losses(streams, now);
+        self.protector.handle_timeout(self.loss, self.packet_size(), now);
         if self.stall_at().is_none_or(|at| now < at) {
             return;
         }

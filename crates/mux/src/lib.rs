@@ -17,6 +17,7 @@ mod frame;
 mod header;
 mod inbound;
 mod lane;
+mod parity;
 mod path;
 mod ranges;
 mod recv;

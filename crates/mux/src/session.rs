@@ -22,6 +22,8 @@ const ECHO_REPAIR_LOSS: f64 = 0.02;
 const SECOND_ECHO_LOSS: f64 = 0.012;
 /// Room in a UDP packet for its header, with no token.
 const HEADER_BYTES: usize = 5;
+/// On a shorter round trip, a repair is soon enough.
+const PARITY_RTT: Duration = Duration::from_millis(60);
 /// A client whose download pauses for longer than its usual gaps pings within these bounds.
 const MIN_NUDGE: Duration = Duration::from_millis(100);
 const MAX_NUDGE: Duration = Duration::from_secs(2);
@@ -150,30 +152,41 @@ impl Session {
         self.heard_at = now;
         lane.heard_at = now;
         self.unanswered_since = None;
+        let whole = packet.clone();
         let header = Header::decode(&mut packet)?;
+        let mut rebuilt = Vec::new();
         if lane.carrier == Carrier::Datagram {
             lane.wants_ping |= lane.path.handle_packet(header.challenge, header.response);
             lane.wants_ping |= lane.path.challenge.is_some();
         }
-        let is_ping = header.is_ping;
-        let mut wants_ack = is_ping;
-        let mut has_payload = false;
-        while packet.first().is_some_and(|&kind| kind != PADDING) {
-            match Frame::decode(&mut packet)? {
-                Frame::Ack { delay, ranges } => {
-                    lane.handle_ack(delay, header.clock, &ranges, &mut self.streams, now)?;
-                    continue;
-                }
-                Frame::Limit(total) => self.streams.handle_limit(total),
-                Frame::Stream(stream, frame) => {
-                    has_payload |= stream != CONTROL && matches!(frame, StreamFrame::Data { .. });
-                    self.streams.handle_frame(stream, frame)?;
-                }
+        match (header.shard, self.side, lane.carrier) {
+            (None, Side::Client, Carrier::Datagram) => lane.rebuilder.handle_packet(number, whole),
+            (None, ..) => {}
+            (Some(shard), Side::Client, Carrier::Datagram) => {
+                rebuilt = lane.rebuilder.handle_shard(number, shard, std::mem::take(&mut packet));
             }
-            wants_ack = true;
+            (Some(_), ..) => return Err(Violation::Malformed),
+        }
+        let mut wants_ack = header.is_ping || header.shard.is_some();
+        let mut has_payload = false;
+        let size = packet.len();
+        while let Some(frame) = next_frame(&mut packet)? {
+            if let Frame::Ack { delay, ranges } = frame {
+                lane.handle_ack(delay, header.clock, &ranges, &mut self.streams, now)?;
+            } else {
+                has_payload |= deliver(frame, size, &mut self.streams)?;
+                wants_ack = true;
+            }
+        }
+        for mut packet in rebuilt {
+            Header::decode(&mut packet)?;
+            let size = packet.len();
+            while let Some(frame) = next_frame(&mut packet)? {
+                deliver(frame, size, &mut self.streams)?;
+            }
         }
         if wants_ack {
-            lane.inbound.owe_ack(number >= expected, is_ping || number != expected, now);
+            lane.inbound.owe_ack(number >= expected, header.is_ping || number != expected, now);
         }
         if has_payload && self.side == Side::Client {
             let gap = (now - self.payload_at).min(MAX_NUDGE);
@@ -202,6 +215,24 @@ impl Session {
 
     /// Appends the lane's next packet to `out`, and returns its number.
     pub fn poll_packet(&mut self, id: LaneId, out: &mut Vec<u8>, now: Time) -> Option<u64> {
+        if let Some(number) = self.lanes.get_mut(&id)?.poll_parity(out, now) {
+            return Some(number);
+        }
+        let start = out.len();
+        let number = self.build_packet(id, out, now)?;
+        let lane = self.lanes.get_mut(&id)?;
+        let is_worth_parity = lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT;
+        if self.side == Side::Relay
+            && lane.carrier == Carrier::Datagram
+            && lane.path.is_proven()
+            && is_worth_parity
+        {
+            lane.protector.handle_sent(number, &out[start..], !self.streams.has_bulk(), now);
+        }
+        Some(number)
+    }
+
+    fn build_packet(&mut self, id: LaneId, out: &mut Vec<u8>, now: Time) -> Option<u64> {
         let lane = self.lanes.get(&id).filter(|lane| lane.path.may_send())?;
         let is_udp = lane.carrier == Carrier::Datagram;
         let start = out.len();
@@ -209,7 +240,7 @@ impl Session {
         let has_ack = lane.inbound.ack_at.is_some();
         let clock = (is_udp && has_ack).then_some(now.as_micros() as u32);
         let (challenge, response) = (lane.path.challenge, lane.path.response);
-        Header { is_ping: false, clock, challenge, response }.encode(out);
+        Header { is_ping: false, clock, challenge, response, shard: None }.encode(out);
         if has_ack {
             lane.inbound.ack(now).encode(out);
         }
@@ -235,7 +266,7 @@ impl Session {
             return Some(lane.take_number());
         }
         if is_udp && lane.path.is_probing() {
-            out.resize(end, PADDING);
+            out.resize(start + lane.path.packet_size(), PADDING);
         }
         let bytes = (out.len() - start) as u64;
         let is_ping = lane.should_ping(bytes);
@@ -357,7 +388,7 @@ impl Session {
     pub fn next_timer(&self, now: Time) -> Option<Time> {
         let has_bulk = self.streams.has_bulk();
         let of_lanes = self.lanes.values().flat_map(|lane| {
-            let paced = lane.ready_at(false).filter(|_| has_bulk);
+            let paced = lane.ready_at(false).filter(|_| has_bulk || lane.protector.has_shards());
             let sends = [paced, lane.inbound.ack_at, lane.dead_at()];
             // A send that is already due waits for its carrier, and not for a timer.
             sends.into_iter().flatten().filter(|&at| at > now).chain(lane.next_timer())
@@ -384,4 +415,23 @@ impl Session {
             }
         }
     }
+}
+
+fn next_frame(packet: &mut Bytes) -> Result<Option<Frame>, Violation> {
+    packet.first().is_some_and(|&kind| kind != PADDING).then(|| Frame::decode(packet)).transpose()
+}
+
+/// Hands the streams a frame from a packet of this size, and says whether it was payload.
+fn deliver(frame: Frame, size: usize, streams: &mut Streams) -> Result<bool, Violation> {
+    match frame {
+        Frame::Ack { .. } => {}
+        Frame::Limit(limit) => streams.handle_limit(limit),
+        Frame::Stream(stream, frame) => {
+            let is_payload = stream != CONTROL && matches!(frame, StreamFrame::Data { .. });
+            let _ = size;
+            streams.handle_frame(stream, frame)?;
+            return Ok(is_payload);
+        }
+    }
+    Ok(false)
 }

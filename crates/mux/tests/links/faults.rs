@@ -155,7 +155,8 @@ fn every_stream_arrives_whole_and_is_forgotten_whatever_its_lanes_do() {
 
 /// Frames of every kind, with numbers that are either plausible or extreme.
 fn garbage(rng: &mut StdRng) -> Bytes {
-    let mut packet = vec![rng.random_range(0..2)];
+    let mut packet =
+        vec![if rng.random_bool(0.8) { rng.random_range(0..2) } else { rng.random_range(0..32) }];
     for _ in 0..rng.random_range(0..3) {
         packet.push(rng.random_range(0..11));
         for _ in 0..rng.random_range(1..7) {

@@ -216,6 +216,6 @@ fn loss_adds_little_to_a_page() {
         let [clean, lossy] =
             [0.0, loss].map(|loss| page_seconds(Conditions::new(mbps, rtt_ms, loss)));
         println!("{clean:.2} s, and {lossy:.2} s at {loss}");
-        assert!(lossy < 1.5 * clean, "{clean} {lossy}");
+        assert!(lossy < 1.12 * clean, "{clean} {lossy}");
     }
 }
