@@ -98,9 +98,10 @@ impl Congestion {
         let is_draining = queue < 0.9 * std::mem::replace(&mut self.last_queue, queue);
         let is_held_down = queue > target && round.is_saturated && !is_draining;
         self.slow_rounds = if is_held_down { self.slow_rounds + 1 } else { 0 };
-        if self.slow_rounds >= 2 && 8 * round.lost < round.acked {
+        // A lane of a few packets a round is in a crowd, where a longer queue would only overflow.
+        if self.slow_rounds >= 2 && 8 * (round.lost + 1) < round.acked {
             self.slack = (self.slack + queue - target).min(MOST_SLACK);
-        } else if queue <= target {
+        } else if queue <= target || round.acked < 8 {
             self.slack *= SLACK_KEPT;
         }
     }
@@ -115,10 +116,19 @@ impl Congestion {
     ) {
         let target = self.target(self.share.unwrap_or(bandwidth.get()), rtt);
         let pressure = rtt.queue().as_secs_f64() / target;
-        self.recovery_window += bytes as f64 * (1.0 - pressure / 2.0).max(0.0).powi(2);
+        // With no queue at all, the link has not shrunk: it was only silent for a while.
+        let growth = if rtt.queue() < rtt.min() / 16 {
+            3.0
+        } else {
+            (1.0 - pressure / 2.0).max(0.0).powi(2)
+        };
+        self.recovery_window += growth * bytes as f64;
         self.least_pressure = self.least_pressure.min(pressure);
         self.has_queued |= pressure > 0.5;
-        if pressure > 1.0 {
+        // A queue that was already full at the first ping shows only as loss.
+        let is_spilling =
+            bandwidth.round.lost >= 4 && 6 * bandwidth.round.lost > bandwidth.round.acked;
+        if pressure > 1.0 || is_spilling {
             self.climbs = 0;
             self.is_starting &= !bandwidth.round.is_saturated;
         }
@@ -175,6 +185,11 @@ impl Congestion {
         if lost >= LONG_RUN && queue > rtt.min().max(LONG_QUEUE) {
             self.handle_collapse();
         }
+    }
+
+    /// Each first ping that is lost halves the first window, since the link may be crowded.
+    pub fn handle_probe_lost(&mut self) {
+        self.recovery_window = self.recovery_window.min(FIRST_WINDOW) / 2.0;
     }
 
     pub fn handle_collapse(&mut self) {

@@ -31,7 +31,7 @@ const EXPRESS_OVERDRAFT: u64 = 16 << 10;
 /// A lane that has owed an acknowledgement for this long is used only if there is no other.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// Until then, a stalled UDP lane is probed at least this often.
-const MAX_BACKOFF: Duration = Duration::from_millis(700);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 /// What carries a lane's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -452,6 +452,7 @@ impl Lane {
         let is_full = |oldest: &Sent| oldest.bytes >= self.path.packet_size() as u64;
         if self.path.is_probing() && self.flight.front().is_some_and(is_full) {
             self.path.handle_probe_lost();
+            self.congestion.handle_probe_lost();
             self.wants_ping = true;
         }
     }

@@ -276,7 +276,8 @@ impl Session {
         self.unanswered_since.get_or_insert(now);
         let number = lane.handle_sent(bytes, items, is_express, is_ping, now);
         // A ping behind a burst shows a loss at its end in one round trip, without a timeout.
-        lane.wants_ping |= has_frames && !is_express && is_dry && is_udp && lane.loss > ECHO_LOSS;
+        let is_last = is_dry && lane.loss > ECHO_LOSS || lane.is_stalled();
+        lane.wants_ping |= has_frames && !is_express && is_udp && is_last;
         Some(number)
     }
 

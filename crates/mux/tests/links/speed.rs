@@ -8,7 +8,7 @@ use tollgate_mux::{Carrier, Role, Side};
 use crate::wire::{Conditions, Cubic};
 use crate::world::{ENDLESS, World};
 
-const SEEDS: std::ops::Range<u64> = 0..3;
+const SEEDS: std::ops::Range<u64> = 0..6;
 const UDP: [(Carrier, Role, usize); 1] = [(Carrier::Datagram, Role::Main, 0)];
 
 /// The least share of the link that a download gets over 15 s, after 5 s.
@@ -27,7 +27,8 @@ fn crowd(seed: u64, link: Conditions, users: usize) -> World {
     for _ in 0..users {
         let user = world.add_user(&UDP);
         world.open(user, 0, ENDLESS);
-        world.run(1.0);
+        let pause = 1.0 + world.rng.random_range(0.0..0.1) * seed.min(1) as f64;
+        world.run(pause);
     }
     world
 }
@@ -183,7 +184,7 @@ fn a_call_beside_a_download_loses_a_tenth_of_what_its_link_does() {
             .filter(|delay| **delay < link.rtt() / 2 + Duration::from_millis(100))
             .count();
     }
-    assert!(good > 2985, "{good}");
+    assert!(good > 995 * SEEDS.count(), "{good}");
 }
 
 /// The mean time for a document, and then 8 objects at once, and then 8 more.
