@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{StreamId, Violation};
+use crate::{MAX_HEAD_BYTES, StreamId, Violation};
 
 /// The most that any frame takes besides its payload.
-pub(crate) const MAX_HEADER: usize = 25;
+pub(crate) const MAX_HEADER: usize = 32;
 pub(crate) const MAX_ACK_RANGES: usize = 24;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -18,42 +18,34 @@ pub(crate) enum Frame {
         delay: Duration,
         ranges: Vec<Range<u64>>,
     },
-    /// The peer may send this much payload in all.
-    Limit(u64),
+    Limit(Limit),
     Stream(StreamId, StreamFrame),
+}
+
+/// How much the peer may send. The one with the highest serial number holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Limit {
+    pub serial: u64,
+    /// The most that its streams' highest offsets may add up to.
+    pub total: u64,
+    /// How far each stream should run ahead of its reader.
+    pub stream_window: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum StreamFrame {
-    Data {
-        offset: u64,
-        bytes: Bytes,
-    },
-    Datagram {
-        number: u64,
-        bytes: Bytes,
-    },
+    /// Bytes of a stream, which may be part or all of a datagram that has these offsets.
+    Data { offset: u64, bytes: Bytes, datagram: Option<Range<u64>> },
     /// The request that opens a stream, or its answer.
     Head(Bytes),
     /// The stream ends after `size` bytes, which are all to be read.
-    End {
-        size: u64,
-        code: u64,
-    },
+    End { size: u64, code: u64 },
     /// The stream is abandoned after `size` bytes, which need not be read.
-    Reset {
-        size: u64,
-        code: u64,
-    },
+    Reset { size: u64, code: u64 },
     /// The reader has passed on this much, and perhaps the end.
-    Taken {
-        offset: u64,
-        is_end: bool,
-    },
+    Taken { offset: u64, is_end: bool },
     /// The reader wants no more.
-    Stop {
-        code: u64,
-    },
+    Stop { code: u64 },
 }
 
 const ACK: u8 = 0;
@@ -78,7 +70,9 @@ impl Frame {
                     edge = range.start;
                 }
             }
-            Self::Limit(total) => put(out, LIMIT, &[*total]),
+            Self::Limit(limit) => {
+                put(out, LIMIT, &[limit.serial, limit.total, limit.stream_window])
+            }
             Self::Stream(id, frame) => frame.encode(*id, out),
         }
     }
@@ -88,9 +82,17 @@ impl Frame {
         let first = varint(packet)?;
         let frame = match kind {
             ACK => return decode_ack(Duration::from_micros(first), packet),
-            LIMIT => return Ok(Self::Limit(first)),
-            DATA => StreamFrame::Data { offset: varint(packet)?, bytes: payload(packet)? },
-            DATAGRAM => StreamFrame::Datagram { number: varint(packet)?, bytes: payload(packet)? },
+            LIMIT => {
+                let limit =
+                    Limit { serial: first, total: varint(packet)?, stream_window: varint(packet)? };
+                return Ok(Self::Limit(limit));
+            }
+            DATA => StreamFrame::Data {
+                offset: varint(packet)?,
+                bytes: payload(packet)?,
+                datagram: None,
+            },
+            DATAGRAM => decode_datagram(packet)?,
             HEAD => StreamFrame::Head(payload(packet)?),
             END => StreamFrame::End { size: varint(packet)?, code: varint(packet)? },
             RESET => StreamFrame::Reset { size: varint(packet)?, code: varint(packet)? },
@@ -98,16 +100,19 @@ impl Frame {
             STOP => StreamFrame::Stop { code: varint(packet)? },
             _ => return Err(Violation::Malformed),
         };
-        Ok(Self::Stream(first, frame))
+        let is_too_long = matches!(&frame, StreamFrame::Head(head) if head.len() > MAX_HEAD_BYTES);
+        let id = StreamId::try_from(first).ok().filter(|_| !is_too_long);
+        Ok(Self::Stream(id.ok_or(Violation::Malformed)?, frame))
     }
 }
 
 impl StreamFrame {
     pub fn encode(&self, id: StreamId, out: &mut Vec<u8>) {
+        let id = id.into();
         match self {
-            Self::Data { offset, bytes } => put(out, DATA, &[id, *offset, bytes.len() as u64]),
-            Self::Datagram { number, bytes } => {
-                put(out, DATAGRAM, &[id, *number, bytes.len() as u64]);
+            Self::Data { offset, bytes, datagram } => {
+                put_data_start(out, id, *offset, datagram.as_ref());
+                put_varint(out, bytes.len() as u64);
             }
             Self::Head(bytes) => put(out, HEAD, &[id, bytes.len() as u64]),
             Self::End { size, code } => put(out, END, &[id, *size, *code]),
@@ -120,7 +125,7 @@ impl StreamFrame {
 
     pub fn payload(&self) -> &[u8] {
         match self {
-            Self::Data { bytes, .. } | Self::Datagram { bytes, .. } | Self::Head(bytes) => bytes,
+            Self::Data { bytes, .. } | Self::Head(bytes) => bytes,
             _ => &[],
         }
     }
@@ -130,16 +135,36 @@ impl StreamFrame {
 /// that part. A frame that is cut fills the packet exactly, so that packets can be sent in batches.
 pub(crate) fn begin_data(
     id: StreamId,
-    wanted: Range<u64>,
+    mut wanted: Range<u64>,
+    datagram: Option<Range<u64>>,
     out: &mut Vec<u8>,
     end: usize,
 ) -> Range<u64> {
-    put(out, DATA, &[id, wanted.start]);
+    put_data_start(out, id.into(), wanted.start, datagram.as_ref());
+    wanted.end = datagram.map_or(wanted.end, |datagram| datagram.end.min(wanted.end));
     let room = end - out.len();
     let width = if room < 1 << 14 { 2 } else { 4 };
     let length = (wanted.end - wanted.start).min((room - width) as u64);
     put_wide(out, length, width);
     wanted.start..wanted.start + length
+}
+
+fn put_data_start(out: &mut Vec<u8>, id: u64, offset: u64, datagram: Option<&Range<u64>>) {
+    match datagram {
+        None => put(out, DATA, &[id, offset]),
+        Some(all) => put(out, DATAGRAM, &[id, all.start, all.end - all.start, offset - all.start]),
+    }
+}
+
+fn decode_datagram(packet: &mut Bytes) -> Result<StreamFrame, Violation> {
+    let start = varint(packet)?;
+    let all = start..start + varint(packet)?;
+    let offset = start + varint(packet)?;
+    let bytes = payload(packet)?;
+    if offset + bytes.len() as u64 > all.end {
+        return Err(Violation::Malformed);
+    }
+    Ok(StreamFrame::Data { offset, bytes, datagram: Some(all) })
 }
 
 fn decode_ack(delay: Duration, packet: &mut Bytes) -> Result<Frame, Violation> {

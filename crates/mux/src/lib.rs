@@ -17,6 +17,7 @@ mod frame;
 mod header;
 mod inbound;
 mod lane;
+mod limits;
 mod parity;
 mod path;
 mod ranges;
@@ -33,7 +34,7 @@ pub use recv::Read;
 pub use seal::{Mask, SEAL_OVERHEAD, Seal};
 pub use send::SendState;
 pub use session::{Session, Side};
-pub use streams::{CONTROL, StreamId, Streams, Totals};
+pub use streams::{CONTROL, MAX_HEAD_BYTES, Outgoing, StreamId, Streams};
 
 /// The time since any fixed moment.
 pub type Time = std::time::Duration;

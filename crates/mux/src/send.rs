@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::Violation;
 use crate::ranges::Ranges;
-use crate::recv::window_end;
+use crate::streams::Outgoing;
 
 /// Where one direction of a stream stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,9 +23,18 @@ pub enum SendState {
     Reset(u64),
 }
 
+impl SendState {
+    /// Whether more of it may yet be passed on.
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Open | Self::Finished(_))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Send {
     pub state: SendState,
+    /// Each write is a datagram, so what the reader has taken is not a prefix.
+    pub is_unordered: bool,
     /// Unacknowledged chunks, each with its offset.
     chunks: VecDeque<(u64, Bytes)>,
     pub written: u64,
@@ -64,29 +73,37 @@ impl Send {
         self.acked.first().filter(|range| range.start == 0).map_or(0, |range| range.end)
     }
 
-    /// The bytes that have never been sent, and that the reader has room for.
-    pub fn fresh(&self) -> Range<u64> {
-        self.sent..self.written.min(window_end(self.taken))
+    pub fn progress(&self) -> Outgoing {
+        let Self { state, written, taken, .. } = *self;
+        Outgoing { state, written, taken, outstanding: self.outstanding() }
+    }
+
+    fn chunk_at(&self, offset: u64) -> usize {
+        self.chunks.partition_point(|(start, _)| *start <= offset) - 1
+    }
+
+    /// The offsets of the write that an unacknowledged byte came from.
+    pub fn write_around(&self, offset: u64) -> Range<u64> {
+        let (start, chunk) = &self.chunks[self.chunk_at(offset)];
+        *start..start + chunk.len() as u64
     }
 
     pub fn first_lost(&self) -> Option<Range<u64>> {
         self.lost.first()
     }
 
-    /// Appends `range` to a packet, and returns how many of its bytes had never been sent.
-    pub fn emit(&mut self, range: Range<u64>, out: &mut Vec<u8>) -> u64 {
-        let first = self.chunks.partition_point(|(offset, _)| *offset <= range.start) - 1;
-        for (offset, chunk) in self.chunks.range(first..) {
+    /// Appends `range` to a packet.
+    pub fn emit(&mut self, range: Range<u64>, out: &mut Vec<u8>) {
+        out.reserve((range.end - range.start) as usize);
+        for (offset, chunk) in self.chunks.range(self.chunk_at(range.start)..) {
             if *offset >= range.end {
                 break;
             }
             let start = range.start.saturating_sub(*offset) as usize;
             out.extend_from_slice(&chunk[start..chunk.len().min((range.end - offset) as usize)]);
         }
-        let fresh = range.end.saturating_sub(self.sent);
-        self.sent += fresh;
+        self.sent = self.sent.max(range.end);
         self.lost.remove(range);
-        fresh
     }
 
     pub fn handle_ack(&mut self, range: Range<u64>) {
@@ -109,9 +126,12 @@ impl Send {
             return Err(Violation::FalseAck);
         }
         self.taken = self.taken.max(offset);
-        self.handle_ack(0..offset);
+        if !self.is_unordered {
+            self.handle_ack(0..offset);
+        }
         if is_end && offset == self.written && matches!(self.state, SendState::Finished(_)) {
             self.state = SendState::Delivered;
+            self.handle_ack(0..offset);
         }
         Ok(())
     }

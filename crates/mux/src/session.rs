@@ -20,8 +20,6 @@ const ECHO_LOSS: f64 = 0.002;
 const ECHO_REPAIR_LOSS: f64 = 0.02;
 /// A loss holds up all that follows it on an ordered lane, so there this calls for a third copy.
 const SECOND_ECHO_LOSS: f64 = 0.012;
-/// Room in a UDP packet for its header, with no token.
-const HEADER_BYTES: usize = 5;
 /// On a shorter round trip, a repair is soon enough.
 const PARITY_RTT: Duration = Duration::from_millis(60);
 /// A client whose download pauses for longer than its usual gaps pings within these bounds.
@@ -61,10 +59,10 @@ pub struct Session {
 }
 
 impl Session {
-    /// `buffer` is the most payload that it holds for its readers.
-    pub fn new(side: Side, buffer: u64, now: Time) -> Self {
+    /// A session with no lanes.
+    pub fn new(side: Side, now: Time) -> Self {
         Self {
-            streams: Streams::new(side, buffer),
+            streams: Streams::new(side),
             side,
             lanes: BTreeMap::new(),
             echoes: Echoes::default(),
@@ -299,20 +297,6 @@ impl Session {
         }
         let frames = out.len();
         let is_udp = lane.carrier == Carrier::Datagram;
-        // A datagram that may be too long for UDP goes on any ordered lane.
-        let longest = self
-            .lanes
-            .values()
-            .filter(|other| other.carrier == Carrier::Datagram)
-            .map(Lane::packet_size)
-            .min();
-        let longest = longest.map_or(usize::MAX, |size| size - HEADER_BYTES);
-        if let Some(size) =
-            self.streams.next_datagram().filter(|&size| size > longest.min(end - frames))
-            && !is_udp
-        {
-            return self.streams.fill_datagrams(out, frames + size);
-        }
         if !self.has_duty(lane, true, now) {
             return;
         }
@@ -342,7 +326,6 @@ impl Session {
         let loss = alike.map(|other| other.loss).fold(0.0, f64::max);
         while self.rescue(id, true) {}
         self.streams.fill_express(out, end, items);
-        self.streams.fill_datagrams(out, end);
         if out.len() > frames && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS) {
             let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
             self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
@@ -429,8 +412,7 @@ fn deliver(frame: Frame, size: usize, streams: &mut Streams) -> Result<bool, Vio
         Frame::Limit(limit) => streams.handle_limit(limit),
         Frame::Stream(stream, frame) => {
             let is_payload = stream != CONTROL && matches!(frame, StreamFrame::Data { .. });
-            let _ = size;
-            streams.handle_frame(stream, frame)?;
+            streams.handle_frame(stream, frame, size)?;
             return Ok(is_payload);
         }
     }

@@ -19,7 +19,7 @@ use tollgate_web::ListenError;
 use crate::budget::Budget;
 use crate::carry::{
     self, AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
-    Priority, RendezvousService, Server, Services,
+    Priority, RendezvousService, Server, Services, Tickets,
 };
 use crate::census::{Census, CensusPlanner};
 use crate::identity::{AddressProofs, RotatingIdentity};
@@ -367,7 +367,7 @@ fn assemble_server(
     };
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Arc::new(Server {
-        tickets: Default::default(),
+        tickets: Tickets::new(&budget),
         windows: Default::default(),
         guard,
         proofs: AddressProofs::load(&config.data),

@@ -1,5 +1,4 @@
-//! What a connection's streams must ask before they carry a byte: its credit, any first hop's
-//! window, and the scheduler.
+//! What a connection's streams must ask before they carry a byte: its credit, and the scheduler.
 
 use std::net::IpAddr;
 use std::ops::Range;
@@ -10,7 +9,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
 use tollgate_session::relay::{Direction, SessionId, Sessions};
-use tollgate_session::{Flight, FlightWindow, FrameSize};
 
 use super::overhead::OverheadAccount;
 use crate::schedule::Flow;
@@ -41,17 +39,13 @@ pub(super) struct Meter {
     streams_waker: Waker,
     /// From its first channel on.
     scheduled: Mutex<Option<Scheduled>>,
-    /// While it comes through a first hop: the leg's number, and its window.
-    forwarded: Mutex<Option<(u32, FlightWindow)>>,
 }
 
 struct Scheduled {
     client: PayingClient,
     flow: Flow,
-    /// What is left of the flow's last quantum.
-    quantum: usize,
-    /// The link may be fast and the way beyond it slow, so a quantum is no measure of a frame.
-    frame_size: FrameSize,
+    /// What is left of the flow's last quantum. A datagram is carried whole, and may overdraw it.
+    quantum: isize,
 }
 
 impl Meter {
@@ -69,7 +63,6 @@ impl Meter {
             overhead,
             streams_waker,
             scheduled: Mutex::new(None),
-            forwarded: Mutex::new(None),
         }
     }
 
@@ -91,12 +84,7 @@ impl Meter {
     /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
         self.overhead.handle_attached(client.channel);
-        self.scheduled.lock().get_or_insert_with(|| Scheduled {
-            client,
-            flow: join(),
-            quantum: 0,
-            frame_size: FrameSize::new(Instant::now()),
-        });
+        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });
     }
 
     /// Who is paying, once a channel has been attached.
@@ -110,24 +98,6 @@ impl Meter {
             scheduled.flow.handle_claim(window);
         }
         self.with(|sessions, id| sessions.handle_probe(id));
-    }
-
-    /// Takes the leg's number and counts, if it comes through a first hop.
-    pub fn handle_flight(&self, leg: Option<(u32, Flight)>) {
-        let has_more_room = match (&mut *self.forwarded.lock(), leg) {
-            (None, None) => false,
-            (Some((old, window)), Some((new, flight))) if *old == new => {
-                window.handle_flight(flight, Instant::now())
-            }
-            (forwarded, _) => {
-                *forwarded =
-                    leg.map(|(new, flight)| (new, FlightWindow::new(flight, Instant::now())));
-                true
-            }
-        };
-        if has_more_room {
-            self.streams_waker.wake_by_ref();
-        }
     }
 
     /// Waits until there is a channel with money left.
@@ -146,27 +116,17 @@ impl Meter {
             ByteCount::ZERO => self.wakers.streams.add(cx.waker()),
             credit => Poll::Ready(credit),
         }));
-        let credit = match (direction, &*self.forwarded.lock()) {
-            (Direction::Down(_), Some((_, window))) => credit.min(window.room()),
-            _ => credit,
-        };
         let mut scheduled = self.scheduled.lock();
-        let Some(scheduled) = scheduled.as_mut().filter(|_| credit > ByteCount::ZERO) else {
+        let Some(scheduled) = scheduled.as_mut() else {
             return self.wakers.streams.add(cx.waker());
         };
-        if scheduled.quantum == 0 {
+        while scheduled.quantum <= 0 {
             // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
             let quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
-            scheduled.quantum = self.overhead.trim(quantum);
+            scheduled.quantum += self.overhead.trim(quantum).cast_signed();
         }
-        let most = match direction {
-            Direction::Down(_) => {
-                credit.min(scheduled.frame_size.among(scheduled.flow.senders, Instant::now()))
-            }
-            Direction::Up => credit,
-        };
-        Poll::Ready(scheduled.quantum.min(usize::try_from(most.0).unwrap_or(usize::MAX)))
+        Poll::Ready(credit.0.min(scheduled.quantum as u64) as usize)
     }
 
     /// Counts a chunk, and sends its stream to the back of the queue. Left where it was listed on
@@ -176,15 +136,10 @@ impl Meter {
         cx.waker().wake_by_ref();
         self.overhead.handle_carried(direction, bytes);
         if let Some(scheduled) = &mut *self.scheduled.lock() {
-            scheduled.quantum = scheduled.quantum.saturating_sub(bytes);
+            scheduled.quantum -= bytes.cast_signed();
             if direction == Direction::Up {
                 scheduled.flow.handle_uploaded(bytes);
-            } else {
-                scheduled.frame_size.handle_forwarded(ByteCount(bytes as u64), Instant::now());
             }
-        }
-        if let (Direction::Down(_), Some((_, window))) = (direction, &mut *self.forwarded.lock()) {
-            window.handle_carried(ByteCount(bytes as u64));
         }
         self.with(|sessions, id| sessions.handle_carried(id, direction, ByteCount(bytes as u64)));
     }

@@ -1,15 +1,15 @@
 //! Carrying bytes: from an accepted connection to its destinations.
 //!
-//! One task serves a connection and all its streams, so a byte never crosses between threads.
+//! One task serves a session, with all its connections and streams, so a byte never crosses between threads.
 
 mod admission;
 mod backlog;
-mod blocked_uploads;
 mod control;
 mod cover;
 mod datagram;
 mod dial_limits;
 mod egress;
+mod lanes;
 mod ledger;
 mod meter;
 mod overhead;
@@ -17,15 +17,11 @@ mod own_network;
 mod pipe;
 mod priority;
 mod rendezvous;
-mod replay;
 mod resolver;
-mod resume;
 mod server;
 mod sink;
 mod site;
-mod small_frames;
 mod source_address;
-mod write_through;
 
 pub(crate) use admission::Admission;
 pub(crate) use backlog::Backlog;
@@ -33,6 +29,7 @@ pub(crate) use control::{Control, Lookups};
 pub(crate) use cover::Cover;
 pub use cover::check_cover;
 pub use egress::{Dial, Internet};
+pub(crate) use lanes::Tickets;
 pub(crate) use ledger::LedgerProxy;
 pub use ledger::forward_request;
 pub use meter::PayingClient;
@@ -41,5 +38,4 @@ pub(crate) use own_network::{AddressGuard, record_public_address, recorded_publi
 pub(crate) use pipe::Pipes;
 pub(crate) use priority::Priority;
 pub(crate) use rendezvous::{RendezvousService, reflect};
-pub(crate) use resume::Tickets;
 pub(crate) use server::{Server, Services};

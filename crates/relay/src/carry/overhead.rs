@@ -32,7 +32,7 @@ const BYTES_PER_WRITE: usize = 200;
 /// Payload brings this part of its size for framing and acknowledgements, of which so much can be saved up.
 const FRAMING_DIVISOR: usize = 8;
 const MOST_SAVED_BYTES: usize = 64 << 10;
-/// Enough to start HTTP/2 and attach a channel. In a flood, the handshake alone can overdraw an address.
+/// Enough to start a session and attach a channel. In a flood, the handshake alone can overdraw an address.
 const FIRST_ANSWER_BYTES: usize = 8 * BYTES_PER_WRITE;
 /// While bytes are dear, they are sent in pieces, so that one long write cannot bring a long silence.
 const PIECE_BYTES: usize = 1024;

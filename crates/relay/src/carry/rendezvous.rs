@@ -8,10 +8,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
-use h2::RecvStream;
-use h2::server::SendResponse;
-use http::Response;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -22,7 +18,7 @@ use tollgate_transport::punch::{
     Callback, FromRendezvous, PunchAnswer, PunchRequest, Registration, ToRendezvous, stun,
 };
 use tollgate_transport::wire::{self, Deframer};
-use tollgate_transport::{Denial, poll_drained, tls};
+use tollgate_transport::{Denial, RawStream, tls};
 use tollgate_uplink::Uplink;
 
 use super::server::{Peer, read_body};
@@ -92,7 +88,7 @@ impl RendezvousService {
     }
 
     /// Passes a caller's offer to a relay, and returns that relay's answer.
-    pub(super) async fn call(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    pub(super) async fn call(&self, peer: &Peer, body: RawStream) -> Result<Vec<u8>, Denial> {
         let call: PunchRequest = admit(peer, body).await?;
         let standby = self.standbys.0.lock().get(&call.relay).cloned();
         let (answer, answered) = oneshot::channel();
@@ -108,7 +104,7 @@ impl RendezvousService {
     }
 
     /// Tries the asker's own port, and no other.
-    pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    pub(super) async fn call_back(&self, peer: &Peer, body: RawStream) -> Result<Vec<u8>, Denial> {
         let (port, server): Callback = admit(peer, body).await?;
         let address = SocketAddr::new(peer.address.to_canonical(), port);
         self.guard.check(address.ip()).await?;
@@ -126,16 +122,11 @@ impl RendezvousService {
     }
 
     /// Keeps a relay on call, for as long as its stream lasts.
-    pub(super) async fn stand_by(
-        &self,
-        peer: &Peer,
-        mut receive: RecvStream,
-        mut respond: SendResponse<Bytes>,
-    ) -> Option<()> {
+    pub(super) async fn stand_by(&self, peer: &Peer, stream: RawStream) -> Option<()> {
         let mut messages = Deframer::default();
-        let mut send = respond.send_response(Response::new(()), false).ok()?;
+        stream.grant();
         let mut next_message =
-            async || tollgate_transport::next_message(&mut messages, &mut receive).await.ok();
+            async || tollgate_transport::next_message(&mut messages, &stream).await.ok();
         let ToRendezvous::Register(id, signature) =
             timeout(timers::RENDEZVOUS_STEP, next_message()).await.ok()??
         else {
@@ -155,11 +146,11 @@ impl RendezvousService {
         let mut status = self.status.clone();
         loop {
             if let Some(outgoing) = outgoing {
-                timeout(timers::RENDEZVOUS_STEP, poll_fn(|cx| poll_drained(&mut send, cx)))
+                timeout(timers::RENDEZVOUS_STEP, poll_fn(|cx| stream.poll_room(cx)))
                     .await
                     .ok()?
                     .ok()?;
-                send.send_data(wire::frame(&outgoing), false).ok()?;
+                stream.write(wire::frame(&outgoing));
             }
             outgoing = tokio::select! {
                 message = timeout(timers::SILENT_STANDBY, next_message()) => match message.ok()?? {
@@ -215,7 +206,7 @@ impl StandbyTable {
     }
 }
 
-async fn admit<T: BorshDeserialize>(peer: &Peer, body: RecvStream) -> Result<T, Denial> {
+async fn admit<T: BorshDeserialize>(peer: &Peer, body: RawStream) -> Result<T, Denial> {
     if !peer.requests.lock().is_open(peer.age()) {
         return Err(Denial::Busy);
     }

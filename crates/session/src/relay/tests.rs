@@ -98,7 +98,7 @@ impl Pair {
         for receipt in payment.receipts {
             self.relay.handle_receipt(self.id, &receipt.verify(NETWORK).unwrap(), TIME).unwrap();
         }
-        self.relay.handle_taken(self.id, &payment.taken, self.now);
+        self.relay.handle_taken(self.id, &payment.taken);
     }
 
     /// What one round trip moves.
