@@ -7,6 +7,7 @@
 //! - [`wire`] is what the two ends of a session say to each other.
 //! - [`ClientSession`] is the client's end. Its [`Payer`] signs for what the application has taken,
 //!   and its [`Liveness`] measures the round trip and notices silence.
+//! - [`lanes::LanePlan`] decides how many connections a session has.
 //! - [`paths::Pool`] decides which relays a client connects to, and which carries each connection.
 //! - [`relay::Sessions`] is the relay's end of all its sessions, with the channels that pay for them.
 
@@ -16,6 +17,7 @@ mod cancelled;
 mod client;
 mod delivery;
 mod jitter;
+pub mod lanes;
 mod liveness;
 pub mod paths;
 mod payer;

@@ -31,12 +31,18 @@ pub struct RelayConnection {
     link: Link,
     padding: Padding,
     binding: Binding,
+    /// Its first lane runs through a first hop.
+    pub(crate) is_forwarded: bool,
     next_lane: Arc<AtomicU32>,
     _driver: Arc<AbortOnDropHandle<LinkError>>,
 }
 
 /// A new TLS connection to a relay, which can become a lane of a [`RelayConnection`].
-pub struct Leg(Box<dyn Transport>);
+pub struct Leg {
+    connection: Box<dyn Transport>,
+    /// It runs through a first hop.
+    pub(crate) is_forwarded: bool,
+}
 
 /// How a connection gets to its relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -162,7 +168,7 @@ impl RelayConnection {
         self.join(leg, Role::Main, true)
     }
 
-    fn join(&self, Leg(connection): Leg, role: Role, is_replacement: bool) -> LaneId {
+    fn join(&self, Leg { connection, .. }: Leg, role: Role, is_replacement: bool) -> LaneId {
         let id = self.next_lane.fetch_add(1, Relaxed);
         let retires = if is_replacement { id } else { 0 };
         let join = Some(Join::new(Join::ticket(self.binding), id, retires, role));
@@ -236,7 +242,7 @@ impl RelayConnection {
     ) -> Result<Leg, TunnelError> {
         let limit = Liveness::HANDSHAKE_TIMEOUT;
         let (leg, _) = Self::handshake(transport, contact.into(), route, &self.link, limit).await?;
-        Ok(Leg(Box::new(leg)))
+        Ok(Leg { connection: Box::new(leg), is_forwarded: route == Route::ThroughFirstHop })
     }
 
     async fn start(
@@ -259,7 +265,14 @@ impl RelayConnection {
         });
         // How the link ended is told to each of its streams.
         let driver = AbortOnDropHandle::new(tokio::spawn(driver));
-        Ok(Self { link, padding, binding, next_lane: Arc::new(1.into()), _driver: driver.into() })
+        Ok(Self {
+            link,
+            padding,
+            binding,
+            is_forwarded: route == Route::ThroughFirstHop,
+            next_lane: Arc::new(1.into()),
+            _driver: driver.into(),
+        })
     }
 
     async fn handshake<T: Transport>(

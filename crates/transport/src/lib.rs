@@ -12,6 +12,7 @@
 mod connection;
 mod error;
 mod io;
+mod lanes;
 pub mod link;
 mod mask;
 pub mod monitor;

@@ -25,7 +25,8 @@ use tollgate_session::{
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
 use crate::io::{MessageSender, Transport};
-use crate::link::{LaneId, Link, RawStream, Role};
+use crate::lanes::{LaneKeeper, Traffic};
+use crate::link::{Link, RawStream};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type ReceiptObserver = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
@@ -112,6 +113,7 @@ impl Tunnel {
         let jitter = Jitter::new(connection.padding().jitter_percent, tollgate_runtime::random());
         let driver = Arc::new(Driver {
             relay: contact.relay,
+            lanes: LaneKeeper::new(contact, options.source, connection.is_forwarded),
             connection,
             observer: options.observer.clone(),
             state: Mutex::new(State {
@@ -219,15 +221,17 @@ impl Tunnel {
     }
 
     /// Goes on over a new connection alone, with every stream. If the relay cannot, the tunnel ends.
-    pub fn resume(&self, leg: Leg) -> LaneId {
-        let lane = self.driver.connection.replace_lanes(leg);
+    pub fn resume(&self, leg: Leg) {
+        self.driver.lanes.handle_first_lane(leg.is_forwarded);
+        self.driver.connection.replace_lanes(leg);
         self.report(|session, now| session.handle_leg_change(false, now, self.heard()));
-        lane
     }
 
-    /// Uses a new connection beside the others.
-    pub fn add_lane(&self, leg: Leg, role: Role) -> LaneId {
-        self.driver.connection.add_lane(leg, role)
+    /// Names the first hop that this tunnel runs through, and then the others that it may use as well.
+    pub fn set_first_hops(&self, hops: Vec<Self>) {
+        if self.driver.state.lock().ended.is_none() {
+            self.driver.lanes.set_first_hops(hops);
+        }
     }
 
     /// The streams whose uploads have all been passed on and whose readers are waiting, and since when.
@@ -334,6 +338,7 @@ impl std::fmt::Debug for Tunnel {
 struct Driver {
     relay: RelayId,
     connection: RelayConnection,
+    lanes: LaneKeeper,
     observer: Option<ReceiptObserver>,
     state: Mutex<State>,
     timer_moved: Notify,
@@ -359,9 +364,24 @@ impl Driver {
             Err(error) = self.listen(control) => error,
             Err(error) = self.run_timer() => error,
             Err(error) = self.watch_link() => error,
+            () = self.keep_lanes() => TunnelError::Closed,
             () = async { unused.cancelled().await; self.close().await } => TunnelError::Closed,
         };
         self.end(reason);
+        self.lanes.set_first_hops(Vec::new());
+    }
+
+    async fn keep_lanes(&self) {
+        let traffic = || {
+            let session = &self.state.lock().session;
+            let is_troubled = session.is_overloaded() || session.responsiveness().missed > 0;
+            Traffic { total: session.payer().counted(), is_troubled }
+        };
+        let changed = || {
+            let mut changes = self.changes.subscribe();
+            async move { changes.changed().await }
+        };
+        self.lanes.run(&self.connection, traffic, changed).await;
     }
 
     async fn listen(&self, control: RawStream) -> Result<(), TunnelError> {

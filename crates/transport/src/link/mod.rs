@@ -4,6 +4,7 @@
 //! owns the lanes' connections, and moves packets whenever it is polled. The driver never holds the
 //! link's lock while it uses a connection, since that may be a stream of another link.
 
+mod alone;
 mod driver;
 mod ordered;
 mod stream;
@@ -203,6 +204,11 @@ impl Link {
             state.is_ending = true;
             state.commands.push_back(Command::SayLast);
         });
+    }
+
+    /// Whether a UDP lane works.
+    pub fn has_udp(&self) -> bool {
+        false
     }
 
     /// Whether it has no ordered lane.

@@ -68,7 +68,8 @@ impl RawStream {
         self.finish();
     }
 
-    fn answer(&self, answer: Answer) {
+    /// Answers the request. Only the first answer counts.
+    pub fn answer(&self, answer: Answer) {
         self.change(|streams, _| streams.send_head(self.id(), codec::encode(&answer).into()));
     }
 
@@ -79,7 +80,11 @@ impl RawStream {
 
     /// The same, but bytes that overtake the answer count as agreeing.
     pub fn poll_granted(&self, cx: &mut Context<'_>) -> Poll<Result<(), TunnelError>> {
-        if self.0.link.0.state.lock().mux.streams.has_arrivals(self.id()) {
+        let is_overtaken = {
+            let streams = &self.0.link.0.state.lock().mux.streams;
+            streams.head(self.id()).is_none() && streams.has_arrivals(self.id())
+        };
+        if is_overtaken {
             return Poll::Ready(Ok(()));
         }
         self.poll_answer(cx, Half::Reader).map_ok(drop)
