@@ -191,7 +191,11 @@ impl Client {
             paths: paths.clone(),
             access: access.clone(),
             treasury: treasury.clone(),
-            options: TunnelOptions { source: config.source, observer: hooks.signed },
+            options: TunnelOptions {
+                source: config.source,
+                observer: hooks.signed,
+                is_tcp_only: !config.udp,
+            },
             tasks: tasks.clone(),
         };
 

@@ -38,6 +38,8 @@ pub struct Config {
     pub relays_at_once: usize,
     /// How many relays a path goes through.
     pub hops: Hops,
+    /// Whether to use UDP beside TCP, where it gets through. It is faster where packets are lost, and imitates nothing.
+    pub udp: bool,
     /// Whether to go back to relays that still hold a channel, which saves its opening fee.
     pub keep_relays: bool,
     /// Whether the proxies report success before the relay has, which saves a round trip on every
@@ -61,6 +63,7 @@ impl Default for Config {
             source: None,
             relays_at_once: 3,
             hops: Hops::Auto,
+            udp: true,
             keep_relays: true,
             optimistic: true,
             first_channel_bytes: ChannelSize::FIRST.value().buys(),

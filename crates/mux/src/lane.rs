@@ -108,6 +108,8 @@ pub(crate) struct Lane {
     pub wants_ping: bool,
     pub heard_at: Time,
     pub rtt: Rtt,
+    /// Its packets show the time since then, since a host's own clock could identify it.
+    pub began: Time,
     pub path: Path,
     pub protector: Protector,
     pub rebuilder: Rebuilder,
@@ -153,6 +155,7 @@ impl Lane {
             heard_at: now,
             congestion: Congestion::new(&rtt, now),
             rtt,
+            began: now,
             path: Path::default(),
             protector: Protector::default(),
             rebuilder: Rebuilder::default(),

@@ -119,6 +119,16 @@ impl Session {
         self.lanes.values().filter(|lane| lane.rtt.is_measured()).map(|lane| lane.rtt.min()).min()
     }
 
+    /// Whether this lane is a UDP lane that works, and has not been set aside for TLS.
+    pub fn prefers(&self, id: LaneId, now: Time) -> bool {
+        self.lanes.get(&id).is_some_and(|lane| self.rank(lane, true, now) <= Rank::StalledUdp)
+    }
+
+    /// Whether bulk is waiting for a lane.
+    pub fn is_backlogged(&self) -> bool {
+        self.streams.has_bulk()
+    }
+
     /// When a packet last arrived.
     pub fn heard_at(&self) -> Time {
         self.heard_at
@@ -142,6 +152,7 @@ impl Session {
         mut packet: Bytes,
         now: Time,
     ) -> Result<bool, Violation> {
+        self.streams.check()?;
         let Some(lane) = self.lanes.get_mut(&id) else { return Ok(false) };
         let expected = lane.inbound.expected();
         if !lane.inbound.admit(number) {
@@ -236,7 +247,8 @@ impl Session {
         let start = out.len();
         let end = start + lane.packet_size();
         let has_ack = lane.inbound.ack_at.is_some();
-        let clock = (is_udp && has_ack).then_some(now.as_micros() as u32);
+        let clock =
+            (is_udp && has_ack).then_some(now.saturating_sub(lane.began).as_micros() as u32);
         let (challenge, response) = (lane.path.challenge, lane.path.response);
         Header { is_ping: false, clock, challenge, response, shard: None }.encode(out);
         if has_ack {

@@ -381,6 +381,11 @@ impl Streams {
         }
     }
 
+    /// Fails once the peer has overflowed the buffer, so that nothing more of its is counted.
+    pub(crate) fn check(&self) -> Result<(), Violation> {
+        self.buffer.check()
+    }
+
     pub(crate) fn handle_limit(&mut self, limit: Limit) {
         if self.allowed.to_send() == 0 {
             for id in Vec::from_iter(self.all.keys().copied()) {

@@ -189,7 +189,7 @@ pub fn start_with(
         status.subscribe(),
         registration,
     ));
-    tasks.spawn(carry::reflect(identity.clone(), address));
+    tasks.spawn(server.services.udp.clone().run(identity.clone(), address));
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
@@ -344,6 +344,7 @@ fn assemble_server(
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let guard = Arc::new(AddressGuard::new(config));
     let services = Services {
+        udp: Arc::new(carry::UdpService::new(config.udp, scheduler.clone())),
         control,
         pipes: Arc::new(Pipes::new(dial, &budget, status.subscribe(), earnings.carried.clone())),
         rendezvous: RendezvousService::new(

@@ -51,6 +51,8 @@ pub enum Request {
     Call,
     /// Tries to connect to the asker, to see whether anyone can.
     Callback,
+    /// Asks for a lane on UDP.
+    Udp,
 }
 
 /// The newest protocol version that the relay knows, or why it will not do what was asked.

@@ -22,6 +22,7 @@ use crate::padding::Padding;
 use crate::punch::{Forwarder, PunchAnswer, PunchSocket};
 use crate::timeout::waking_timeout;
 use crate::tls::ServerInfo;
+use crate::udp_dialer::{DirectWay, UdpDialer};
 use crate::{tcp, tls};
 
 /// The requests of [`wire`], as bare streams. Clones share the connection, and the last one to be
@@ -34,12 +35,14 @@ pub struct RelayConnection {
     /// Its first lane runs through a first hop.
     pub(crate) is_forwarded: bool,
     next_lane: Arc<AtomicU32>,
+    udp: Arc<UdpDialer>,
     _driver: Arc<AbortOnDropHandle<LinkError>>,
 }
 
 /// A new TLS connection to a relay, which can become a lane of a [`RelayConnection`].
 pub struct Leg {
     connection: Box<dyn Transport>,
+    way: Option<DirectWay>,
     /// It runs through a first hop.
     pub(crate) is_forwarded: bool,
 }
@@ -62,7 +65,10 @@ impl RelayConnection {
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         let transport = Self::dial(contact, source, None).await?;
-        Self::start(transport, contact.into(), Route::Direct, Liveness::HANDSHAKE_TIMEOUT).await
+        let limit = Liveness::HANDSHAKE_TIMEOUT;
+        let connection = Self::start(transport, contact.into(), Route::Direct, limit).await?;
+        connection.udp.handle_way(DirectWay::of(contact, source));
+        Ok(connection)
     }
 
     /// A byte stream to a relay, on which nothing has been said yet. A relay that dials for its
@@ -140,7 +146,8 @@ impl RelayConnection {
     ) -> Result<Leg, TunnelError> {
         let dial = || Self::dial(contact, source, None);
         let transport = if contact.via.is_none() { tcp::redial(dial).await } else { dial().await };
-        self.leg(transport?, contact, Route::Direct).await
+        let leg = self.leg(transport?, contact, Route::Direct).await?;
+        Ok(Leg { way: DirectWay::of(contact, source), ..leg })
     }
 
     /// What a channel's key has to sign to be used here.
@@ -158,6 +165,11 @@ impl RelayConnection {
         &self.link
     }
 
+    /// From now on it has a UDP lane too, while it reaches its relay directly. The session must have a channel.
+    pub fn use_udp(&self) {
+        self.udp.enable();
+    }
+
     /// Adds a lane beside the others.
     pub fn add_lane(&self, leg: Leg, role: Role) -> LaneId {
         self.join(leg, role, false)
@@ -168,12 +180,15 @@ impl RelayConnection {
         self.join(leg, Role::Main, true)
     }
 
-    fn join(&self, Leg { connection, .. }: Leg, role: Role, is_replacement: bool) -> LaneId {
+    fn join(&self, Leg { connection, way, .. }: Leg, role: Role, is_replacement: bool) -> LaneId {
         let id = self.next_lane.fetch_add(1, Relaxed);
         let retires = if is_replacement { id } else { 0 };
         let join = Some(Join::new(Join::ticket(self.binding), id, retires, role));
         self.link.add_lane(NewLane { id, role, connection, join, until: None });
         self.link.retire_lanes(retires);
+        if is_replacement {
+            self.udp.handle_way(way);
+        }
         id
     }
 
@@ -242,7 +257,11 @@ impl RelayConnection {
     ) -> Result<Leg, TunnelError> {
         let limit = Liveness::HANDSHAKE_TIMEOUT;
         let (leg, _) = Self::handshake(transport, contact.into(), route, &self.link, limit).await?;
-        Ok(Leg { connection: Box::new(leg), is_forwarded: route == Route::ThroughFirstHop })
+        Ok(Leg {
+            connection: Box::new(leg),
+            way: None,
+            is_forwarded: route == Route::ThroughFirstHop,
+        })
     }
 
     async fn start(
@@ -266,6 +285,7 @@ impl RelayConnection {
         // How the link ended is told to each of its streams.
         let driver = AbortOnDropHandle::new(tokio::spawn(driver));
         Ok(Self {
+            udp: Arc::new(UdpDialer::new(link.clone())),
             link,
             padding,
             binding,

@@ -9,6 +9,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod brake;
 mod connection;
 mod error;
 mod io;
@@ -23,6 +24,7 @@ pub mod tcp;
 mod timeout;
 pub mod tls;
 mod tunnel;
+mod udp_dialer;
 
 pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;

@@ -38,6 +38,8 @@ pub struct TunnelOptions {
     pub source: Option<IpAddr>,
     /// Where a wallet learns what has been signed.
     pub observer: Option<ReceiptObserver>,
+    /// It never asks for a UDP lane.
+    pub is_tcp_only: bool,
 }
 
 /// A channel, as its owner holds it.
@@ -116,6 +118,7 @@ impl Tunnel {
             lanes: LaneKeeper::new(contact, options.source, connection.is_forwarded),
             connection,
             observer: options.observer.clone(),
+            is_tcp_only: options.is_tcp_only,
             state: Mutex::new(State {
                 session: ClientSession::new(now).with_jitter(jitter),
                 control,
@@ -165,7 +168,11 @@ impl Tunnel {
             state.offers.push_back(done);
             state.session.offer(offer, Attach { channel, proof, signature, receipt }, now);
         })?;
-        Ok(answer.await.map_err(|_| self.explain(TunnelError::Closed))??)
+        let total = answer.await.map_err(|_| self.explain(TunnelError::Closed))??;
+        if !self.driver.is_tcp_only {
+            self.driver.connection.use_udp();
+        }
+        Ok(total)
     }
 
     /// Pays what is owed, and has the relay close a channel so that its change is freed.
@@ -340,6 +347,7 @@ struct Driver {
     connection: RelayConnection,
     lanes: LaneKeeper,
     observer: Option<ReceiptObserver>,
+    is_tcp_only: bool,
     state: Mutex<State>,
     timer_moved: Notify,
     changes: watch::Sender<()>,

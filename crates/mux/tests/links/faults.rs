@@ -145,9 +145,9 @@ fn every_stream_arrives_whole_and_is_forgotten_whatever_its_lanes_do() {
                 "seed {seed}"
             );
         }
-        let [sent, got] = [relay, client].map(|end| end.session.streams.totals());
-        assert!(
-            sent.peer_taken <= got.taken && got.taken <= got.arrived && got.arrived <= sent.sent,
+        assert_eq!(
+            [relay, client].map(|end| end.session.streams.buffered()),
+            [0, 0],
             "seed {seed}"
         );
     }
@@ -174,17 +174,17 @@ fn garbage(rng: &mut StdRng) -> Bytes {
 fn no_packet_makes_a_session_panic() {
     let rng = &mut StdRng::seed_from_u64(0);
     let mut accepted = 0;
-    for round in 0..400 {
+    for round in 0..8000 {
         let side = if round % 2 == 0 { Side::Client } else { Side::Relay };
         let mut now = Time::ZERO;
-        let mut session = Session::new(side, 1 << 20, now);
+        let mut session = Session::new(side, now);
         session.add_lane(0, Carrier::Ordered, Role::Main, now);
         session.add_lane(1, Carrier::Datagram, Role::Main, now);
         if side == Side::Client {
             session.streams.open(Bytes::new());
         }
         // A real host would stop at the first violation. Going on reaches more states.
-        for _ in 0..500 {
+        for _ in 0..50 {
             now += Duration::from_millis(rng.random_range(0..3) << rng.random_range(0..12));
             let (lane, stream) = (rng.random_range(0..2), rng.random_range(0..4));
             let number = session.expected(lane)

@@ -6,7 +6,7 @@ use rand::RngExt;
 use tollgate_mux::{Carrier, Role, Side};
 
 use crate::wire::{Conditions, Cubic};
-use crate::world::{ENDLESS, World};
+use crate::world::{CALL, ENDLESS, World};
 
 const SEEDS: std::ops::Range<u64> = 0..6;
 const UDP: [(Carrier, Role, usize); 1] = [(Carrier::Datagram, Role::Main, 0)];
@@ -171,9 +171,10 @@ fn a_call_beside_a_download_loses_a_tenth_of_what_its_link_does() {
     for seed in SEEDS {
         let mut world = World::on_udp(seed, link);
         world.open(0, 0, ENDLESS);
+        let call = world.open(0, 0, CALL);
         world.run(5.0);
         for _ in 0..1000 {
-            world.speak(0, 1);
+            world.speak(0, call);
             world.run(0.02);
         }
         world.run(1.0);

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
-use tollgate_mux::{Carrier, LaneId, Read, Role, SendState, Session, Side, StreamId, Time};
+use tollgate_mux::{
+    Carrier, LaneId, Read, Role, SendState, Session, Side, StreamId, Streams, Time,
+};
 
 use crate::wire::{Conditions, Cubic, Wire};
 
@@ -21,8 +23,15 @@ static CONTENT: LazyLock<Bytes> = LazyLock::new(|| {
 });
 
 fn content(stream: StreamId, offset: u64, size: usize) -> Bytes {
-    let start = ((offset + 7919 * stream) % PERIOD as u64) as usize;
+    let start = ((offset + 7919 * u64::from(stream)) % PERIOD as u64) as usize;
     CONTENT.slice(start..start + size.min(PERIOD))
+}
+
+/// A stream that the relay is asked for this many bytes on is a call.
+pub const CALL: u64 = u64::MAX;
+
+fn state(streams: &Streams, id: StreamId) -> SendState {
+    streams.outgoing(id).map_or(SendState::Reset(0), |outgoing| outgoing.state)
 }
 
 /// One end of a stream.
@@ -34,6 +43,7 @@ pub struct Transfer {
     pub ended_at: Option<Time>,
     pub read_at: Time,
     pub longest_gap: Duration,
+    is_call: bool,
     is_released: bool,
 }
 
@@ -52,8 +62,10 @@ pub struct End {
 
 impl End {
     fn new(side: Side) -> Self {
+        let mut session = Session::new(side, Time::ZERO);
+        session.streams.set_buffer(32 << 20, 16 << 20);
         Self {
-            session: Session::new(side, 32 << 20, Time::ZERO),
+            session,
             transfers: BTreeMap::new(),
             delays: Vec::new(),
             paused_until: Time::ZERO,
@@ -70,7 +82,10 @@ impl End {
             self.transfers.insert(id, Transfer { to_write, ..Transfer::default() });
         }
         for (&id, transfer) in self.transfers.iter_mut().filter(|(_, it)| !it.is_released) {
-            while streams.send_state(id) == SendState::Open && streams.room(id) > 0 {
+            while transfer.to_write != CALL
+                && state(streams, id) == SendState::Open
+                && streams.room(id) > 0
+            {
                 let size = (transfer.to_write - transfer.written).min(streams.room(id) as u64);
                 let bytes = content(id, transfer.written, size as usize);
                 transfer.written += bytes.len() as u64;
@@ -79,11 +94,12 @@ impl End {
                     streams.finish(id, 0);
                 }
             }
-            while let Some(mut datagram) = streams.read_datagram(id) {
-                self.delays.push(now - Duration::from_micros(datagram.get_u64()));
-            }
             while transfer.ended_at.is_none() {
                 match streams.read(id) {
+                    Read::Data(mut datagram) if transfer.is_call => {
+                        streams.take(id, datagram.len() as u64);
+                        self.delays.push(now - Duration::from_micros(datagram.get_u64()));
+                    }
                     Read::Data(bytes) => {
                         assert!(bytes == content(id, transfer.read, bytes.len()), "a wrong byte");
                         streams.take(id, bytes.len() as u64);
@@ -98,8 +114,7 @@ impl End {
                     }
                 }
             }
-            let is_sent =
-                matches!(streams.send_state(id), SendState::Delivered | SendState::Reset(_));
+            let is_sent = matches!(state(streams, id), SendState::Delivered | SendState::Reset(_));
             if is_sent && transfer.ended_at.is_some() {
                 streams.release(id, 0);
                 transfer.is_released = true;
@@ -180,8 +195,12 @@ impl World {
     pub fn open(&mut self, user: usize, up: u64, down: u64) -> StreamId {
         let read_at = self.now;
         let client = self.client(user);
-        let id = client.session.streams.open(down.to_be_bytes().to_vec().into());
-        client.transfers.insert(id, Transfer { to_write: up, read_at, ..Transfer::default() });
+        let id =
+            client.session.streams.open(down.to_be_bytes().to_vec().into()).expect("ids are left");
+        client.transfers.insert(
+            id,
+            Transfer { to_write: up, read_at, is_call: down == CALL, ..Transfer::default() },
+        );
         id
     }
 
@@ -194,7 +213,7 @@ impl World {
         let mut datagram = (self.now.as_micros() as u64).to_be_bytes().to_vec();
         datagram.resize(160, 0);
         let relay = &mut self.users[user].ends[1];
-        relay.session.streams.send_datagram(id, datagram.into());
+        relay.session.streams.write_datagram(id, datagram.into());
         relay.due = Some(self.now);
     }
 
@@ -202,7 +221,7 @@ impl World {
     pub fn mbps(&mut self, side: Side, seconds: f64) -> Vec<f64> {
         let taken = |world: &Self| -> Vec<u64> {
             let ends = world.users.iter().map(|user| &user.ends[usize::from(side == Side::Relay)]);
-            ends.map(|end| end.session.streams.totals().taken).collect()
+            ends.map(|end| end.transfers.values().map(|transfer| transfer.read).sum()).collect()
         };
         let before = taken(self);
         self.run(seconds);

@@ -22,6 +22,7 @@ mod server;
 mod sink;
 mod site;
 mod source_address;
+mod udp;
 
 pub(crate) use admission::Admission;
 pub(crate) use backlog::Backlog;
@@ -37,5 +38,6 @@ pub(crate) use overhead::Overhead;
 pub(crate) use own_network::{AddressGuard, record_public_address, recorded_public_address};
 pub(crate) use pipe::Pipes;
 pub(crate) use priority::Priority;
-pub(crate) use rendezvous::{RendezvousService, reflect};
+pub(crate) use rendezvous::RendezvousService;
 pub(crate) use server::{Server, Services};
+pub(crate) use udp::UdpService;

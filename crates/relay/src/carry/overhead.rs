@@ -180,7 +180,7 @@ impl OverheadAccount {
     }
 
     /// How much of a write may go now.
-    fn room(&self, wanted: usize) -> usize {
+    pub fn room(&self, wanted: usize) -> usize {
         let State { source, payload, framing } = *self.state.lock();
         let covered = payload + framing;
         if wanted <= covered || !self.overhead.is_open(source) {
@@ -192,7 +192,8 @@ impl OverheadAccount {
         }
     }
 
-    fn handle_written(&self, bytes: usize) {
+    /// So many bytes have been written at once.
+    pub fn handle_written(&self, bytes: usize) {
         let State { source, payload, framing } = &mut *self.state.lock();
         let mut owed = bytes;
         for (cover, extra) in [(payload, 0), (framing, BYTES_PER_WRITE)] {

@@ -13,9 +13,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{RelayId, Role, codec};
-use tollgate_runtime::net::{self, TcpStream};
+use tollgate_runtime::net::TcpStream;
 use tollgate_transport::punch::{
-    Callback, FromRendezvous, PunchAnswer, PunchRequest, Registration, ToRendezvous, stun,
+    Callback, FromRendezvous, PunchAnswer, PunchRequest, Registration, ToRendezvous,
 };
 use tollgate_transport::wire::{self, Deframer};
 use tollgate_transport::{Denial, RawStream, tls};
@@ -25,7 +25,6 @@ use super::server::{Peer, read_body};
 use super::{AddressGuard, LedgerProxy};
 use crate::Config;
 use crate::budget::Budget;
-use crate::identity::RotatingIdentity;
 use crate::status::Status;
 use crate::timers;
 
@@ -44,25 +43,6 @@ type Offer = (PunchRequest, IpAddr, oneshot::Sender<PunchAnswer>);
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
 struct StandbyTable(Mutex<HashMap<RelayId, (mpsc::Sender<Offer>, ConnectionCap)>>);
-
-/// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
-pub(crate) async fn reflect(identity: Arc<RotatingIdentity>, address: SocketAddr) {
-    let Ok(socket) = net::bind_udp(address).await else {
-        return tracing::warn!(
-            "UDP port {} is taken, so this relay is a poor rendezvous",
-            address.port()
-        );
-    };
-    let mut datagram = [0; stun::LONGEST_MESSAGE];
-    loop {
-        if let Ok((size, from)) = socket.recv_from(&mut datagram).await
-            && let Some(answer) =
-                stun::answer_masked(&mut datagram[..size], from, identity.info().bridge_secret)
-        {
-            let _ = socket.send_to(&answer, from).await;
-        }
-    }
-}
 
 /// Serves relays behind NAT, and their callers.
 pub(crate) struct RendezvousService {

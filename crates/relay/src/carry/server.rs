@@ -2,7 +2,7 @@
 //!
 //! Until a connection has shown a channel, its CPU time counts against its IP prefix's rate limit.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -34,7 +34,7 @@ use super::meter::Meter;
 use super::overhead::OverheadAccount;
 use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
-    RendezvousService, Tickets,
+    RendezvousService, Tickets, UdpService,
 };
 use crate::census::Census;
 use crate::identity::{AddressProofs, RotatingIdentity};
@@ -76,6 +76,7 @@ pub(crate) struct Services {
     pub ledger: Arc<LedgerProxy>,
     pub rendezvous: RendezvousService,
     pub census: Arc<Census>,
+    pub udp: Arc<UdpService>,
 }
 
 /// The other end of one session, as its requests see it.
@@ -252,7 +253,7 @@ impl Server {
         stream: RawStream,
         request: Option<Request>,
     ) -> Option<BoxFuture<'a, bool>> {
-        let Services { control, pipes, ledger, rendezvous, census } = &self.services;
+        let Services { control, pipes, ledger, rendezvous, census, udp } = &self.services;
         let is_control = stream.id() == RawStream::CONTROL;
         let is_first = || !peer.has_control.swap(true, Relaxed);
         Some(match (request, is_control) {
@@ -271,6 +272,7 @@ impl Server {
             (Some(Request::Callback), false) => {
                 reply(stream.clone(), rendezvous.call_back(peer, stream)).boxed()
             }
+            (Some(Request::Udp), false) => reply(stream, ready(udp.offer(peer))).boxed(),
             (Some(Request::Census), false) if is_first() => {
                 super::sink::serve(census, peer, stream).map(|_| true).boxed()
             }

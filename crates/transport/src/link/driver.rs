@@ -4,8 +4,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::time::{Sleep, sleep_until};
+use tollgate_mux::{Carrier, Role};
 
 use super::ordered::{LaneEnd, OrderedLane};
+use super::udp::{UDP_LANE, UdpLane};
 use super::{Command, Link, LinkError};
 
 /// The owner of a link's connections. Dropping it ends the link.
@@ -15,12 +17,13 @@ use super::{Command, Link, LinkError};
 pub struct Driver {
     link: Link,
     lanes: Vec<OrderedLane>,
+    udp: Option<Box<UdpLane>>,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Driver {
     pub(super) fn new(link: Link) -> Self {
-        Self { timer: Box::pin(sleep_until(link.0.origin)), link, lanes: Vec::new() }
+        Self { timer: Box::pin(sleep_until(link.0.origin)), link, lanes: Vec::new(), udp: None }
     }
 
     /// Takes all that has arrived, and wakes the streams that it concerns.
@@ -28,28 +31,41 @@ impl Driver {
         self.link.0.state.lock().driver = None;
         self.obey();
         self.for_each_lane(|lane, link| lane.receive(link, cx));
+        if let Some(Err(violation)) = self.udp.as_mut().map(|udp| udp.receive(&self.link, cx)) {
+            self.link.0.state.lock().end(violation.into());
+        }
         self.wake_streams();
     }
 
     /// Sends all that the lanes can take. It is ready once the link is over.
     pub fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<LinkError> {
-        let now = self.link.now();
-        {
-            let state = &mut *self.link.0.state.lock();
-            state.driver = Some(cx.waker().clone());
-            state.mux.handle_timeout(now);
-        }
         // A lane that is new has not been read yet.
         if self.obey() {
             cx.waker().wake_by_ref();
         }
+        let now = self.link.now();
+        if self.udp.as_ref().is_some_and(|udp| udp.is_blocked(now)) {
+            self.set_udp(None);
+        }
+        {
+            let state = &mut *self.link.0.state.lock();
+            state.driver = Some(cx.waker().clone());
+            if !state.commands.is_empty() {
+                cx.waker().wake_by_ref();
+            }
+            state.mux.handle_timeout(now);
+        }
         let mut has_changed = true;
         while std::mem::take(&mut has_changed) {
+            has_changed |= self.udp.as_mut().is_some_and(|udp| udp.send(&self.link, now));
             // Lanes take turns, since what one sends can give another something to send.
             has_changed |= self.for_each_lane(|lane, link| {
                 has_changed |= lane.send(link, cx, now)?;
                 Ok(())
             });
+        }
+        if let Some(udp) = &mut self.udp {
+            udp.sample(&self.link, now);
         }
         self.wake_streams();
         let state = &mut *self.link.0.state.lock();
@@ -62,6 +78,9 @@ impl Driver {
         if let Some(at) = state
             .mux
             .next_timer(now)
+            .into_iter()
+            .chain(self.udp.as_ref().and_then(|udp| udp.next_timer(now)))
+            .min()
             .map(|at| self.link.0.origin + at.saturating_sub(self.link.0.start))
         {
             // A timer that fires early costs less than one that is moved for every packet.
@@ -101,10 +120,26 @@ impl Driver {
                     self.lanes.retain(|lane| lane.id != id);
                     self.link.0.changed.notify_waiters();
                 }
+                Command::SetUdp(lane) => {
+                    has_added |= lane.is_some();
+                    self.set_udp(lane);
+                }
                 Command::SayLast => self.lanes.iter_mut().for_each(OrderedLane::say_last),
             }
         }
         has_added
+    }
+
+    /// The lane's packet numbers begin again together with its keys, so no nonce is used twice.
+    fn set_udp(&mut self, lane: Option<Box<UdpLane>>) {
+        let had_lane = std::mem::replace(&mut self.udp, lane).is_some();
+        let mux = &mut self.link.0.state.lock().mux;
+        mux.remove_lane(UDP_LANE);
+        if self.udp.is_some() {
+            mux.add_lane(UDP_LANE, Carrier::Datagram, Role::Main, self.link.now());
+        } else if had_lane {
+            self.link.0.changed.notify_waiters();
+        }
     }
 
     /// Drops the lanes for which `act` fails, and returns whether there were any.

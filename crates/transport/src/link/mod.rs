@@ -7,7 +7,9 @@
 mod alone;
 mod driver;
 mod ordered;
+mod port;
 mod stream;
+mod udp;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,13 +22,16 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_mux::{CONTROL, Carrier, LaneStats, SendState, Session, StreamId, Time, Violation};
-pub use tollgate_mux::{LaneId, Role, Side};
+pub use tollgate_mux::{LaneId, MAX_DATAGRAM_PACKET, Mask, Role, Side};
 use tollgate_protocol::{ByteCount, codec};
 use tollgate_session::wire::{self, Request};
 
 pub use self::driver::Driver;
 pub use self::ordered::{Join, NewLane};
+pub use self::port::{Route, UdpPort};
 pub use self::stream::RawStream;
+use self::udp::UDP_LANE;
+pub use self::udp::{Offer, UdpAccount, UdpLane};
 use crate::padding::StreamOpenings;
 
 /// The most connections that a session has at once. Another pushes out the oldest.
@@ -105,6 +110,7 @@ enum Command {
     Announce(LaneId, Role),
     Close(LaneId),
     SayLast,
+    SetUdp(Option<Box<UdpLane>>),
 }
 
 impl Link {
@@ -140,7 +146,10 @@ impl Link {
         let now = self.now();
         let refused = self.with(|state| {
             let id = lane.id;
-            if state.ended.is_some() || id < state.retired || state.lanes.contains_key(&id) {
+            if state.ended.is_some()
+                || !(state.retired..UDP_LANE).contains(&id)
+                || state.lanes.contains_key(&id)
+            {
                 return Some(lane);
             }
             if state.lanes.len() == MAX_LANES
@@ -155,6 +164,17 @@ impl Link {
         });
         drop(refused);
         self.0.changed.notify_waiters();
+    }
+
+    /// Replaces the UDP lane, or closes it.
+    pub fn set_udp(&self, lane: Option<UdpLane>) {
+        let command = Command::SetUdp(lane.map(Box::new));
+        self.with(|state| state.commands.extend(state.ended.is_none().then_some(command)));
+    }
+
+    /// Whether a UDP lane works, and is what this end sends on.
+    pub fn has_udp(&self) -> bool {
+        self.0.state.lock().mux.prefers(UDP_LANE, self.now())
     }
 
     /// Closes every lane whose number is below this.
@@ -204,11 +224,6 @@ impl Link {
             state.is_ending = true;
             state.commands.push_back(Command::SayLast);
         });
-    }
-
-    /// Whether a UDP lane works.
-    pub fn has_udp(&self) -> bool {
-        false
     }
 
     /// Whether it has no ordered lane.
