@@ -40,7 +40,9 @@ pub(crate) struct Congestion {
     is_starting: bool,
     /// Until a round has filled the path, its samples say little, and the first window is a floor.
     has_filled: bool,
-    has_queued: bool,
+    /// The highest and the lowest queue of this round, as parts of the target.
+    most_pressure: f64,
+    least_pressure: f64,
     was_congested: bool,
     plateau: f64,
     flat_rounds: u32,
@@ -51,7 +53,6 @@ pub(crate) struct Congestion {
     slack: f64,
     slow_rounds: u32,
     last_queue: f64,
-    least_pressure: f64,
     /// The last round's rate, if a queue stood all through it. The best of several would then be too much.
     share: Option<f64>,
     /// When everything sent so far will have left, at the pacing rate.
@@ -65,7 +66,7 @@ impl Congestion {
         let mut congestion = Self {
             is_starting: true,
             has_filled: false,
-            has_queued: false,
+            most_pressure: 0.0,
             was_congested: false,
             plateau: 0.0,
             flat_rounds: 0,
@@ -98,8 +99,11 @@ impl Congestion {
         let is_draining = queue < 0.9 * std::mem::replace(&mut self.last_queue, queue);
         let is_held_down = queue > target && round.is_saturated && !is_draining;
         self.slow_rounds = if is_held_down { self.slow_rounds + 1 } else { 0 };
-        // A lane of a few packets a round is in a crowd, where a longer queue would only overflow.
-        if self.slow_rounds >= 2 && 8 * (round.lost + 1) < round.acked {
+        if queue < self.slack / 4.0 {
+            // The queue empties when lanes drain it together, so it was theirs.
+            self.slack /= 2.0;
+        } else if self.slow_rounds >= 2 && 8 * (round.lost + 1) < round.acked {
+            // Not in a lane of a few packets a round, whose crowd would only overflow a longer queue.
             self.slack = (self.slack + queue - target).min(MOST_SLACK);
         } else if queue <= target || round.acked < 8 {
             self.slack *= SLACK_KEPT;
@@ -124,7 +128,7 @@ impl Congestion {
         };
         self.recovery_window += growth * bytes as f64;
         self.least_pressure = self.least_pressure.min(pressure);
-        self.has_queued |= pressure > 0.5;
+        self.most_pressure = self.most_pressure.max(pressure);
         // A queue that was already full at the first ping shows only as loss.
         let is_spilling =
             bandwidth.round.lost >= 4 && 6 * bandwidth.round.lost > bandwidth.round.acked;
@@ -136,7 +140,11 @@ impl Congestion {
             let is_overrun = round.lost >= 4 && 3 * round.lost > round.acked;
             let is_congested = round.is_saturated && (is_overrun || pressure > 2.0);
             // One such round may be a pause of either host.
-            if std::mem::replace(&mut self.was_congested, is_congested) && is_congested {
+            let is_repeated = std::mem::replace(&mut self.was_congested, is_congested);
+            // Lanes that each remember having the link alone would overflow it with every page.
+            let has_overflowed =
+                self.most_pressure > 1.5 && round.lost >= 4 && 8 * round.lost > round.acked;
+            if is_congested && is_repeated || has_overflowed {
                 bandwidth.replace(round.rate);
                 self.is_starting = false;
                 self.has_filled = true;
@@ -145,14 +153,14 @@ impl Congestion {
                 self.climbs = 0;
             } else {
                 // Only a round that met the path's limit is evidence that the bandwidth has fallen.
-                let has_met_limit = self.has_queued || 8 * round.lost > round.acked;
+                let has_met_limit = self.most_pressure > 0.5 || 8 * round.lost > round.acked;
                 bandwidth.record(round.rate, round.is_saturated && has_met_limit);
                 self.track_growth(bandwidth.get(), round.is_saturated);
             }
-            self.has_queued = false;
+            self.most_pressure = 0.0;
             let least_pressure = std::mem::replace(&mut self.least_pressure, f64::INFINITY);
             self.share = (round.is_saturated && least_pressure > 0.5).then_some(round.rate);
-            self.track_slack(least_pressure * target, 1.15 * target, round);
+            self.track_slack(least_pressure * target, target + 0.15 * (target - self.slack), round);
         }
         self.update(bandwidth, rtt, now);
     }
@@ -207,7 +215,7 @@ impl Congestion {
         // Emptying the queue now and then keeps the least round trip true. Lanes on one clock do it together.
         let since_drain = now.as_secs_f64() % (MIN_RTT_PERIOD / 2).as_secs_f64();
         let is_draining =
-            since_drain < (3.0 * (target - self.slack)).min(min_rtt) && queue > target / 8.0;
+            since_drain < (3.0 * target).min(min_rtt + 2.0 * self.slack) && queue > target / 8.0;
         let is_probing = self.flat_rounds < FLAT_ROUNDS
             || self.flat_rounds.is_multiple_of(ROUNDS_BETWEEN_PROBES);
         let gain = if self.is_starting {
@@ -222,8 +230,20 @@ impl Congestion {
             CRUISE_GAIN - (CRUISE_GAIN - 1.0) * queue / target
         };
         self.rate = (gain * bandwidth).max(MIN_RATE);
-        self.window =
-            (bandwidth * (2.0 * min_rtt + target)).min(self.recovery_window).max(PACKET) as u64;
+        // The rate reacts a round trip late, so the window bounds the queue meanwhile. It allows for
+        // acknowledgements that are held up by jitter, or by a queue on their own way.
+        let held_up = (rtt.smoothed.as_secs_f64() - min_rtt - queue).max(0.0);
+        let flight = match () {
+            () if self.is_starting => 2.0 * min_rtt + target,
+            () if self.flat_rounds < FLAT_ROUNDS
+                || self.share.is_none() && queue < target / 4.0 =>
+            {
+                PROBE_GAIN * min_rtt + 2.0 * target
+            }
+            () => CRUISE_GAIN * min_rtt + 1.5 * target,
+        };
+        let window = bandwidth * (flight + 3.0 * held_up);
+        self.window = window.min(self.recovery_window).max(PACKET) as u64;
     }
 
     /// When the pacer lets the next packet go.

@@ -13,6 +13,8 @@ use crate::{LaneId, Time};
 /// How often a busy UDP lane is looked at, and how long after a look that cost a ping.
 const LOOK: Duration = Duration::from_secs(2);
 const LOOK_AFTER_PING: Duration = Duration::from_secs(10);
+/// TLS is pinged after this long, or a NAT would forget it while UDP carries everything.
+const KEEPALIVE: Duration = Duration::from_secs(20);
 /// How long a trial's verdict stands.
 const VERDICT: Duration = Duration::from_secs(60);
 /// Long enough for TCP's slow start.
@@ -64,6 +66,7 @@ impl Fallback {
             *self = Self::default();
             return;
         };
+        tls.wants_ping |= now > tls.heard_at + KEEPALIVE && tls.packets_in_flight() == 0;
         let collapsed_at = udp.collapsed_since();
         if self.stall.map(|(since, _)| since) != collapsed_at {
             self.stall = collapsed_at.map(|since| (since, false));

@@ -26,6 +26,7 @@ const REFILL_TIME: Duration = Duration::from_millis(2);
 const FIRST_ORDERED_WINDOW: f64 = 48_000.0;
 /// The loss rate is a mean over about this many packets.
 const LOSS_MEMORY: f64 = 1024.0;
+const FULL_QUEUE: Duration = Duration::from_millis(70);
 /// How far urgent packets may overdraw a UDP lane's window.
 const EXPRESS_OVERDRAFT: u64 = 16 << 10;
 /// A lane that has owed an acknowledgement for this long is used only if there is no other.
@@ -260,7 +261,12 @@ impl Lane {
 
     /// When it can take a packet of this class, unless it must first hear from the peer.
     pub fn ready_at(&self, is_express: bool) -> Option<Time> {
-        let overdraft = if is_express { EXPRESS_OVERDRAFT } else { 0 };
+        let overdraft = match (is_express, self.carrier) {
+            (false, _) => 0,
+            // On a crawling link every stream is thin, and express packets are all that there is.
+            (true, Carrier::Datagram) => (self.window() / 2).min(EXPRESS_OVERDRAFT),
+            (true, Carrier::Ordered) => EXPRESS_OVERDRAFT,
+        };
         if self.in_flight >= self.window() + overdraft {
             return None;
         }
@@ -423,7 +429,11 @@ impl Lane {
         Ok(())
     }
 
+    /// What a full queue drops says nothing of a UDP lane's path.
     fn count_loss(&mut self, is_lost: bool) {
+        if self.carrier == Carrier::Datagram && self.rtt.queue() > FULL_QUEUE {
+            return;
+        }
         self.loss_samples = (self.loss_samples + 1.0).min(LOSS_MEMORY);
         self.loss += (f64::from(u8::from(is_lost)) - self.loss) / self.loss_samples;
     }

@@ -73,8 +73,8 @@ impl Protector {
         self.dry_since = None;
         let count = self.block.len();
         let expected = loss * count as f64;
-        let total = (expected + MARGIN * expected.sqrt()).ceil();
-        if total > self.earned {
+        let total = (expected + MARGIN * expected.sqrt()).ceil().min(self.earned.floor());
+        if total <= expected {
             return;
         }
         self.earned -= total;

@@ -188,9 +188,14 @@ fn a_call_beside_a_download_loses_a_tenth_of_what_its_link_does() {
     assert!(good > 995 * SEEDS.count(), "{good}");
 }
 
-/// The mean time for a document, and then 8 objects at once, and then 8 more.
-fn page_seconds(link: Conditions) -> f64 {
-    let mut world = World::on_udp(0, link);
+/// The mean time for a document, and then 8 objects at once, and then 8 more, from so many exits.
+/// Also the bytes sent for each byte of it.
+fn load_pages(link: Conditions, exits: usize) -> (f64, f64) {
+    let mut world = World::new(0, &[link]);
+    for _ in 0..exits {
+        world.add_user(&[(Carrier::Ordered, Role::Main, 0), UDP[0]]);
+    }
+    world.run(1.0);
     let mut total = 0.0;
     for _ in 0..30 {
         let began = world.now;
@@ -201,23 +206,40 @@ fn page_seconds(link: Conditions) -> f64 {
         .iter()
         .flat_map(|sizes| sizes.chunks(8))
         {
-            let streams: Vec<_> = sizes.iter().map(|size| world.open(0, 400, *size)).collect();
-            while streams.iter().any(|id| world.download(0, *id).ended_at.is_none()) {
+            let open = |(index, size)| (index % exits, world.open(index % exits, 400, size));
+            let streams: Vec<_> = sizes.iter().copied().enumerate().map(open).collect();
+            while streams.iter().any(|&(exit, id)| world.download(exit, id).ended_at.is_none()) {
                 world.run(0.002);
             }
         }
         total += (world.now - began).as_secs_f64() / 30.0;
         world.run(0.5);
     }
-    total
+    (total, world.links[0][1].offered_bytes as f64 / (30.0 * 2_000_000.0))
 }
 
 #[test]
 fn loss_adds_little_to_a_page() {
     for (mbps, rtt_ms, loss) in [(20.0, 200, 0.01), (10.0, 300, 0.05)] {
         let [clean, lossy] =
-            [0.0, loss].map(|loss| page_seconds(Conditions::new(mbps, rtt_ms, loss)));
+            [0.0, loss].map(|loss| load_pages(Conditions::new(mbps, rtt_ms, loss), 1).0);
         println!("{clean:.2} s, and {lossy:.2} s at {loss}");
         assert!(lossy < 1.12 * clean, "{clean} {lossy}");
+    }
+}
+
+#[test]
+fn three_exits_that_share_a_users_link_do_not_flood_it() {
+    for link in [
+        Conditions::new(50.0, 40, 0.0),
+        Conditions::new(20.0, 200, 0.01),
+        Conditions::new(10.0, 300, 0.05),
+    ] {
+        let [(alone, _), (seconds, bytes)] = [1, 3].map(|exits| load_pages(link, exits));
+        println!("{seconds:.2} s for {alone:.2}, and {bytes:.2} bytes a byte");
+        assert!(
+            seconds < 1.2 * alone && bytes < 1.1 + 2.5 * link.loss,
+            "{seconds} {alone} {bytes}"
+        );
     }
 }
