@@ -69,6 +69,10 @@ impl Send {
         self.written - self.acked_prefix()
     }
 
+    pub fn outstanding_writes(&self) -> u64 {
+        self.chunks.len() as u64
+    }
+
     fn acked_prefix(&self) -> u64 {
         self.acked.first().filter(|range| range.start == 0).map_or(0, |range| range.end)
     }

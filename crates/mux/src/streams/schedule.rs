@@ -9,8 +9,10 @@ use super::{CONTROL, CONTROL_WINDOW, Item, Note, Stream, StreamId, Streams, THIN
 use crate::frame::{Frame, MAX_HEADER, StreamFrame, begin_data};
 use crate::send::SendState;
 
-/// A flow of datagrams is thin with up to this much outstanding: a second of a video call's voice.
-const THIN_DATAGRAM_BYTES: u64 = 32 << 10;
+/// A stream of short writes is thin with up to this much outstanding, which is 2 s of a voice call. It
+/// may carry datagrams, keystrokes, or another session's spare lane.
+const TRICKLE_BYTES: u64 = 32 << 10;
+const SHORT_WRITE_BYTES: u64 = 1024;
 
 /// A packet that is being filled.
 struct Packet<'a> {
@@ -28,8 +30,8 @@ impl Packet<'_> {
 
 impl Stream {
     fn is_thin(&self, id: StreamId) -> bool {
-        let most = if self.send.is_unordered { THIN_DATAGRAM_BYTES } else { THIN_BYTES };
-        id == CONTROL || self.send.outstanding() <= most
+        let trickle = TRICKLE_BYTES.min(SHORT_WRITE_BYTES * self.send.outstanding_writes());
+        id == CONTROL || self.send.outstanding() <= THIN_BYTES.max(trickle)
     }
 
     /// The bytes that have never been sent, and may be.

@@ -14,6 +14,12 @@ use super::overhead::OverheadAccount;
 use crate::schedule::Flow;
 use crate::sessions::{SessionTable, SessionWakers};
 
+/// A chunk of up to this much is *short*. It need not wait for its session's next quantum, which a download
+/// beside it may have put off for half a second.
+pub(super) const SHORT_CHUNK: usize = 2048;
+/// Short chunks may take this much of the next quanta in advance.
+const OVERDRAFT: isize = 8 << 10;
+
 /// A connection that has attached a payment channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayingClient {
@@ -44,7 +50,7 @@ pub(super) struct Meter {
 struct Scheduled {
     client: PayingClient,
     flow: Flow,
-    /// What is left of the flow's last quantum. A datagram is carried whole, and may overdraw it.
+    /// What is left of the flow's last quantum. Short chunks and whole datagrams may overdraw it.
     quantum: isize,
 }
 
@@ -111,7 +117,12 @@ impl Meter {
 
     /// Waits until some bytes may be carried, and says how many. The caller uses the answer at once,
     /// or asks again.
-    pub fn poll_room(&self, direction: Direction, cx: &mut Context<'_>) -> Poll<usize> {
+    pub fn poll_room(
+        &self,
+        direction: Direction,
+        is_short: bool,
+        cx: &mut Context<'_>,
+    ) -> Poll<usize> {
         let credit = ready!(self.with(|sessions, id| match sessions.room(id, direction) {
             ByteCount::ZERO => self.wakers.streams.add(cx.waker()),
             credit => Poll::Ready(credit),
@@ -123,7 +134,11 @@ impl Meter {
         while scheduled.quantum <= 0 {
             // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
-            let quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
+            let Poll::Ready(quantum) = scheduled.flow.poll_quantum(&self.streams_waker) else {
+                let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT;
+                let room = credit.0.min(SHORT_CHUNK as u64) as usize;
+                return if may_overdraw { Poll::Ready(room) } else { Poll::Pending };
+            };
             scheduled.quantum += self.overhead.trim(quantum).cast_signed();
         }
         Poll::Ready(credit.0.min(scheduled.quantum as u64) as usize)

@@ -19,7 +19,7 @@ use tollgate_transport::{Denial, RawStream, Target, Transport, wire};
 
 use super::Dial;
 use super::dial_limits::Attempt;
-use super::meter::Meter;
+use super::meter::{Meter, SHORT_CHUNK};
 use super::server::Peer;
 use crate::budget::Budget;
 use crate::status::Status;
@@ -95,6 +95,8 @@ impl Pipes {
             onward,
             permit: Some(permit),
             is_udp,
+            is_upload_short: true,
+            is_download_short: true,
             is_shutting_down: false,
             upload: Bytes::new(),
             reading: true,
@@ -151,6 +153,9 @@ struct Pipe<'a> {
     carried: &'a AtomicU64,
     stream: RawStream,
     is_udp: bool,
+    /// The last chunk of each direction was short, so the next probably is.
+    is_upload_short: bool,
+    is_download_short: bool,
     onward: Box<dyn Transport>,
     permit: Option<Permit<ChannelId>>,
     /// The whole upload has been written, and its end is waiting to leave.
@@ -241,7 +246,10 @@ impl Pipe<'_> {
         while self.upload.is_empty() {
             ready!(onward.as_mut().poll_flush(cx))?;
             match ready!(self.stream.poll_chunk(cx)).map_err(io::Error::other)? {
-                Some(chunk) => self.upload = chunk,
+                Some(chunk) => {
+                    self.is_upload_short = chunk.len() < SHORT_CHUNK;
+                    self.upload = chunk;
+                }
                 None => {
                     let shut = onward.poll_shutdown(cx);
                     self.is_shutting_down = shut.is_pending();
@@ -251,7 +259,8 @@ impl Pipe<'_> {
                 }
             }
         }
-        let Poll::Ready(room) = self.meter.poll_room(Direction::Up, cx) else {
+        let Poll::Ready(room) = self.meter.poll_room(Direction::Up, self.is_upload_short, cx)
+        else {
             // Credit may be long in coming, and a flush watches the destination meanwhile.
             ready!(onward.poll_flush(cx))?;
             return Poll::Pending;
@@ -268,7 +277,11 @@ impl Pipe<'_> {
     /// Likewise, towards the client.
     fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         let room = ready!(self.stream.poll_room(cx)).map_err(io::Error::other)?;
-        let room = room.min(ready!(self.meter.poll_room(Direction::Down(self.stream.id()), cx)));
+        let room = room.min(ready!(self.meter.poll_room(
+            Direction::Down(self.stream.id()),
+            self.is_download_short,
+            cx
+        )));
         // Part of a datagram could not be sent, and so would never be paid for.
         let room = if self.is_udp { LARGEST_DATAGRAM } else { room.min(LARGEST_READ) };
         // The buffer lives only while there is data in it, so an idle stream costs no memory.
@@ -279,6 +292,7 @@ impl Pipe<'_> {
         if bytes == 0 && self.failure.is_some() {
             return Poll::Ready(Ok(0));
         }
+        self.is_download_short = bytes < room.min(SHORT_CHUNK);
         chunk.shrink_to_fit();
         self.is_answered |= bytes > 0;
         self.stream.write(chunk.into());
