@@ -405,7 +405,10 @@ impl Lane {
             && pause > self.rtt.min() * 3 / 4;
         (0..packets).for_each(|packet| self.count_loss(is_late && packet == 0));
         self.detect_losses(streams, now);
-        let round = self.bandwidth.handle_ack(bytes, stamp, self.rtt.min(), now);
+        // A few bytes that a token bucket let through at once are no sign that a whole window would pass.
+        let shortest = if self.carrier == Carrier::Ordered { PACKET_TIME } else { 0.0 };
+        let shortest = self.rtt.min().max(Duration::from_secs_f64(shortest));
+        let round = self.bandwidth.handle_ack(bytes, stamp, shortest, now);
         match self.carrier {
             Carrier::Datagram => {
                 self.congestion.handle_ack(bytes, round, &mut self.bandwidth, &self.rtt, now)

@@ -9,6 +9,8 @@ use crate::frame::Limit;
 /// What each end may send before it has heard from the other.
 pub const FIRST_BUFFER: u64 = 256 << 10;
 const FIRST_STREAM_WINDOW: u64 = FIRST_BUFFER / 2;
+/// A stream may always hold this much, which is room for a request.
+const LEAST_SHARE: u64 = 2048;
 /// About what one piece or hole costs in memory, besides its bytes.
 const FRAGMENT_BYTES: u64 = 128;
 
@@ -16,6 +18,8 @@ const FRAGMENT_BYTES: u64 = 128;
 #[derive(Debug)]
 pub(crate) struct Allowed {
     limit: Limit,
+    /// A quarter of the most that has been free, which is kept for streams that hold little.
+    reserve: u64,
     pub written: u64,
     pub sent: u64,
 }
@@ -23,12 +27,13 @@ pub(crate) struct Allowed {
 impl Allowed {
     pub fn new() -> Self {
         let limit = Limit { serial: 0, total: FIRST_BUFFER, stream_window: FIRST_STREAM_WINDOW };
-        Self { limit, written: 0, sent: 0 }
+        Self { limit, reserve: FIRST_BUFFER / 4, written: 0, sent: 0 }
     }
 
     pub fn handle_limit(&mut self, limit: Limit) {
         if limit.serial > self.limit.serial {
             self.limit = Limit { total: limit.total.max(self.limit.total), ..limit };
+            self.reserve = self.reserve.max(self.limit.total.saturating_sub(self.written) / 4);
         }
     }
 
@@ -37,10 +42,12 @@ impl Allowed {
     }
 
     /// How much more a stream may be given, if its reader has yet to take `untaken`. It may hold at
-    /// most 7 times what is still free, so streams that are not read never block the rest.
+    /// most 7 times what is still free beyond the reserve, so streams that are not read never block the rest.
     pub fn to_write(&self, untaken: u64) -> u64 {
         let free = self.limit.total.saturating_sub(self.written);
-        let share = free.saturating_mul(7).saturating_sub(untaken).div_ceil(8);
+        let shared = free.saturating_sub(self.reserve);
+        let share = shared.saturating_mul(7).saturating_sub(untaken).div_ceil(8);
+        let share = share.max(LEAST_SHARE.saturating_sub(untaken).min(free));
         share.min(self.limit.stream_window.saturating_sub(untaken))
     }
 }
@@ -87,9 +94,9 @@ impl Buffer {
         self.reached - self.released + self.fragments * FRAGMENT_BYTES
     }
 
-    /// A new limit is due once it would add 1/8 to what the peer has left.
+    /// A new limit is due once it would add 1/8 to what the peer has left beyond its reserve.
     pub fn is_limit_due(&self) -> bool {
-        let left = self.advertised.total.saturating_sub(self.reached);
+        let left = self.advertised.total.saturating_sub(self.reached + self.size / 4);
         self.is_lost
             || self.released + self.size > self.advertised.total + left / 8
             || self.stream_window != self.advertised.stream_window

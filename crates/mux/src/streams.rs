@@ -183,10 +183,12 @@ impl Streams {
     }
 
     fn room_of(&self, id: StreamId, Stream { send, .. }: &Stream) -> u64 {
-        if send.unsent() > self.quantum {
+        // Many streams together have about as much waiting as 4 would.
+        let least = (self.quantum / (1 + self.turns.len() as u64 / 4)).max(THIN_BYTES);
+        if send.unsent() > least {
             return 0;
         }
-        let room = 2 * self.quantum - send.unsent();
+        let room = 2 * least - send.unsent();
         if id == CONTROL {
             room
         } else {

@@ -50,14 +50,15 @@ impl Budget {
         budget
     }
 
-    /// Connections get up to 4/5 of what is not set aside, and dials up to a third of the rest.
+    /// Connections get up to 2/3 of what is not set aside, and dials up to a third of the rest.
     pub fn within(files: usize, max_clients: usize) -> Self {
         // A sixteenth is slack, for sockets that have lost their places and are still closing.
         let set_aside = Self::OWN_FILES + Self::CALLS + Self::CALLBACKS + files / 16;
         let files = files.saturating_sub(set_aside).max(files / 2);
         let unpaid = Self::MAX_UNPAID.min(files / 6 / Self::FILES_PER_UNPAID);
-        let clients = max_clients.min(files / 3);
-        let lanes = max_clients.saturating_mul(2).min(files / 8);
+        let connections = max_clients.saturating_mul(3).min(files / 3);
+        let clients = max_clients.min(connections - connections / 4);
+        let lanes = connections - clients;
         let onward = files - Self::FILES_PER_UNPAID * unpaid - clients - lanes;
         let dials = Self::MAX_DIALS.min(onward / 3 / Self::FILES_PER_DIAL);
         let streams = Self::MAX_STREAMS.min(onward - Self::FILES_PER_DIAL * dials);
@@ -82,7 +83,7 @@ mod tests {
         let whole = Budget {
             unpaid: 1024,
             clients: 4096,
-            lanes: 7640,
+            lanes: 8192,
             dials: 2048,
             streams: 31_744,
             punched_streams: 1024,
