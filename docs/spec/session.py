@@ -90,7 +90,7 @@ class Link:
 
     def join(self, tls: Tls) -> None:
         self.lane, self.sent, self.received = Padded(tls), 0, 0
-        join = Struct(ticket=join_ticket(self.binding), lane=self.lane_number, retires=self.lane_number, role=Variant("Main"))
+        join = Struct(ticket=join_ticket(self.binding), lane=self.lane_number, retires=self.lane_number, role=0)
         self.lane.write(encode("Join", join))
         repeats, self.unacknowledged = self.unacknowledged, {}
         for frames in repeats.values():
