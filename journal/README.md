@@ -98,10 +98,11 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
 | [spare-paths](spare-paths.md) | Why did a download stall without a spare first hop, how does a first batch find three paths, and what does a standby cost? **Partly superseded:** its sum of all fees by [spare-contacts](spare-contacts.md). |
 | [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
-| [striping](striping.md) | Should one connection be striped over several first hops? |
+| [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
+| [striping](striping.md) | Should one connection be striped over several first hops? **Superseded** by [multipath](multipath.md). |
 | [cheap-steps](cheap-steps.md) | How much do two constants give the old session? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
-| [resumption](resumption.md) | How does a stream outlive its first hop? |
+| [resumption](resumption.md) | How does a stream outlive its first hop? **Largely superseded** by [multipath](multipath.md). |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
 | [fewer-notes](fewer-notes.md) | How does change come back as three notes and not eleven, and what does that reveal? |
