@@ -24,6 +24,10 @@ const PACKET_TIME: f64 = 0.01;
 /// A lane that has had nothing to send for less than this was only waiting for its host.
 const REFILL_TIME: Duration = Duration::from_millis(2);
 const FIRST_ORDERED_WINDOW: f64 = 48_000.0;
+/// A lane whose oldest packet has waited this long crawls, and such a window would hold up its heir too.
+const CRAWL: Duration = Duration::from_secs(8);
+/// A round trip that is longer by this than twice the least is more than the repair of random losses.
+const CONGESTED: Duration = Duration::from_millis(250);
 /// The loss rate is a mean over about this many packets.
 const LOSS_MEMORY: f64 = 1024.0;
 const FULL_QUEUE: Duration = Duration::from_millis(70);
@@ -140,6 +144,7 @@ pub(crate) struct Lane {
     bytes_since_ping: u64,
     bandwidth: Bandwidth,
     is_bandwidth_known: bool,
+    first_window: f64,
     /// A fading maximum of the waits between acknowledgements, in seconds.
     longest_pause: f64,
     congestion: Congestion,
@@ -180,6 +185,7 @@ impl Lane {
             bytes_since_ping: 0,
             bandwidth: Bandwidth::default(),
             is_bandwidth_known: false,
+            first_window: FIRST_ORDERED_WINDOW,
             longest_pause: 0.0,
         }
     }
@@ -217,6 +223,19 @@ impl Lane {
         self.bulk_end > self.acked_end
     }
 
+    pub fn is_crawling(&self, now: Time) -> bool {
+        self.is_busy() && self.flight.front().is_some_and(|it| now > it.stamp.sent_at + CRAWL)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.rtt.smoothed > 2 * self.rtt.min() + CONGESTED
+    }
+
+    /// It is to take over from an ordered lane that crawled.
+    pub fn start_gently(&mut self) {
+        self.first_window = 2.0 * MIN_ORDERED_PACKET as f64;
+    }
+
     /// Whether it has no bulk in flight, and TCP's window has grown past its first.
     pub fn is_wide_and_empty(&self) -> bool {
         !self.is_busy()
@@ -229,7 +248,7 @@ impl Lane {
             Carrier::Datagram => self.congestion.rate,
             Carrier::Ordered if self.is_bandwidth_known => self.bandwidth.get(),
             Carrier::Ordered => {
-                self.bandwidth.get().max(FIRST_ORDERED_WINDOW / self.rtt.timeout().as_secs_f64())
+                self.bandwidth.get().max(self.first_window / self.rtt.timeout().as_secs_f64())
             }
         }
     }
@@ -255,7 +274,7 @@ impl Lane {
         let gain = if self.is_bandwidth_known { 2.0 } else { 4.0 };
         let window = self.bandwidth.get() * (gain * min_rtt + repairs + 2.0 * PACKET_TIME);
         let floor =
-            if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { FIRST_ORDERED_WINDOW };
+            if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { self.first_window };
         window.max(floor) as u64
     }
 

@@ -27,6 +27,8 @@ const MIN_NUDGE: Duration = Duration::from_millis(100);
 const MAX_NUDGE: Duration = Duration::from_secs(2);
 /// A stream's turn lasts about this many seconds.
 const TURN: f64 = 0.05;
+/// A lane that is added so soon after a crawling one has gone takes its place.
+const SUCCESSION: Duration = Duration::from_secs(10);
 const FIRST_RTT: Duration = Duration::from_millis(333);
 
 /// Which end of a session this is.
@@ -56,6 +58,7 @@ pub struct Session {
     payload_gap: Duration,
     nudge_at: Option<Time>,
     is_nudging: bool,
+    crawled_at: Option<Time>,
 }
 
 impl Session {
@@ -73,13 +76,17 @@ impl Session {
             payload_gap: Duration::ZERO,
             nudge_at: None,
             is_nudging: false,
+            crawled_at: None,
         }
     }
 
     /// Adds a lane. A UDP lane carries only pings until one has been answered.
     pub fn add_lane(&mut self, id: LaneId, carrier: Carrier, role: Role, now: Time) {
         let rtt = self.min_rtt().unwrap_or(FIRST_RTT);
-        self.lanes.entry(id).or_insert_with(|| Lane::new(carrier, role, rtt, now));
+        let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(carrier, role, rtt, now));
+        if self.crawled_at.is_some_and(|at| now < at + SUCCESSION) {
+            lane.start_gently();
+        }
     }
 
     /// Changes what this end uses a lane for.
@@ -92,6 +99,10 @@ impl Session {
     /// Removes a lane. Others send what it held.
     pub fn remove_lane(&mut self, id: LaneId) {
         if let Some(mut lane) = self.lanes.remove(&id) {
+            if lane.is_crawling(self.heard_at) {
+                self.crawled_at = Some(self.heard_at);
+                self.lanes.values_mut().for_each(Lane::start_gently);
+            }
             lane.give_up_all(&mut self.streams);
         }
     }
@@ -212,8 +223,21 @@ impl Session {
 
     fn has_duty(&self, lane: &Lane, is_express: bool, now: Time) -> bool {
         let rank = self.rank(lane, is_express, now);
+        let is_oldest = || {
+            let oldest = self.lanes.values().find(|other| other.role == Role::Spare);
+            oldest.is_some_and(|oldest| std::ptr::eq(oldest, lane))
+        };
+        // The client will make the oldest spare lane its main one, and the rest must stay empty.
         rank != Rank::Unproven
+            && (rank != Rank::SpareForBulk || is_oldest())
             && self.lanes.values().all(|other| self.rank(other, is_express, now) >= rank)
+    }
+
+    /// Whether every ordered lane meets a full queue, to which copies and pings would only add.
+    fn is_congested(&self) -> bool {
+        let mut measured = self.lanes.values().filter(|lane| lane.rtt.is_measured()).peekable();
+        measured.peek().is_some()
+            && measured.all(|lane| lane.carrier == Carrier::Ordered && lane.is_congested())
     }
 
     /// The rate of the lanes that have bulk in flight, or else of the fastest.
@@ -338,7 +362,10 @@ impl Session {
         let loss = alike.map(|other| other.loss).fold(0.0, f64::max);
         while self.rescue(id, true) {}
         self.streams.fill_express(out, end, items);
-        if out.len() > frames && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS) {
+        if out.len() > frames
+            && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS)
+            && !self.is_congested()
+        {
             let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
             self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
         }
@@ -399,7 +426,10 @@ impl Session {
         }
         self.fallback.update(&mut self.lanes, now);
         self.echoes.handle_timeout(now);
-        if self.nudge_at.take_if(|at| *at <= now).is_some() && self.streams.count() > 0 {
+        if self.nudge_at.take_if(|at| *at <= now).is_some()
+            && self.streams.count() > 0
+            && !self.is_congested()
+        {
             // The lane in use may have died with its last acknowledgements, so another repeats this.
             self.streams.report_taken();
             self.is_nudging = true;
