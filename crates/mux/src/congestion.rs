@@ -216,7 +216,9 @@ impl Congestion {
         let since_drain = now.as_secs_f64() % (MIN_RTT_PERIOD / 2).as_secs_f64();
         let is_draining =
             since_drain < (3.0 * target).min(min_rtt + 2.0 * self.slack) && queue > target / 8.0;
+        // A sender that fills the queue takes whatever room is not claimed at once.
         let is_probing = self.flat_rounds < FLAT_ROUNDS
+            || self.slack > target / 4.0
             || self.flat_rounds.is_multiple_of(ROUNDS_BETWEEN_PROBES);
         let gain = if self.is_starting {
             STARTUP_GAIN
