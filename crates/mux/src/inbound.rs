@@ -33,11 +33,11 @@ impl Inbound {
         self.seen.admit(number, REMEMBERED_RANGES)
     }
 
-    pub fn owe_ack(&mut self, is_newest: bool, is_urgent: bool, now: Time) {
+    pub fn owe_ack(&mut self, is_newest: bool, delay: Duration, now: Time) {
         if is_newest {
             self.newest_at = now;
         }
-        let due = if is_urgent { now } else { now + MAX_ACK_DELAY };
+        let due = now + delay;
         self.ack_at = Some(self.ack_at.map_or(due, |at| at.min(due)));
     }
 

@@ -305,7 +305,19 @@ impl Lane {
 
     /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip.
     pub fn should_ping(&self, bytes: u64) -> bool {
-        self.wants_ping || self.bytes_since_ping + bytes >= self.window() / 16
+        let least = if self.carrier == Carrier::Ordered { MIN_ORDERED_PACKET as u64 } else { 0 };
+        self.wants_ping || self.bytes_since_ping + bytes >= least.max(self.window() / 16)
+    }
+
+    /// How long an acknowledgement may wait for a packet to go with. On an ordered lane that is a quarter
+    /// of its queue, since one sent by itself costs a crawling link as much as a receipt does.
+    pub fn ack_delay(&self) -> Duration {
+        let queue = self.rtt.smoothed.saturating_sub(self.rtt.min());
+        if self.carrier == Carrier::Ordered {
+            (queue / 4).clamp(MAX_ACK_DELAY, MAX_BACKOFF)
+        } else {
+            MAX_ACK_DELAY
+        }
     }
 
     /// Appends a packet of parity, if one is due.

@@ -206,7 +206,9 @@ impl Session {
             }
         }
         if wants_ack {
-            lane.inbound.owe_ack(number >= expected, header.is_ping || number != expected, now);
+            let is_urgent = header.is_ping || number != expected;
+            let delay = if is_urgent { Duration::ZERO } else { lane.ack_delay() };
+            lane.inbound.owe_ack(number >= expected, delay, now);
         }
         if has_payload && self.side == Side::Client {
             let gap = (now - self.payload_at).min(MAX_NUDGE);

@@ -104,6 +104,7 @@ pub struct Streams {
     allowed: Allowed,
     buffer: Buffer,
     discarded: u64,
+    unwanted: u64,
 }
 
 impl Streams {
@@ -126,6 +127,7 @@ impl Streams {
             allowed: Allowed::new(),
             buffer: Buffer::new(),
             discarded: 0,
+            unwanted: 0,
         }
     }
 
@@ -333,6 +335,11 @@ impl Streams {
         std::mem::take(&mut self.discarded)
     }
 
+    /// All the bytes that have arrived for streams which had been abandoned.
+    pub fn unwanted(&self) -> u64 {
+        self.unwanted
+    }
+
     /// Gives a stream up. What was finished is still delivered, and the rest is abandoned.
     pub fn release(&mut self, id: StreamId, code: u64) {
         if self.outgoing(id).is_some_and(|outgoing| outgoing.state == SendState::Open) {
@@ -412,6 +419,9 @@ impl Streams {
             }
             self.opened.insert(number..number + 1);
             self.all.insert(id, Stream::default());
+        }
+        if self.all.get(&id).is_none_or(|stream| stream.recv.abandoned.is_some()) {
+            self.unwanted += frame.payload().len() as u64;
         }
         let Some(stream) = self.all.get_mut(&id) else { return Ok(()) };
         match frame {

@@ -117,6 +117,52 @@ impl LanePlan {
     }
 }
 
+/// Notices main lanes that are slowly delivering what nobody wants any more.
+///
+/// When a link falls to a crawl, sockets and first hops hold half a minute of downloads, and cancelling
+/// those takes nothing back. Closing their lanes does.
+#[derive(Debug, Default)]
+pub struct StaleQueue {
+    unwanted: ByteCount,
+    run: Option<Run>,
+}
+
+/// Unwanted bytes that keep arriving.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    began: Instant,
+    latest: Instant,
+    /// The totals when it began.
+    unwanted: ByteCount,
+    payload: ByteCount,
+}
+
+impl StaleQueue {
+    /// Longer than what was on a sound path takes to arrive.
+    const SHORTEST_RUN: Duration = Liveness::MIN_TIMEOUT.saturating_mul(2);
+    /// One packet can take this long on a crawling link.
+    const LONGEST_GAP: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
+    /// In bytes a second. Anything faster clears a queue in about the time of a handshake.
+    const CRAWL: f64 = 32_000.0;
+
+    /// Takes the totals of `unwanted` bytes and of `payload`, and says whether to close the main lanes.
+    pub fn is_blocking(&mut self, unwanted: ByteCount, payload: ByteCount, now: Instant) -> bool {
+        let before = std::mem::replace(&mut self.unwanted, unwanted);
+        if unwanted == before {
+            return false;
+        }
+        let goes_on = |run: &Run| {
+            now < run.latest + Self::LONGEST_GAP && payload - run.payload < unwanted - run.unwanted
+        };
+        let new = Run { began: now, latest: now, unwanted: before, payload };
+        let run = Run { latest: now, ..self.run.filter(goes_on).unwrap_or(new) };
+        let lasted = now - run.began;
+        self.run = Some(run).filter(|_| lasted < Self::SHORTEST_RUN);
+        self.run.is_none()
+            && ((unwanted - run.unwanted).0 as f64) < Self::CRAWL * lasted.as_secs_f64()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -147,6 +193,23 @@ mod tests {
         assert_eq!(counts(&plan, Ways::Through(&HOPS)), (1, 3));
         plan.handle_traffic(ByteCount(2_000_000), 0.0, now + Duration::from_secs(60));
         assert_eq!(counts(&plan, Ways::Direct), (0, 0));
+    }
+
+    #[test]
+    fn only_a_slow_run_of_mostly_unwanted_bytes_closes_lanes() {
+        let closes = |unwanted_a_second: u64, payload_a_second: u64, seconds: u64| {
+            let start = Instant::now();
+            let mut queue = StaleQueue::default();
+            (1..=seconds).any(|second| {
+                let [unwanted, payload] =
+                    [unwanted_a_second, payload_a_second].map(|rate| ByteCount(rate * second));
+                queue.is_blocking(unwanted, payload, start + Duration::from_secs(second))
+            })
+        };
+        assert!(closes(2000, 100, 3));
+        assert!(!closes(2000, 100, 2));
+        assert!(!closes(2000, 10_000, 60));
+        assert!(!closes(500_000, 0, 60));
     }
 
     #[test]

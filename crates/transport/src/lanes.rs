@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ByteCount, Contact};
 use tollgate_runtime::net;
-use tollgate_session::lanes::{ExtraLane, LanePlan, Ways};
+use tollgate_session::lanes::{ExtraLane, LanePlan, StaleQueue, Ways};
 use tollgate_session::{Liveness, Target};
 
 use crate::connection::{Leg, RelayConnection};
@@ -84,12 +84,22 @@ impl LaneKeeper {
         changed: impl Fn() -> Changed,
     ) {
         let mut plan = LanePlan::new(Instant::now());
+        let mut stale = StaleQueue::default();
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
         loop {
             let Traffic { total, is_troubled } = traffic();
             let now = Instant::now();
-            let lanes = connection.link().lanes();
+            let mut lanes = connection.link().lanes();
+            if stale.is_blocking(connection.link().unwanted(), total, now)
+                && lanes
+                    .iter()
+                    .any(|&(_, role, stats)| role == Role::Spare && stats.stalled_since.is_none())
+            {
+                for (id, ..) in lanes.extract_if(.., |&mut (_, role, _)| role == Role::Main) {
+                    connection.link().close_lane(id);
+                }
+            }
             let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
             plan.handle_traffic(total, loss, now);
             let way = self.way.lock().clone();

@@ -335,6 +335,11 @@ impl Link {
         streams.all_outgoing().chain(streams.outgoing(CONTROL)).all(|it| it.outstanding == 0)
     }
 
+    /// All the bytes that have arrived for streams which had been abandoned.
+    pub fn unwanted(&self) -> ByteCount {
+        ByteCount(self.0.state.lock().mux.streams.unwanted())
+    }
+
     /// See [`RawStream::count_discarded`].
     pub fn take_discarded(&self) -> ByteCount {
         ByteCount(self.0.state.lock().mux.streams.take_discarded())
