@@ -138,6 +138,8 @@ pub(crate) struct Bandwidth {
     app_limited_until: u64,
     round_ends: u64,
     pub round: Round,
+    /// The newest sample.
+    pub latest: f64,
     recent: VecDeque<f64>,
 }
 
@@ -184,6 +186,7 @@ impl Bandwidth {
         let interval = (now - stamp.delivered_at).max(stamp.sent_at - stamp.flight_began);
         let interval = interval.max(min_rtt).max(Duration::from_micros(1));
         let rate = (self.delivered - stamp.delivered) as f64 / interval.as_secs_f64();
+        self.latest = rate;
         self.round.rate = self.round.rate.max(rate);
         self.round.is_saturated |= !stamp.is_app_limited;
         if stamp.delivered < self.round_ends {

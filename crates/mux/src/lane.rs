@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::inbound::{Inbound, MAX_ACK_DELAY};
+use crate::ordered_window::{MIN_PACKET, OrderedWindow, PACKET_TIME};
 use crate::parity::{PARITY_OVERHEAD, Protector, Rebuilder};
 use crate::path::Path;
 use crate::streams::{Item, Streams};
@@ -17,13 +18,10 @@ pub type LaneId = u32;
 
 /// A little under 256 KiB, so that a packet and its framing fill whole buffers of the kernel.
 pub const MAX_ORDERED_PACKET: usize = 254 << 10;
-/// With TLS's framing, this fills two TCP segments.
-const MIN_ORDERED_PACKET: usize = 2800;
-/// An ordered lane's packet holds this much of its traffic.
-const PACKET_TIME: f64 = 0.01;
 /// A lane that has had nothing to send for less than this was only waiting for its host.
 const REFILL_TIME: Duration = Duration::from_millis(2);
-const FIRST_ORDERED_WINDOW: f64 = 48_000.0;
+/// A TCP connection that has had this much in flight has left its first window well behind.
+const WIDE_BYTES: f64 = 48_000.0;
 /// A lane whose oldest packet has waited this long crawls, and such a window would hold up its heir too.
 const CRAWL: Duration = Duration::from_secs(8);
 /// A round trip that is longer by this than twice the least is more than the repair of random losses.
@@ -77,6 +75,8 @@ pub struct LaneStats {
     pub stalled_since: Option<Time>,
     /// When a packet last arrived on it.
     pub heard_at: Time,
+    /// Its round trip shows a full queue.
+    pub is_congested: bool,
     /// The delay that recent packets met on their way out.
     pub queue: Duration,
     /// Whether it may carry payload. A UDP lane must first pass a full packet to a proven address.
@@ -143,10 +143,7 @@ pub(crate) struct Lane {
     dry_since: Option<Time>,
     bytes_since_ping: u64,
     bandwidth: Bandwidth,
-    is_bandwidth_known: bool,
-    first_window: f64,
-    /// A fading maximum of the waits between acknowledgements, in seconds.
-    longest_pause: f64,
+    ordered: OrderedWindow,
     congestion: Congestion,
 }
 
@@ -184,9 +181,7 @@ impl Lane {
             dry_since: None,
             bytes_since_ping: 0,
             bandwidth: Bandwidth::default(),
-            is_bandwidth_known: false,
-            first_window: FIRST_ORDERED_WINDOW,
-            longest_pause: 0.0,
+            ordered: OrderedWindow::new(now),
         }
     }
 
@@ -200,6 +195,7 @@ impl Lane {
             loss: self.loss,
             stalled_since: self.stalled_since,
             heard_at: self.heard_at,
+            is_congested: self.is_congested(),
             queue: self.rtt.queue(),
             is_proven: self.carrier == Carrier::Ordered || self.path.is_proven(),
             counts: self.counts,
@@ -233,22 +229,20 @@ impl Lane {
 
     /// It is to take over from an ordered lane that crawled.
     pub fn start_gently(&mut self) {
-        self.first_window = 2.0 * MIN_ORDERED_PACKET as f64;
+        self.ordered.start_gently();
     }
 
     /// Whether it has no bulk in flight, and TCP's window has grown past its first.
     pub fn is_wide_and_empty(&self) -> bool {
-        !self.is_busy()
-            && self.bandwidth.get() * self.rtt.min().as_secs_f64() > FIRST_ORDERED_WINDOW
+        !self.is_busy() && self.bandwidth.get() * self.rtt.min().as_secs_f64() > WIDE_BYTES
     }
 
     /// The rate that it would send at now, in bytes a second.
     pub fn rate(&self) -> f64 {
         match self.carrier {
             Carrier::Datagram => self.congestion.rate,
-            Carrier::Ordered if self.is_bandwidth_known => self.bandwidth.get(),
             Carrier::Ordered => {
-                self.bandwidth.get().max(self.first_window / self.rtt.timeout().as_secs_f64())
+                self.ordered.rate().max(WIDE_BYTES / self.rtt.timeout().as_secs_f64())
             }
         }
     }
@@ -257,25 +251,17 @@ impl Lane {
         match self.carrier {
             Carrier::Datagram => self.path.packet_size() - PARITY_OVERHEAD,
             Carrier::Ordered => {
-                let size = (self.bandwidth.get() * PACKET_TIME) as usize;
-                size.clamp(MIN_ORDERED_PACKET, MAX_ORDERED_PACKET)
+                let size = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
+                size.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET)
             }
         }
     }
 
-    /// An ordered lane's window only bounds what waits in sockets and first hops. It covers two
-    /// round trips, and the pauses in which TCP repairs a loss.
     fn window(&self) -> u64 {
-        if self.carrier == Carrier::Datagram {
-            return self.congestion.window;
+        match self.carrier {
+            Carrier::Datagram => self.congestion.window,
+            Carrier::Ordered => self.ordered.get(&self.rtt),
         }
-        let min_rtt = self.rtt.min().as_secs_f64();
-        let repairs = (4.0 * self.longest_pause).min(6.0 * min_rtt);
-        let gain = if self.is_bandwidth_known { 2.0 } else { 4.0 };
-        let window = self.bandwidth.get() * (gain * min_rtt + repairs + 2.0 * PACKET_TIME);
-        let floor =
-            if self.is_bandwidth_known { MIN_ORDERED_PACKET as f64 } else { self.first_window };
-        window.max(floor) as u64
     }
 
     /// When it can take a packet of this class, unless it must first hear from the peer.
@@ -284,7 +270,7 @@ impl Lane {
             (false, _) => 0,
             // On a crawling link every stream is thin, and express packets are all that there is.
             (true, Carrier::Datagram) => (self.window() / 2).min(EXPRESS_OVERDRAFT),
-            (true, Carrier::Ordered) => EXPRESS_OVERDRAFT,
+            (true, Carrier::Ordered) => self.window().min(EXPRESS_OVERDRAFT),
         };
         if self.in_flight >= self.window() + overdraft {
             return None;
@@ -305,7 +291,7 @@ impl Lane {
 
     /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip.
     pub fn should_ping(&self, bytes: u64) -> bool {
-        let least = if self.carrier == Carrier::Ordered { MIN_ORDERED_PACKET as u64 } else { 0 };
+        let least = if self.carrier == Carrier::Ordered { MIN_PACKET } else { 0 };
         self.wants_ping || self.bytes_since_ping + bytes >= least.max(self.window() / 16)
     }
 
@@ -346,6 +332,7 @@ impl Lane {
         if self.flight.is_empty() && now > self.progress_at + 2 * self.rtt.smoothed {
             self.rtt.forget_queue();
         }
+        self.ordered.advance(&self.rtt, now);
         if self.dry_since.take().is_some_and(|since| now > since + REFILL_TIME)
             || self.flight.is_empty() && is_express
         {
@@ -437,26 +424,18 @@ impl Lane {
         (0..packets).for_each(|packet| self.count_loss(is_late && packet == 0));
         self.detect_losses(streams, now);
         // A few bytes that a token bucket let through at once are no sign that a whole window would pass.
-        let shortest = if self.carrier == Carrier::Ordered { PACKET_TIME } else { 0.0 };
-        let shortest = self.rtt.min().max(Duration::from_secs_f64(shortest));
+        let shortest = if self.carrier == Carrier::Ordered { PACKET_TIME } else { Duration::ZERO };
+        let shortest = self.rtt.min().max(shortest);
         let round = self.bandwidth.handle_ack(bytes, stamp, shortest, now);
         match self.carrier {
             Carrier::Datagram => {
                 self.congestion.handle_ack(bytes, round, &mut self.bandwidth, &self.rtt, now)
             }
             Carrier::Ordered => {
-                if is_late {
-                    self.longest_pause = self.longest_pause.max(pause.as_secs_f64());
-                }
+                let pause = if is_late { pause } else { Duration::ZERO };
+                self.ordered.handle_ack(self.bandwidth.latest, pause, &self.rtt, now);
                 if let Some(round) = round {
                     self.bandwidth.record(round.rate, round.is_saturated);
-                }
-                if let Some(round) = round.filter(|round| round.is_saturated) {
-                    self.longest_pause *= 0.9;
-                    self.is_bandwidth_known |= round.rate < self.bandwidth.get();
-                    if self.rtt.queue() > 12 * self.rtt.min() + 4 * MAX_ACK_DELAY {
-                        self.bandwidth.replace(round.rate);
-                    }
                 }
             }
         }

@@ -18,6 +18,7 @@ mod header;
 mod inbound;
 mod lane;
 mod limits;
+mod ordered_window;
 mod parity;
 mod path;
 mod ranges;

@@ -42,6 +42,7 @@ pub struct LanePlan {
     /// The most that `recent` has been since the session was last quiet.
     peak: f64,
     is_lossy: bool,
+    overloaded_at: Option<Instant>,
     /// After lanes have failed, no other is tried until then.
     retry_at: Instant,
     failures: u32,
@@ -70,6 +71,7 @@ impl LanePlan {
             updated: now,
             peak: 0.0,
             is_lossy: false,
+            overloaded_at: None,
             retry_at: now,
             failures: 0,
         }
@@ -81,7 +83,19 @@ impl LanePlan {
         let more = total.saturating_sub(std::mem::replace(&mut self.total, total));
         self.recent = self.recent * (-elapsed.div_duration_f64(Self::MEMORY)).exp() + more.0 as f64;
         self.peak = if self.recent < Self::QUIET_BYTES { 0.0 } else { self.peak.max(self.recent) };
-        self.is_lossy = self.is_busy() && (self.is_lossy || loss > Self::LOSSY);
+        self.is_lossy =
+            self.is_busy() && (self.is_lossy || loss > Self::LOSSY) && !self.was_overloaded(now);
+    }
+
+    /// Its relay or first hop is overloaded. That explains any loss, and each connection and handshake
+    /// takes a share of the little that there is.
+    pub fn handle_overload(&mut self, now: Instant) {
+        self.is_lossy = false;
+        self.overloaded_at = Some(now);
+    }
+
+    fn was_overloaded(&self, now: Instant) -> bool {
+        self.overloaded_at.is_some_and(|at| now < at + Self::MEMORY)
     }
 
     /// Whether the session may want other lanes, now or until it has been quiet for a while.
@@ -107,7 +121,7 @@ impl LanePlan {
 
     /// Whether a lane may be dialled now.
     pub fn may_dial(&self, now: Instant) -> bool {
-        now >= self.retry_at
+        now >= self.retry_at && !self.was_overloaded(now)
     }
 
     /// A lane could not be made, or has ended by itself after lasting this long.

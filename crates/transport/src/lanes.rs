@@ -27,8 +27,8 @@ const PERIOD: Duration = Duration::from_millis(100);
 pub(crate) struct Traffic {
     /// Its payload so far.
     pub total: ByteCount,
-    /// Its relay is silent or overloaded, and a handshake would only add to that.
-    pub is_troubled: bool,
+    pub is_silent: bool,
+    pub is_overloaded: bool,
 }
 
 pub(crate) struct LaneKeeper {
@@ -44,6 +44,12 @@ enum Way {
     Direct(Option<IpAddr>),
     /// Through the first of these, if they are known.
     Through(Vec<Tunnel>),
+}
+
+impl Way {
+    fn has_overloaded_hop(&self) -> bool {
+        matches!(self, Self::Through(hops) if hops.first().is_some_and(Tunnel::is_overloaded))
+    }
 }
 
 /// An extra lane, which has a number once it has shaken hands.
@@ -88,7 +94,7 @@ impl LaneKeeper {
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
         loop {
-            let Traffic { total, is_troubled } = traffic();
+            let Traffic { total, is_silent, is_overloaded } = traffic();
             let now = Instant::now();
             let mut lanes = connection.link().lanes();
             if stale.is_blocking(connection.link().unwanted(), total, now)
@@ -101,8 +107,15 @@ impl LaneKeeper {
                 }
             }
             let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
-            plan.handle_traffic(total, loss, now);
             let way = self.way.lock().clone();
+            let is_overloaded = is_overloaded || way.has_overloaded_hop();
+            plan.handle_traffic(total, loss, now);
+            if is_overloaded {
+                plan.handle_overload(now);
+            }
+            // A handshake would only add to a queue that every lane meets.
+            let is_troubled =
+                is_silent || lanes.len() > 1 && lanes.iter().all(|(.., stats)| stats.is_congested);
             if let Way::Direct(Some(local)) = way
                 && lanes.iter().any(|(.., stats)| stats.stalled_since.is_some())
                 && net::has_lost_address(local)

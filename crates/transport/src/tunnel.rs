@@ -326,6 +326,10 @@ impl Tunnel {
         self.driver.connection.link()
     }
 
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.driver.state.lock().session.is_overloaded()
+    }
+
     pub(crate) fn connection(&self) -> &RelayConnection {
         &self.driver.connection
     }
@@ -382,8 +386,12 @@ impl Driver {
     async fn keep_lanes(&self) {
         let traffic = || {
             let session = &self.state.lock().session;
-            let is_troubled = session.is_overloaded() || session.responsiveness().missed > 0;
-            Traffic { total: session.payer().counted(), is_troubled }
+            let is_silent = session.responsiveness().missed > 0;
+            Traffic {
+                total: session.payer().counted(),
+                is_silent,
+                is_overloaded: session.is_overloaded(),
+            }
         };
         let changed = || {
             let mut changes = self.changes.subscribe();
