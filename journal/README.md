@@ -99,6 +99,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [spare-paths](spare-paths.md) | Why did a download stall without a spare first hop, how does a first batch find three paths, and what does a standby cost? **Partly superseded:** its sum of all fees by [spare-contacts](spare-contacts.md). |
 | [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
 | [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
+| [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and why is it off? |
 | [striping](striping.md) | Should one connection be striped over several first hops? **Superseded** by [multipath](multipath.md). |
 | [cheap-steps](cheap-steps.md) | How much do two constants give the old session? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |

@@ -194,7 +194,7 @@ impl Client {
             options: TunnelOptions {
                 source: config.source,
                 observer: hooks.signed,
-                is_tcp_only: !config.udp,
+                uses_udp: config.udp,
             },
             tasks: tasks.clone(),
         };

@@ -38,8 +38,8 @@ pub struct TunnelOptions {
     pub source: Option<IpAddr>,
     /// Where a wallet learns what has been signed.
     pub observer: Option<ReceiptObserver>,
-    /// It never asks for a UDP lane.
-    pub is_tcp_only: bool,
+    /// Whether it asks for a UDP lane.
+    pub uses_udp: bool,
 }
 
 /// A channel, as its owner holds it.
@@ -118,7 +118,7 @@ impl Tunnel {
             lanes: LaneKeeper::new(contact, options.source, connection.is_forwarded),
             connection,
             observer: options.observer.clone(),
-            is_tcp_only: options.is_tcp_only,
+            uses_udp: options.uses_udp,
             state: Mutex::new(State {
                 session: ClientSession::new(now).with_jitter(jitter),
                 control,
@@ -169,7 +169,7 @@ impl Tunnel {
             state.session.offer(offer, Attach { channel, proof, signature, receipt }, now);
         })?;
         let total = answer.await.map_err(|_| self.explain(TunnelError::Closed))??;
-        if !self.driver.is_tcp_only {
+        if self.driver.uses_udp {
             self.driver.connection.use_udp();
         }
         Ok(total)
@@ -351,7 +351,7 @@ struct Driver {
     connection: RelayConnection,
     lanes: LaneKeeper,
     observer: Option<ReceiptObserver>,
-    is_tcp_only: bool,
+    uses_udp: bool,
     state: Mutex<State>,
     timer_moved: Notify,
     changes: watch::Sender<()>,

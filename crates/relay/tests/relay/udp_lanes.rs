@@ -80,6 +80,10 @@ impl Nat {
     }
 }
 
+fn with_udp() -> TunnelOptions {
+    TunnelOptions { uses_udp: true, ..TunnelOptions::default() }
+}
+
 async fn user_behind_nat(
     world: &World,
     relay: &tollgate_relay::Relay,
@@ -92,7 +96,7 @@ async fn user_behind_nat(
 }
 
 async fn user_on_udp(world: &World, relay: &tollgate_relay::Relay) -> (Nat, Tunnel) {
-    let (nat, tunnel) = user_behind_nat(world, relay, TunnelOptions::default()).await;
+    let (nat, tunnel) = user_behind_nat(world, relay, with_udp()).await;
     until("UDP", || tunnel.link().has_udp().then_some(())).await;
     // The relay's own full ping follows the client's by a round trip.
     tunnel.ping().await.unwrap();
@@ -102,7 +106,7 @@ async fn user_on_udp(world: &World, relay: &tollgate_relay::Relay) -> (Nat, Tunn
 #[tokio::test]
 async fn a_download_comes_by_udp_and_what_is_repeated_is_paid_for_once() {
     let world = World::new().await;
-    let relay = world.relay().await;
+    let relay = world.relay_with(0, |config| config.udp = true).await;
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     nat.0.lock().drops_one_in = Some(29);
     let moved = world.download(&tunnel, 2 * MB).await;
@@ -114,7 +118,7 @@ async fn a_download_comes_by_udp_and_what_is_repeated_is_paid_for_once() {
 #[tokio::test]
 async fn a_download_outlives_a_new_port_and_then_the_end_of_udp() {
     let world = World::new().await;
-    let relay = world.relay().await;
+    let relay = world.relay_with(0, |config| config.udp = true).await;
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     let mut stream = tunnel.open(&world.target()).await.unwrap();
     stream.write_u64(9 * MB).await.unwrap();
@@ -133,7 +137,7 @@ async fn a_download_outlives_a_new_port_and_then_the_end_of_udp() {
 #[tokio::test]
 async fn the_port_answers_neither_noise_nor_a_replay_nor_a_guest() {
     let world = World::new().await;
-    let relay = world.relay().await;
+    let relay = world.relay_with(0, |config| config.udp = true).await;
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     let replay = nat.0.lock().last_up.clone();
     world.download(&tunnel, 100_000).await;
@@ -152,17 +156,16 @@ async fn the_port_answers_neither_noise_nor_a_replay_nor_a_guest() {
 }
 
 #[tokio::test]
-async fn no_datagram_is_sent_if_either_end_has_udp_off_or_to_an_exit_behind_a_first_hop() {
+async fn no_datagram_is_sent_unless_both_ends_choose_udp_nor_to_an_exit_behind_a_first_hop() {
     let world = World::new().await;
     let (open, shut) =
-        (world.relay().await, world.relay_with(1, |config| config.udp = false).await);
-    let tcp_only = TunnelOptions { is_tcp_only: true, ..TunnelOptions::default() };
-    let (first_nat, first) = user_behind_nat(&world, &open, tcp_only).await;
-    let (second_nat, second) = user_behind_nat(&world, &shut, TunnelOptions::default()).await;
+        (world.relay_with(0, |config| config.udp = true).await, world.relay_with(1, |_| ()).await);
+    let (first_nat, first) = user_behind_nat(&world, &open, TunnelOptions::default()).await;
+    let (second_nat, second) = user_behind_nat(&world, &shut, with_udp()).await;
 
     let (exit_nat, exit) = Nat::before(&open.contact()).await;
     let stream = second.open(&Target::Relay(exit.clone())).await.unwrap();
-    let nested = Tunnel::over(stream, &exit, &TunnelOptions::default()).await.unwrap();
+    let nested = Tunnel::over(stream, &exit, &with_udp()).await.unwrap();
     nested.attach(world.network(), world.channel(open.id(), 15 * MB)).await.unwrap();
     for tunnel in [first, second, nested] {
         world.download(&tunnel, MB).await;
@@ -174,10 +177,10 @@ async fn no_datagram_is_sent_if_either_end_has_udp_off_or_to_an_exit_behind_a_fi
 #[tokio::test]
 async fn a_client_stops_knocking_where_udp_is_blocked() {
     let world = World::new().await;
-    let relay = world.relay().await;
+    let relay = world.relay_with(0, |config| config.udp = true).await;
     let (nat, contact) = Nat::before(&relay.contact()).await;
     nat.0.lock().drops_one_in = Some(1);
-    let tunnel = Tunnel::connect(&contact, &TunnelOptions::default()).await.unwrap();
+    let tunnel = Tunnel::connect(&contact, &with_udp()).await.unwrap();
     tunnel.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
     world.download(&tunnel, MB).await;
     sleep(Duration::from_secs(7)).await;
