@@ -227,6 +227,10 @@ impl Lane {
         self.rtt.smoothed > 2 * self.rtt.min() + CONGESTED
     }
 
+    pub fn handle_direct(&mut self) {
+        self.ordered.handle_direct();
+    }
+
     /// It is to take over from an ordered lane that crawled.
     pub fn start_gently(&mut self) {
         self.ordered.start_gently();
@@ -291,8 +295,11 @@ impl Lane {
 
     /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip.
     pub fn should_ping(&self, bytes: u64) -> bool {
-        let least = if self.carrier == Carrier::Ordered { MIN_PACKET } else { 0 };
-        self.wants_ping || self.bytes_since_ping + bytes >= least.max(self.window() / 16)
+        let between = match self.carrier {
+            Carrier::Datagram => self.window() / 16,
+            Carrier::Ordered => self.ordered.ping_bytes(&self.rtt),
+        };
+        self.wants_ping || self.bytes_since_ping + bytes >= between
     }
 
     /// How long an acknowledgement may wait for a packet to go with. On an ordered lane that is a quarter

@@ -15,7 +15,9 @@ pub(crate) const MIN_PACKET: u64 = 2800;
 pub(crate) const PACKET_TIME: Duration = Duration::from_millis(10);
 /// About TCP's own first window.
 const LEAST: u64 = 16 << 10;
-/// A rate is remembered for one to two of these, or of 5 round trips, which outlasts a page's pauses.
+/// A direct lane with no long queue may send a page's document at once. With 1 MiB, a crowd on a fallen link stalled.
+const DIRECT_LEAST: u64 = 64 << 10;
+/// A rate is remembered for one to two of these, or of 8 round trips, which outlasts a page's pauses.
 const MEMORY: Duration = Duration::from_millis(1500);
 /// The most round trips that are allowed for TCP's repairs, during which nothing is acknowledged.
 const REPAIR_RTTS: u32 = 4;
@@ -28,11 +30,23 @@ pub(crate) struct OrderedWindow {
     pauses: [Duration; 2],
     period_began: Time,
     least: u64,
+    is_direct: bool,
 }
 
 impl OrderedWindow {
     pub fn new(now: Time) -> Self {
-        Self { rates: [0.0; 2], pauses: [Duration::ZERO; 2], period_began: now, least: LEAST }
+        Self {
+            rates: [0.0; 2],
+            pauses: [Duration::ZERO; 2],
+            period_began: now,
+            least: LEAST,
+            is_direct: false,
+        }
+    }
+
+    /// Its lane has no first hop, so its own socket pushes back when the way slows.
+    pub fn handle_direct(&mut self) {
+        self.is_direct = true;
     }
 
     /// Its lane is to take over from one that crawled.
@@ -42,7 +56,7 @@ impl OrderedWindow {
 
     /// Forgets what is too old.
     pub fn advance(&mut self, rtt: &Rtt, now: Time) {
-        let period = MEMORY.max(5 * rtt.min());
+        let period = MEMORY.max(8 * rtt.min());
         for periods in 1..=2 {
             if now >= self.period_began + periods * period {
                 self.rates = [0.0, self.rates[0]];
@@ -61,6 +75,11 @@ impl OrderedWindow {
         self.pauses[0] = self.pauses[0].max(pause);
     }
 
+    /// How much to send between requests for an acknowledgement: about 1/8 of a round trip.
+    pub fn ping_bytes(&self, rtt: &Rtt) -> u64 {
+        MIN_PACKET.max((self.rate() * (rtt.min() + PACKET_TIME).as_secs_f64() / 8.0) as u64)
+    }
+
     /// In bytes a second.
     pub fn rate(&self) -> f64 {
         self.rates[0].max(self.rates[1])
@@ -72,7 +91,9 @@ impl OrderedWindow {
         let repairs = (4 * self.pauses[0].max(self.pauses[1])).min(REPAIR_RTTS * rtt.min());
         let window = self.rate() * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
-        (window as u64).max(if is_crawling { MIN_PACKET } else { self.least })
+        let is_free = self.is_direct && self.least == LEAST && rtt.queue() < 3 * rtt.min();
+        let least = if is_free { DIRECT_LEAST } else { self.least };
+        (window as u64).max(if is_crawling { MIN_PACKET } else { least })
     }
 }
 

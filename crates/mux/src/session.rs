@@ -89,6 +89,11 @@ impl Session {
         }
     }
 
+    /// Says that an ordered lane runs through no first hop, which would queue whatever it is sent.
+    pub fn handle_direct(&mut self, id: LaneId) {
+        self.lanes.get_mut(&id).map(Lane::handle_direct);
+    }
+
     /// Changes what this end uses a lane for.
     pub fn set_role(&mut self, id: LaneId, role: Role) {
         if let Some(lane) = self.lanes.get_mut(&id) {

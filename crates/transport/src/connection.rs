@@ -180,11 +180,23 @@ impl RelayConnection {
         self.join(leg, Role::Main, true)
     }
 
-    fn join(&self, Leg { connection, way, .. }: Leg, role: Role, is_replacement: bool) -> LaneId {
+    fn join(
+        &self,
+        Leg { connection, way, is_forwarded }: Leg,
+        role: Role,
+        is_replacement: bool,
+    ) -> LaneId {
         let id = self.next_lane.fetch_add(1, Relaxed);
         let retires = if is_replacement { id } else { 0 };
         let join = Some(Join::new(Join::ticket(self.binding), id, retires, role));
-        self.link.add_lane(NewLane { id, role, connection, join, until: None });
+        self.link.add_lane(NewLane {
+            id,
+            role,
+            is_direct: !is_forwarded,
+            connection,
+            join,
+            until: None,
+        });
         self.link.retire_lanes(retires);
         if is_replacement {
             self.udp.handle_way(way);
@@ -278,6 +290,7 @@ impl RelayConnection {
         link.add_lane(NewLane {
             id: 0,
             role: Role::Main,
+            is_direct: route == Route::Direct,
             connection: Box::new(leg),
             join,
             until: None,

@@ -100,8 +100,9 @@ impl Session {
     ) -> NewLane {
         stream.follow(self.link.openings());
         carried.0.get_or_init(|| (self.link.clone(), id));
+        let is_direct = stream.has_peer_padded();
         let connection = Box::new(Charged::new(stream, self.overhead.clone()));
-        NewLane { id, role, connection, join: None, until: None }
+        NewLane { id, role, is_direct, connection, join: None, until: None }
     }
 }
 

@@ -335,6 +335,7 @@ mod tests {
             link.add_lane(NewLane {
                 id: 0,
                 role: Role::Main,
+                is_direct: true,
                 connection: Box::new(end),
                 join: None,
                 until: None,

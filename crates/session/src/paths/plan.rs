@@ -435,7 +435,8 @@ impl Pool {
     fn wants_spare_first_hop(&self, besides: Option<SessionId>, search: Search) -> bool {
         search.tally.lacks_first_hop
             && self.is_busy(search.clock)
-            && self.first_hops_coming(besides, search) == 0
+            // Those that are paid for have been counted.
+            && (besides.is_some() || self.first_hops_coming(None, search) == 0)
     }
 
     fn lacks_first_hop(&self, besides: Option<SessionId>, clock: &Clock) -> bool {

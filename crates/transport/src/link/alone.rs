@@ -33,7 +33,14 @@ impl Link {
     fn alone(side: Side, connection: impl Transport, join: Option<Join>) -> (Self, Driver) {
         let (link, driver) = Self::new(side);
         let connection = Box::new(connection);
-        link.add_lane(NewLane { id: 0, role: Role::Main, connection, join, until: None });
+        link.add_lane(NewLane {
+            id: 0,
+            role: Role::Main,
+            is_direct: true,
+            connection,
+            join,
+            until: None,
+        });
         (link, driver)
     }
 }

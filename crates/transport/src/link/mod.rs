@@ -159,6 +159,9 @@ impl Link {
             }
             state.lanes.insert(id, lane.role);
             state.mux.add_lane(id, Carrier::Ordered, lane.role, now);
+            if lane.is_direct {
+                state.mux.handle_direct(id);
+            }
             state.commands.push_back(Command::Add(lane));
             None
         });

@@ -88,6 +88,8 @@ pub struct NewLane {
     pub id: LaneId,
     /// What it is for.
     pub role: Role,
+    /// It runs through no first hop.
+    pub is_direct: bool,
     /// Its bytes.
     pub connection: Box<dyn Transport>,
     /// What a client has still to say on it.
