@@ -33,8 +33,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
 | [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? **Partly superseded:** its rules for outages and the grace by [catch-up](catch-up.md), and then [end-of-an-epoch](end-of-an-epoch.md). |
 | [catch-up](catch-up.md) | How soon after outages, one or many, is the backlog paid? **Partly superseded:** its rules by [end-of-an-epoch](end-of-an-epoch.md). |
-| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? |
+| [end-of-an-epoch](end-of-an-epoch.md) | Can fewer rules end an epoch, and can a flood delay it? **Partly superseded:** who ends a grace by [quorum-grace](quorum-grace.md). |
 | [graces-and-views](graces-and-views.md) | Can forgeries, replays or colluders delay a payout, and why were views lost? |
+| [quorum-grace](quorum-grace.md) | How can 31 validators pay as soon as 4, and 200,000 relays be scored beside the log? |
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
 | [homes](homes.md) | How do 200,000 relays stay listed, and a pass get an honest deal, without calling every validator? |
@@ -42,6 +43,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [idle-channels](idle-channels.md) | How do 265 million channels fit in 8 GiB, with snapshots that do not rewrite them? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
+| [purses](purses.md) | How does a channel cost a tenth, and what does that reveal? ([The model](linkage_model.py)) |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 
 ## Validators
@@ -54,7 +56,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
 | [cosigned-heads](cosigned-heads.md) | What keeps a whole quorum with old disks from forking the ledger? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
-| [restart](restart.md) | How does a network go on when its quorum is lost for good? |
+| [eras](eras.md) | How does each committee get keys of its own, and how do nodes follow them? |
+| [restart](restart.md) | How does a network go on when its quorum is lost for good? **Partly superseded:** how nodes learn of it, by [eras](eras.md). |
 | [upgrades](upgrades.md) | How do the rules change while the network runs? |
 | [format-2](format-2.md) | How does a validator's disk from e217baac come through, when the rules, the wire and the state all change? |
 | [epochs-by-root](epochs-by-root.md) | How does a validator, or an auditor, know that an old epoch's file is the right one, or is gone? |
@@ -72,6 +75,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [allocator](allocator.md) | Which allocator? |
 | [earlier-performance](earlier-performance.md) | What did earlier builds measure, run by run? |
 | [flood-cost](flood-cost.md) | Where does a receipt's cost go? |
+| [rounds-and-backups](rounds-and-backups.md) | How do 31 validators check, write and log each receipt about once? |
 | [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
 
 ## Relays and clients
@@ -104,8 +108,11 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [cheap-steps](cheap-steps.md) | How much do two constants give the old session? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? **Largely superseded** by [multipath](multipath.md). |
+| [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
+| [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
+| [wallet-machine](wallet-machine.md) | How does one state machine keep purses safe on two devices, and keep them from chaining? |
 | [fewer-notes](fewer-notes.md) | How does change come back as three notes and not eleven, and what does that reveal? |
 | [newcomers](newcomers.md) | How large a crowd can the mint serve? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
@@ -214,7 +221,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [V8](bugs/bug-v8-explorer-skips-the-barrier.md) | The explorer's front page skips the read barrier | Fixed |
 | [C6](bugs/bug-c6-false-snapshot-panics.md) | A false snapshot panics `Ledger::restore` | Fixed |
 | [C7](bugs/bug-c7-founder-crashes-late.md) | A founder that crashes late waits an hour, with false advice | Fixed |
-| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | **Open** |
+| [K13](bugs/bug-k13-past-keys.md) | A quorum of any past committee's keys yields the network's keys | Fixed |
 | [S1](bugs/bug-s1-cancelled-downloads.md) | Cancelled downloads make a funded channel unusable | Fixed |
 | [K3](bugs/bug-k3-dead-path.md) | The client stays on a dead path beside a funded one that works | Fixed |
 | [S2](bugs/bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |
@@ -355,7 +362,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N127](bugs/bug-n127-last-secret-from-one-validator.md) | `relay init` takes one validator's word for its last secret | Fixed |
 | [N128](bugs/bug-n128-quota-after-two-have-pruned.md) | Two validators' "pruned" erases a month's count that the other two keep | Fixed |
 | [N129](bugs/bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
-| [N130](bugs/bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | **Partly fixed** |
+| [N130](bugs/bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | Fixed; one note is a limit |
 | [N131](bugs/bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
 | [N137](bugs/bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
 | [N138](bugs/bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
@@ -393,7 +400,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N154](bugs/bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
 | [N166](bugs/bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
 | [N167](bugs/bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
-| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | **Open** |
+| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | Fixed, with a limit |
 | [N174](bugs/bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
 | [N169](bugs/bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bugs/bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
@@ -423,7 +430,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N195](bugs/bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
 | [N196](bugs/bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
 | [N197](bugs/bug-n197-fork-beside-a-damaged-epoch.md) | A validator whose newest epoch is damaged takes a fork's snapshot | Fixed |
-| [N198](bugs/bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | **Open** |
+| [N198](bugs/bug-n198-recovery-begins-again.md) | A recovery that is slower than generations pass begins again for ever | Fixed |
 | [N199](bugs/bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
 | [N200](bugs/bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
 | [N201](bugs/bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |
@@ -451,10 +458,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N224](bugs/bug-n224-verify-of-pruned-epochs.md) | Once rows are pruned, `verify` needs a current network file, and crawls beside a silent validator | Fixed |
 | [N225](bugs/bug-n225-export-as-root.md) | An export by root leaves files that the validator cannot read | Fixed |
 | [N226](bugs/bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
-| [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | **Open** |
-| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
 | [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | Fixed |
-| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | **Open** |
+| [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
+| [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
+| [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | **Open** |
 
 ## Old words
 

@@ -12,17 +12,29 @@ from codec import DEFINITIONS, Struct, Variant, decode, encode, shape
 from protocol import RPC_VERSION, BlindedNote, H, Network, SecretKey, gift_key, purchase_key, read_link, solve, transaction_digest
 
 # What is only ever signed, hashed or wrapped, and so is part of no vector.
-UNSENT = {"Total", "Consent", "Serial", "ProbeDisclosure", "Binding", "KeySlot", "KeyChain", "TlsKey", "Flight", "Acceptance"}
+UNSENT = {"Total", "Consent", "Serial", "ProbeDisclosure", "Binding", "Lane", "Outline", "Slot", "Chain", "TlsKey", "Flight", "Acceptance"}
 
 
 def expect(name, ours, theirs):
     assert ours == theirs, f"{name}: the specification gives {ours!r}, and the vector is {theirs!r}"
 
 
+def with_keys(row, probers):
+    """The measurement that a piece's numbered row stands for."""
+    named = {
+        "committee": [probers[number] for number in row.committee],
+        "reports": [Struct(prober=probers[number], bps=bps, status=status, pull_bps=pull) for number, bps, status, pull in row.reports],
+        "tickets": [[probers[number], ticket] for number, ticket in row.tickets],
+    }
+    return Struct(**vars(row.rest) | named)
+
+
 def names(value):
     """The names of a value's fields and variants, in the order of its encoding."""
     if isinstance(value, Variant):
         return ([] if value.name in ("V4", "V6") else [value.name]) + names(value.value)
+    if isinstance(value, Struct) and list(vars(value)) == ["path", "probers", "rows"]:
+        return names(Struct(path=value.path, rows=[with_keys(row, value.probers) for row in value.rows]))
     if isinstance(value, Struct):
         return [name for field, part in vars(value).items() for name in [field, *names(part)]]
     return [name for part in value for name in names(part)] if isinstance(value, list) else []
@@ -67,19 +79,18 @@ def check_formulas(network, vector):
     expect("wallet_account", SecretKey(raw("wallet_seed")).public, int(bits[:256], 2).to_bytes(32, "big"))
 
     # From the seed to a receipt.
-    generation = vector["note_generation"]
-    slots = [Struct(generation=generation, chain=Variant("Account"), index=index) for index in (0, 1)]
-    first, second = (BlindedNote(network, raw("wallet_seed"), slot) for slot in slots)
-    same("note_seed", first.key.seed)
+    first = BlindedNote(network, raw("note_seed"), vector["note_era"])
     same("note_request", encode("NoteRequest", Struct(denomination=6, blinded=first.blinded)))
-    theirs = decode("Transaction", raw("opening")).value
+    theirs = decode("Transaction", raw("opening")).value.statement
     note = first.unblind(decode("BlindSignature", raw("note_blind_signature")))
-    opening = Variant("Spend", network.spend([note, theirs.notes[1]], [first.key, second.key], theirs.purpose))
+    purse = SecretKey(raw("purse_seed"))
+    ours = network.pay(purse, theirs.valid_through, theirs.nonce, [(note, first.key)], theirs.purchase)
+    opening = Variant("Pay", ours)
     same("opening", encode("Transaction", opening))
     same("opening_digest", transaction_digest(opening))
-    same("channel_id", purchase_key(note))
+    same("channel_id", purchase_key(purse.public, theirs))
     total = decode("Receipt", raw("channel_receipt")).total
-    same("channel_receipt", encode("Receipt", network.receipt(SecretKey(first.key.seed, generation), total)))
+    same("channel_receipt", encode("Receipt", network.receipt(SecretKey(purse.seed, theirs), total)))
 
     same("prefix_tag", H("tollgate/tag/2", "G1", decode("Certified<RoutedPrefix>", raw("prefix")).seal.signature)[:16])
     later = Network(network.genesis)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Ownership};
-use tollgate_protocol::{AccountId, Endpoint, Network, SecretKey};
+use tollgate_protocol::{AccountId, Endpoint, Network, NetworkId, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_session::paths::Hops;
@@ -182,7 +182,8 @@ impl Client {
             }
         }
         let (tasks, running) = Tasks::new();
-        let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
+        let treasury =
+            Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes, config.hops));
         let roster = access.roster.clone();
         let links = access.links.clone();
         let paths = Arc::new(Paths::new(&config, wallet.network(), roster, links, &hooks));
@@ -233,7 +234,9 @@ impl Client {
             wallet,
             tasks,
             is_optimistic,
-            udp_flows: proxy::flows::Flows::default(),
+            password: config.proxy_password.clone(),
+            udp_flows: proxy::flow_limit::FlowLimit::default(),
+            is_serving: AtomicBool::new(socks.is_some() || http.is_some()),
             on_connected: hooks.connected,
         });
         if let Some(listener) = socks {
@@ -258,6 +261,18 @@ impl Client {
         self.dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await
     }
 
+    /// Takes an application's request for a connection, as the proxies do.
+    pub async fn accept(&self, host: &str, port: u16) -> Result<proxy::Accepted, ConnectError> {
+        self.dialer.is_serving.store(true, Relaxed);
+        let target = tollgate_transport::Target::Host { host: host.into(), port };
+        proxy::Accepted::new(&self.dialer, target).await
+    }
+
+    /// An empty table of UDP flows.
+    pub fn flows<Key: Ord>(&self) -> proxy::flows::Flows<Key> {
+        proxy::flows::Flows::new(self.dialer.clone())
+    }
+
     /// Waits until there is a path, for as long as a connection would.
     pub async fn ready(&self) -> Result<(), ConnectError> {
         self.dialer.wait_for_path().await
@@ -268,6 +283,11 @@ impl Client {
         self.addresses
     }
 
+    /// The log that it started on. If its network [leaves](Network::leave) that, stop it and start it again.
+    pub fn log(&self) -> NetworkId {
+        self.access.log
+    }
+
     /// Its money.
     pub fn wallet(&self) -> &Wallet {
         &self.dialer.wallet
@@ -276,6 +296,7 @@ impl Client {
     /// How things stand.
     pub fn status(&self) -> Status {
         let mut status = self.dialer.paths.status(self.wallet());
+        status.balance = self.wallet().known_balance();
         if self.has_heard_of_restart.load(Relaxed) && !status.ready {
             status.is_restarted = true;
             status.trouble = Some(ConnectError::Restarted.to_string());
@@ -337,7 +358,7 @@ impl Client {
             return;
         }
         let drain = tasks.draining.clone().drop_guard();
-        if self.addresses.socks.or(self.addresses.http).is_some() {
+        if self.dialer.is_serving.load(Relaxed) {
             tokio::time::sleep(crate::timers::UNREAD_UPLOAD).await;
         }
         drop(drain);

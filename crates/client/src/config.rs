@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::home::Home;
-use tollgate_protocol::{ByteCount, RelayId};
+use tollgate_protocol::{ByteCount, HostRule, RelayId};
 use tollgate_session::paths::Hops;
 use tollgate_transport::{ReceiptObserver, Target};
 use tollgate_uplink::Route;
 use tollgate_wallet::{ChannelSize, Invitation};
 
+use crate::proxy::password::ProxyPassword;
 use crate::relays::FailureReason;
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
@@ -26,12 +27,22 @@ pub struct Config {
     pub network: Option<PathBuf>,
     /// The way in for a client that can reach only relays.
     pub invite: Option<Invitation>,
-    /// Where the SOCKS5 proxy listens. Whoever can reach it spends this wallet's credit.
+    /// Where the SOCKS5 proxy listens. Whoever can use it spends this wallet's credit.
     pub socks: Option<SocketAddr>,
     /// Where the HTTP proxy listens, likewise.
     pub http: Option<SocketAddr>,
+    /// What both proxies ask of every application, if anything.
+    pub proxy_password: Option<ProxyPassword>,
     /// Where the `tollgate` program serves the page, metrics and JSON. The library serves none.
     pub api: Option<SocketAddr>,
+    /// Whether the `tollgate` program sends all of this machine's traffic through the client.
+    // Off by default, since it needs root and every byte is paid for. Turn it on for programs that take no
+    // proxy, and for calls. See journal/whole-device.md.
+    pub tun: bool,
+    /// With `tun`, the domains and ranges that are reached directly.
+    pub bypass: Vec<HostRule>,
+    /// With `tun`, who is asked through an exit for DNS records other than addresses.
+    pub resolver: IpAddr,
     /// The address to connect from, on a machine that has several.
     pub source: Option<IpAddr>,
     /// How many paths a busy client spreads its connections over. With one, a second stands by.
@@ -62,7 +73,11 @@ impl Default for Config {
             invite: None,
             socks: None,
             http: None,
+            proxy_password: None,
             api: None,
+            tun: false,
+            bypass: Vec::new(),
+            resolver: [9, 9, 9, 9].into(),
             source: None,
             relays_at_once: 3,
             hops: Hops::Auto,

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
@@ -15,8 +16,9 @@ use tracing::{Instrument, debug, debug_span};
 use crate::connection::Connection;
 use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
-use crate::proxy::flows::Flows;
+use crate::proxy::flow_limit::FlowLimit;
 use crate::proxy::framing;
+use crate::proxy::password::ProxyPassword;
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
 use crate::timers;
@@ -78,7 +80,10 @@ pub(crate) struct Dialer {
     pub tasks: Tasks,
     /// See [`Config::optimistic`](crate::Config::optimistic).
     pub is_optimistic: bool,
-    pub udp_flows: Flows,
+    pub password: Option<ProxyPassword>,
+    pub udp_flows: FlowLimit,
+    /// Applications have been served, whose sockets may hold uploads.
+    pub is_serving: AtomicBool,
     pub on_connected: Option<crate::ConnectionHook>,
 }
 

@@ -1,8 +1,8 @@
 //! A blackout: a crowd of newcomers arrives at once, and each needs the mint before its first byte.
 //!
 //! Each is the real wallet. It takes a gift, opens channels and buys a pass, in sealed requests that a relay
-//! forwards. Meanwhile regular users' wallets go on replacing channels, and collect the change of each.
-//! There are no receipts.
+//! forwards. Meanwhile regular users' wallets go on replacing channels. Each old one's relay claims
+//! one receipt and closes it, and its wallet reads its change.
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::{
-    AddressTag, Allocation, Amount, ByteCount, ChannelTerms, Digest, Epoch, Network, Params, Rate,
-    RelayId, SecretKey,
+    AddressTag, Allocation, Amount, ByteCount, Claims, Digest, Network, Params, Rate, Receipt,
+    SecretKey, Signed, Transaction,
 };
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Gift, WalletError};
@@ -43,8 +43,10 @@ const GIFT: Amount = Amount(1 << 30);
 const RELAYS: usize = 256;
 /// A regular's wallet replaces a channel this often. Driftway's users do so every half hour, so it stands
 /// for many of them.
-const REPLACEMENT_S: u32 = 10;
+const REPLACEMENT_S: u32 = 5;
 const USERS_TO_A_WALLET: NonZeroU32 = NonZeroU32::new(1800 / REPLACEMENT_S).expect("it is not 0");
+/// How long a relay gathers what it will claim.
+const CLAIM_PAUSE: Duration = Duration::from_secs(2);
 /// Those of a first byte that do not involve the ledger: reaching the first relay, and then the origin.
 const OTHER_ROUND_TRIPS: u32 = 10;
 
@@ -73,7 +75,7 @@ struct Size {
     /// Channels that regular users replace in a second. The default is Driftway's.
     #[arg(long, default_value_t = 1400)]
     regulars_per_s: u32,
-    /// For how long they do so before anything is measured. A new wallet has no small notes to round change up.
+    /// For how long they do so before anything is measured. A new wallet buys its stock of notes.
     #[arg(long, default_value_t = 60)]
     warm_up_s: u32,
     /// How many validators there are.
@@ -100,10 +102,17 @@ struct Load {
     keys: Keys,
     network: Network,
     spawner: Spawner,
-    relays: Vec<(RelayId, Uplink)>,
+    relays: Vec<Relay>,
     /// When the warm-up ends, and the first newcomer arrives.
     start: Instant,
     findings: Mutex<Findings>,
+}
+
+struct Relay {
+    key: SecretKey,
+    uplink: Uplink,
+    /// The last receipt of each channel that it is to close, and the wallet to tell when it has.
+    released: Mutex<Vec<(Receipt, Arc<UserWallet>)>>,
 }
 
 /// How one host's users fared. The waits are of those who finished.
@@ -197,34 +206,20 @@ impl Size {
         self.regulars_per_s as usize * (self.warm_up_s() as usize + self.seconds as usize)
     }
 
-    /// The gifts, regular users' credit, and the change of the channels that they have had closed.
+    /// The gifts, and regular users' credit.
     fn allocations(&self, keys: &Keys) -> Vec<Allocation> {
         let gifts = (0..self.newcomers()).into_par_iter().map(|user| gift(keys, user));
         let gifts = gifts.map(|gift| Allocation { account: gift.account(), amount: gift.amount() });
-        let change = (0..self.replacements()).into_par_iter().map(|replacement| {
-            let (_, terms, paid) = closed_channel(keys, replacement);
-            Allocation { account: terms.id.account(), amount: (terms.deposit - paid).price() }
-        });
         let credit = (0..self.regular_wallets()).into_par_iter().map(|wallet| Allocation {
             account: keys.of("regular", wallet).id(),
             amount: Amount(1 << 40),
         });
-        gifts.chain(change).chain(credit).collect()
+        gifts.chain(credit).collect()
     }
 }
 
 fn gift(keys: &Keys, user: usize) -> Gift {
     Gift::from_secret(Digest(keys.of("gift", user).seed()).prefix(), GIFT)
-}
-
-/// A first channel to a relay, and what it had paid when it was closed.
-fn closed_channel(keys: &Keys, replacement: usize) -> (SecretKey, ChannelTerms, ByteCount) {
-    const DEPOSIT: ByteCount = ByteCount(63 << 20);
-    let key = keys.of("closed channel", replacement);
-    let paid = ByteCount(u64::from_le_bytes(Digest(key.seed()).prefix()) % DEPOSIT.0);
-    let relay = RelayId([0; 32]);
-    let terms = ChannelTerms { id: key.id(), relay, deposit: DEPOSIT, expires: Epoch(0) };
-    (key, terms, paid)
 }
 
 impl Load {
@@ -267,7 +262,10 @@ impl Load {
             keys,
             network: rig.network.clone(),
             spawner,
-            relays: relays.into_iter().map(|(key, uplink)| (key.id(), uplink)).collect(),
+            relays: relays
+                .into_iter()
+                .map(|(key, uplink)| Relay { key, uplink, released: Mutex::default() })
+                .collect(),
             start: Instant::now() + Duration::from_millis(start.ms_since(true_time())),
             findings: Mutex::default(),
         }))
@@ -309,6 +307,12 @@ impl Load {
         after.report(&before, measures);
         measures
             .set("notes_per_s", after.count_since(&before, "minted_total") / length.as_secs_f64());
+        let per_s = |counter| after.count_since(&before, counter) / length.as_secs_f64();
+        measures
+            .set("transactions_per_s", per_s("transactions_total") / self.size.validators as f64);
+        measures.set("mint_rounds_per_s", per_s("mint_rounds_total"));
+        measures
+            .set("validator_mean_cores", after.mean_cpu_s_since(&before) / length.as_secs_f64());
         // Regulars have work under way at both ends of the span, and newcomers only at the last.
         let (unit, count, after) = match (self.size.newcomers_per_s, self.size.regulars_per_s) {
             (0, _) => ("channel", replaced, after),
@@ -341,6 +345,9 @@ impl Load {
     }
 
     fn start_regulars(self: &Arc<Self>) {
+        for place in 0..RELAYS {
+            self.spawner.spawn(place, self.clone().close_channels(place));
+        }
         for (place, wallet) in self.own(self.size.regular_wallets()).enumerate() {
             self.spawner.spawn(place, self.clone().replace_channels(wallet));
         }
@@ -350,7 +357,7 @@ impl Load {
     async fn join(&self, user: usize, arrived: Instant) -> Result<(), WalletError> {
         let wallet = self.wallet(SecretKey::generate(), NonZeroU32::MIN);
         wallet.take_gift(gift(&self.keys, user)).await?;
-        let open = || wallet.open_channel(self.relay().0, None);
+        let open = || wallet.open_channel(self.relay().key.id(), None);
         let first_path = async {
             try_join(open(), open()).await?;
             let elsewhere = Duration::from_millis(self.size.user_rtt_ms) * OTHER_ROUND_TRIPS;
@@ -384,32 +391,54 @@ impl Load {
                 wallet.resume();
                 Arc::new(wallet)
             });
-            let (key, terms, paid) = closed_channel(&self.keys, replacement);
-            wallet.wallet().give_back_inherited(key, terms, paid);
-            tokio::spawn(self.clone().open_regular(wallet.clone(), due));
+            tokio::spawn(self.clone().use_channel(wallet.clone(), due));
         }
-        // Its last change is still to be collected.
+        // Its last change is still to be read.
         std::future::pending().await
     }
 
-    async fn open_regular(self: Arc<Self>, wallet: Arc<UserWallet>, due: Instant) {
+    /// Opens a channel, and releases it half spent on average.
+    async fn use_channel(self: Arc<Self>, wallet: Arc<UserWallet>, due: Instant) {
         let is_measured = due >= self.start;
         self.findings.lock().regulars += usize::from(is_measured);
-        let opened = wallet.open_channel(self.relay().0, None).await.map(drop);
-        if is_measured && opened.is_ok() {
+        let relay = self.relay();
+        let (key, terms) = match wallet.open_channel(relay.key.id(), None).await {
+            Ok(opened) => opened,
+            Err(error) => return self.note(Err(error)),
+        };
+        if is_measured {
             self.findings.lock().regular_s.push(due.elapsed().as_secs_f64());
         }
-        self.note(opened);
+        let paid = ByteCount(rand::random_range(1..terms.deposit.0));
+        wallet.wallet().resume(terms.id, paid);
+        relay.released.lock().push((*Receipt::sign(self.network.id(), &key, paid), wallet));
+    }
+
+    async fn close_channels(self: Arc<Self>, place: usize) {
+        let relay = &self.relays[place];
+        loop {
+            sleep(CLAIM_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+            let released = std::mem::take(&mut *relay.released.lock());
+            for released in released.chunks(Transaction::MAX_ITEMS) {
+                let receipts = Vec::from_iter(released.iter().map(|(receipt, _)| *receipt));
+                let close = receipts.iter().map(|receipt| receipt.channel).collect();
+                let claims = Signed::new(self.network.id(), &relay.key, Claims { receipts, close });
+                retry(|| relay.uplink.submit(Transaction::Claims(claims.clone()))).await.ok();
+                for (receipt, wallet) in released {
+                    wallet.wallet().give_back(receipt.channel);
+                }
+            }
+        }
     }
 
     fn wallet(&self, key: SecretKey, users: NonZeroU32) -> UserWallet {
         let round_trip = Duration::from_millis(self.size.user_rtt_ms);
-        let uplinks = [(); UserWallet::ROUTES].map(|()| self.relay().1.clone());
+        let uplinks = [(); UserWallet::ROUTES].map(|()| self.relay().uplink.clone());
         let hop = move |route: usize| Some(Hop { uplink: uplinks[route].clone(), round_trip });
         UserWallet::new(&self.network, key, users, hop, |routes| routes)
     }
 
-    fn relay(&self) -> &(RelayId, Uplink) {
+    fn relay(&self) -> &Relay {
         self.relays.choose(&mut rand::rng()).expect("there are relays")
     }
 

@@ -6,6 +6,9 @@
 //!
 //! An open channel that nothing changes for an hour moves out of the table, to the [idle](crate::idle) ones.
 
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
     RelayId,
@@ -13,6 +16,7 @@ use tollgate_protocol::{
 
 use crate::earnings::{Earnings, RelayIndex};
 use crate::idle::{Idle, IdleAnswers};
+use crate::purses::Payer;
 use crate::table::{Deadline, Position, Record, Table};
 
 state! {
@@ -31,6 +35,7 @@ state! {
         /// Bytes saved in the epoch `touched` that no report has named yet. No probe takes 4 GiB.
         fresh: u32,
         relay: RelayIndex,
+        payer: Payer,
         expires: Deadline,
         /// When it last changed: the epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
@@ -40,24 +45,31 @@ state! {
     }
 }
 
-const _: () =
-    assert!(size_of::<Channel>() == 64, "a channel should be no larger than a cache line");
+const _: () = assert!(size_of::<Channel>() == 72, "there are tens of millions");
 
 /// What was left in a channel when it closed.
 #[must_use]
 pub struct Change {
-    /// Whose it is.
+    /// Which channel.
     pub channel: ChannelId,
+    /// Its purse, unless it was closed already.
+    pub payer: Payer,
     /// How much.
     pub amount: Amount,
 }
 
-impl Channels {
-    /// Channels of which none is idle yet, as format 1 had them.
-    pub(crate) fn all_active(table: Table<Channel>, escrow: Amount) -> Self {
-        Self { table, escrow, idle: Idle::default() }
-    }
+/// What a receipt has added to a channel's total.
+#[must_use]
+pub struct Rise {
+    /// Whose channel it is.
+    pub payer: Payer,
+    /// How much.
+    pub bytes: ByteCount,
+    /// Whether that was the last of the deposit, which closes the channel.
+    pub is_last: bool,
+}
 
+impl Channels {
     /// The deposits of open channels, less what is saved on them.
     pub fn escrow(&self) -> Amount {
         self.escrow
@@ -117,13 +129,20 @@ impl Channels {
     }
 
     /// Opens a channel whose id is not in use.
-    pub fn open(&mut self, params: &Params, earnings: &mut Earnings, terms: ChannelTerms) {
+    pub fn open(
+        &mut self,
+        params: &Params,
+        earnings: &mut Earnings,
+        terms: ChannelTerms,
+        payer: Payer,
+    ) {
         let channel = Channel {
             id: terms.id,
             deposit: terms.deposit,
             saved: ByteCount::ZERO,
             fresh: 0,
             relay: earnings.add_channel(terms.relay),
+            payer,
             expires: terms.expires.into(),
             touched: params.opening(terms.expires).0 as u16,
             closed: false,
@@ -133,6 +152,21 @@ impl Channels {
         self.table.insert(terms.expires.plus(params.claim_epochs - 1).into(), channel);
     }
 
+    /// Who paid for a channel. Once it has closed, that number may be another purse's.
+    pub fn payer(&self, id: ChannelId) -> Option<Payer> {
+        self.get(&id).map(|channel| channel.payer)
+    }
+
+    /// Adds to the deposit of an open channel, while claims count in `epoch`.
+    pub fn raise_deposit(&mut self, epoch: Epoch, id: ChannelId, amount: ByteCount) {
+        let position = self.wake(&id).expect("the channel is open");
+        let channel = self.table.at_mut(position);
+        channel.deposit += amount;
+        channel.fresh = channel.fresh_in(epoch);
+        channel.touched = epoch.0 as u16;
+        self.escrow += amount.price();
+    }
+
     /// Saves a receipt whose signature is good, to count in `epoch`.
     pub fn claim(
         &mut self,
@@ -140,13 +174,13 @@ impl Channels {
         earnings: &mut Earnings,
         epoch: Epoch,
         receipt: &Receipt,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Rise>, Refusal> {
         let active = self.table.find(&receipt.channel);
         let channel = active.map(|position| self.table.at(position));
-        let &Channel { deposit, saved, closed, .. } =
+        let &Channel { deposit, saved, closed, payer, .. } =
             channel.or_else(|| self.get(&receipt.channel)).ok_or(Refusal::UnknownChannel)?;
         if receipt.total <= saved {
-            return Ok(());
+            return Ok(None);
         } else if receipt.total > deposit {
             return Err(Refusal::OverDeposit { deposit });
         } else if closed {
@@ -164,7 +198,7 @@ impl Channels {
         if receipt.total == deposit {
             self.mark_closed(params, epoch, position);
         }
-        Ok(())
+        Ok(Some(Rise { payer, bytes: rise, is_last: receipt.total == deposit }))
     }
 
     /// Makes claims on these channels faster, and changes nothing.
@@ -298,7 +332,46 @@ impl Channel {
     }
 
     fn change(&self) -> Change {
-        Change { channel: self.id, amount: self.escrow() }
+        if self.closed {
+            return Change { channel: self.id, payer: Payer::NONE, amount: Amount::ZERO };
+        }
+        Change { channel: self.id, payer: self.payer, amount: self.escrow() }
+    }
+}
+
+/// The channels as format 1 stored them.
+pub struct Format1Channels(pub Channels);
+
+impl BorshDeserialize for Format1Channels {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        type Old = (ChannelId, ByteCount, ByteCount, u32, RelayIndex, Deadline, u16, bool, bool);
+        let mut table = Table::default();
+        for (deadline, pages) in Vec::<(Deadline, Vec<Vec<Old>>)>::deserialize_reader(from)? {
+            for old in pages.into_iter().flatten() {
+                let (id, deposit, saved, fresh, relay, expires, touched, closed, named) = old;
+                let payer = Payer::NONE;
+                table.insert(
+                    deadline,
+                    Channel {
+                        id,
+                        deposit,
+                        saved,
+                        fresh,
+                        relay,
+                        payer,
+                        expires,
+                        touched,
+                        closed,
+                        named,
+                    },
+                );
+            }
+        }
+        Ok(Self(Channels {
+            table,
+            escrow: Amount::deserialize_reader(from)?,
+            idle: Idle::default(),
+        }))
     }
 }
 

@@ -7,15 +7,18 @@
 use tollgate_protocol::census::CensusReport;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Beacon, Body, ByteCount, Certified, ChannelId, ChannelTerms, Checked, Checkpoint,
-    Denomination, Note, Outcome, Params, ProberId, PublicKey, Purpose, Query, Receipt, Refusal,
-    RelayId, Reports, Role, Transaction, TxResult, Verified,
+    Amount, Beacon, Body, ByteCount, Certified, ChannelId, Checked, Checkpoint, Outcome, Params,
+    ProberId, PublicKey, Query, Receipt, Refusal, RelayId, Reports, Timestamp, Transaction,
+    TxResult, Verified,
 };
 
 use crate::accounts::Now;
-use crate::channels::Change;
+use crate::ahead::Ahead;
 use crate::ledger::State;
-use crate::{Block, Event, Executed, Ledger, LookupResults};
+use crate::{Block, Event, Executed, Ledger, Lookup, LookupResults};
+
+/// Most probes' channels are closed by then, and the settling block is spared looking them up.
+const TIDY_BEFORE_END_MS: u64 = 2_000;
 
 impl Ledger {
     /// Runs the next block of the log, for a ledger that has flushed no nullifiers.
@@ -23,7 +26,7 @@ impl Ledger {
         self.execute_with(block, LookupResults::new())
     }
 
-    /// Runs the next block of the log, given the answers to its [`Lookup::all`](crate::Lookup::all).
+    /// Runs the next block of the log, given the answers to its [`Lookup::all`].
     /// Those to its [`Self::idle_lookups`] must have been [provided](Self::provide).
     ///
     /// # Panics
@@ -38,15 +41,26 @@ impl Ledger {
         let claiming = state.clock.claiming();
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
-        state.notes.nullifiers.expire(params, now.generation());
         state.notes.nullifiers.set_results(results);
         state.channels.recall(claiming, now.epoch);
 
-        let mut run = BlockRun { params, now, state, events: Vec::new(), paid: Amount::ZERO };
+        let mut run = BlockRun {
+            params,
+            now,
+            state,
+            ahead: &mut self.ahead,
+            events: Vec::new(),
+            paid: Amount::ZERO,
+        };
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {
             outcomes.push(run.transaction(transaction));
+            if let Ok(Body::Reports { .. } | Body::Census { .. } | Body::Beacon(_)) =
+                transaction.body
+            {
+                run.ahead.discard(time);
+            }
             paid.push(std::mem::take(&mut run.paid));
         }
         if may_settle && let Some(span) = run.state.clock.conclude(params) {
@@ -57,6 +71,10 @@ impl Ledger {
             run.freeze();
         } else if let Some(settled) = run.state.clock.claiming().previous() {
             run.forget(settled);
+        }
+        let tidied = Timestamp(run.state.clock.running().end.0.saturating_sub(TIDY_BEFORE_END_MS));
+        if last.is_some_and(|last| last.time < tidied) && tidied <= time {
+            run.drop_closed_probe_channels();
         }
 
         let BlockRun { state, events, .. } = run;
@@ -87,6 +105,7 @@ pub(crate) struct BlockRun<'a> {
     pub params: &'a Params,
     pub now: Now<'a>,
     pub state: &'a mut State,
+    pub ahead: &'a mut Ahead,
     pub events: Vec<Event>,
     /// What the running transaction has [paid](Executed::paid).
     pub paid: Amount,
@@ -99,7 +118,8 @@ impl BlockRun<'_> {
             Ok(Body::Claims { sender, receipts, close }) => {
                 Ok(self.claims(*sender, receipts, close))
             }
-            Ok(Body::Spend { notes, purpose, name }) => self.spend(notes, *purpose, *name),
+            Ok(Body::Pay { purse, pay, key }) => self.pay(*purse, pay, *key),
+            Ok(Body::Reclaim(reclaim)) => self.reclaim(reclaim),
             Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
             Ok(Body::Reports { prober, reports }) => self.reports(*prober, reports),
             Ok(Body::Census { signer, report }) => self.census_report(*signer, report),
@@ -136,26 +156,22 @@ impl BlockRun<'_> {
 
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
         let State { channels, earnings, clock, .. } = self.state;
-        channels.claim(self.params, earnings, clock.claiming(), receipt)
+        if let Some(rise) = channels.claim(self.params, earnings, clock.claiming(), receipt)? {
+            self.charge(receipt.channel, rise);
+        }
+        Ok(())
     }
 
     /// Takes a fee that the running transaction pays.
-    fn collect(&mut self, fee: Amount) {
+    pub fn collect(&mut self, fee: Amount) {
         self.state.fees += fee;
         self.paid += fee;
     }
 
-    /// Only whole notes go back. The odd rest could leave its one-time account only by a transfer
-    /// that names the owner, so it would lie there for good, once for every channel.
-    pub fn refund(&mut self, Change { channel, amount }: Change) {
-        let odd = Amount(amount.0 % Denomination::SMALLEST.value().0);
-        self.state.fees += odd;
-        self.state.accounts.credit(self.now, channel.account(), amount - odd);
-    }
-
     fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
-        let State { scorer, probes, census, clock, era, .. } = self.state;
-        if beacon.era() != *era {
+        let era = self.state.notes.keysets.era();
+        let State { scorer, probes, census, clock, .. } = self.state;
+        if beacon.era() != era {
             return Err(Refusal::BadSignature);
         }
         if let Some(proof) = scorer.draw(self.params, beacon)? {
@@ -195,81 +211,6 @@ impl BlockRun<'_> {
         Ok(TxResult::Saved { epoch: report.epoch, refused: Vec::new(), total: ByteCount::ZERO })
     }
 
-    fn spend(
-        &mut self,
-        notes: &[Note],
-        purpose: Purpose,
-        name: PublicKey,
-    ) -> Result<TxResult, Refusal> {
-        let now = self.now;
-        let repeat = |state: &State| state.notes.were_spent_on(now, notes, purpose);
-        match purpose {
-            Purpose::Channel(relay) => self.open(notes, relay, name.into()),
-            Purpose::Pass => {
-                if !repeat(self.state) {
-                    let worth = self.redeem(notes, purpose, self.params.pass_fee)?;
-                    self.collect(self.params.pass_fee);
-                    self.refund(Change {
-                        channel: name.into(),
-                        amount: worth - self.params.pass_fee,
-                    });
-                }
-                // Each repeat gets a fresh proof, so a pass that was always shown would never expire.
-                if self.state.notes.bought_pass_lately(now, notes) {
-                    Ok(TxResult::Pass(name))
-                } else {
-                    Ok(TxResult::Accounts(vec![self.state.account(name.into())]))
-                }
-            }
-            Purpose::Deposit(account) => {
-                if !repeat(self.state) {
-                    let worth = self.redeem(notes, purpose, Amount::ZERO)?;
-                    self.state.accounts.deposit(self.now, account, worth);
-                }
-                Ok(TxResult::Accounts(vec![self.state.account(account)]))
-            }
-        }
-    }
-
-    fn open(&mut self, notes: &[Note], relay: RelayId, id: ChannelId) -> Result<TxResult, Refusal> {
-        let fee = self.params.open_fee;
-        if let Some(channel) = self.state.channel(id) {
-            let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
-            // Once the notes' generation is forgotten, the terms are all that is left to go by.
-            let bought = !notes[0].generation.is_redeemable_in(self.now.generation(), self.params)
-                || self.state.notes.were_spent_on(self.now, notes, Purpose::Channel(relay));
-            let same = channel.terms.relay == relay
-                && channel.terms.deposit.price() + fee == worth
-                && bought;
-            return if same {
-                Ok(TxResult::Channels(vec![Some(channel)]))
-            } else {
-                Err(Refusal::SpentNote)
-            };
-        }
-        if self.state.stakes.active(Role::Relay, relay.account()).is_none() {
-            // A wallet takes this refusal to mean that it still has its notes.
-            self.state.notes.check_spendable(self.now, notes, Purpose::Channel(relay))?;
-            return Err(Refusal::UnknownRelay);
-        }
-        let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
-        let expires = self.params.expiry(self.now.epoch);
-        let terms = ChannelTerms { id, relay, deposit: (worth - fee).buys(), expires };
-        self.collect(fee);
-        self.state.channels.open(self.params, &mut self.state.earnings, terms);
-        Ok(TxResult::Channels(vec![self.state.channel(id)]))
-    }
-
-    /// Takes back notes worth at least `needed`, and returns their worth.
-    fn redeem(&mut self, notes: &[Note], on: Purpose, needed: Amount) -> Result<Amount, Refusal> {
-        let available = self.state.notes.check_spendable(self.now, notes, on)?;
-        if available < needed {
-            return Err(Refusal::InsufficientFunds { needed, available });
-        }
-        self.state.notes.spend(self.now, notes, on);
-        Ok(available)
-    }
-
     fn query(&self, query: &Query) -> TxResult {
         let state = &*self.state;
         match query {
@@ -294,18 +235,19 @@ impl BlockRun<'_> {
             &Query::Counted(epoch, relay) => TxResult::Counted(
                 state.census.running().and_then(|count| count.counted(epoch, relay)),
             ),
-            Query::Issued(notes) => TxResult::Notes(
-                notes
-                    .iter()
-                    .map(|(generation, note)| state.notes.is_issued(self.now, *generation, note))
-                    .collect(),
-            ),
-            Query::Notes(serials) => TxResult::Notes(
-                serials
-                    .iter()
-                    .map(|&(generation, key)| state.notes.is_spent(self.now, generation, key))
-                    .collect(),
-            ),
+            Query::Issued(notes) => {
+                let size =
+                    |(keyset, note): &(_, _)| state.notes.find(&Lookup::issued(*keyset, note));
+                TxResult::Issued(notes.iter().map(size).collect())
+            }
+            Query::Notes(serials) => {
+                let is_spent = |&(keyset, key): &(_, _)| {
+                    state.notes.find(&Lookup::spent(keyset, key)).is_some()
+                };
+                TxResult::Notes(serials.iter().map(is_spent).collect())
+            }
+            Query::Purses(ids) => TxResult::Purses(ids.iter().map(|&id| state.purse(id)).collect()),
+            Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
         }
     }
 }

@@ -5,21 +5,23 @@
 
 use std::io::Read;
 
-use tollgate_protocol::{Amount, Checkpoint, Digest, EpochSummary, Network, Payout, Version};
+use tollgate_protocol::{
+    Amount, Checkpoint, Digest, EpochSummary, Network, Params, Payout, Version,
+};
 
-use crate::accounts::Accounts;
-use crate::channels::{Channel, Channels};
+use crate::accounts::Format1Accounts;
+use crate::channels::Format1Channels;
 use crate::clock::{Clock, OldClock};
 use crate::earnings::Earnings;
 use crate::ledger::State;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
+use crate::nullifiers::Nullifiers;
 use crate::probes::Probes;
 use crate::stakes::Stakes;
-use crate::table::Table;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
-use crate::{BadSnapshot, Ledger, snapshot};
+use crate::{BadSnapshot, Keysets, Ledger, snapshot};
 
 const HEADER: [u8; 16] = *b"tollgate/state12";
 
@@ -38,15 +40,16 @@ struct OldState {
     scorer: Scorer,
     probes: Probes,
     earnings: Earnings,
-    accounts: Accounts,
-    notes: Notes,
-    channels: Table<Channel>,
-    escrow: Amount,
+    accounts: Format1Accounts,
+    nullifiers: Nullifiers,
+    notes: Amount,
+    channels: Format1Channels,
 }
 
-impl From<OldState> for State {
-    fn from(old: OldState) -> Self {
+impl State {
+    fn from_format1(params: &Params, old: OldState) -> Self {
         let clock = Clock::from(old.clock);
+        let keysets = Keysets::after_format1(params, clock.running().epoch);
         let mut roots = vec![Digest::ZERO; clock.claiming().0.saturating_sub(1) as usize];
         roots.extend(old.root);
         Self {
@@ -60,9 +63,9 @@ impl From<OldState> for State {
             scorer: old.scorer,
             probes: old.probes,
             earnings: old.earnings,
-            accounts: old.accounts,
-            notes: old.notes,
-            channels: Channels::all_active(old.channels, old.escrow),
+            accounts: old.accounts.0,
+            notes: Notes::from_format1(old.nullifiers, old.notes, keysets),
+            channels: old.channels.0,
             roots,
             ..Self::default()
         }
@@ -75,7 +78,7 @@ impl Ledger {
     /// That format kept one root and no totals. [`Self::recall_summary`] and [`Self::recall_rows`] supply the rest.
     pub fn from_format1(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
         let (old, digest): (OldState, _) = snapshot::read(HEADER, from)?;
-        let mut state = State::from(old);
+        let mut state = State::from_format1(network.params(), old);
         if let Some(checkpoint) = &mut state.checkpoint {
             checkpoint.height = 0;
             checkpoint.version = Version::FIRST;
@@ -103,6 +106,7 @@ impl Ledger {
     /// Adds an epoch from format 1 to the relays' totals. Call it oldest first, through the last settled epoch.
     pub fn recall_rows(&mut self, summary: &EpochSummary, rows: &[Payout]) {
         let State { totals, earnings, .. } = &mut self.state;
-        totals.add(self.network.params(), summary, rows, |relay| earnings.has(relay));
+        let gone = totals.relays().filter(|&relay| !earnings.has(relay)).collect();
+        totals.add(self.network.params(), summary, rows.into(), gone).run();
     }
 }

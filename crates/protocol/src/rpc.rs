@@ -10,17 +10,16 @@ use crate::codec::{self, DecodeError};
 use crate::{
     Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Digest,
     Discover, Disowned, DrawChanges, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof,
-    Extension, FindRendezvous, GatewayKey, Generation, Head, Holdings, Inquiry, IpPrefix, Listing,
-    Locate, Measurement, NetworkFile, Payout, Piece, Proof, ProofOfWork, Refusal, RelayId,
-    RoutedPrefix, RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction,
-    ValidatorList,
+    Extension, FindRendezvous, GatewayKey, Head, Holdings, Inquiry, IpPrefix, Listing, Locate,
+    Measurement, NetworkFile, Payout, Piece, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix,
+    RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response. A new [`Version`](crate::Version) of the protocol
 /// leaves it as it is, and only adds variants.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole draw, of up to 1.8 million relays.
@@ -39,9 +38,9 @@ message! {
         Tip,
         /// Logs a transaction, and waits for the proof of its outcome.
         Submit(Transaction),
-        /// The signatures of notes that have been paid for. They are of no use to anyone else.
-        /// The generation says only where to look for the payment, which is on the log anyway.
-        Mint(Vec<(Generation, BlindedMessage)>),
+        /// The signatures of notes that have been paid for in this era, while it lasts. They are of no use to
+        /// anyone else. It takes at most [`Note::MAX_AT_ONCE`](crate::Note::MAX_AT_ONCE).
+        Mint(EraNumber, Vec<BlindedMessage>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
         /// One relay's payout, or the proof that it has none. It waits likewise.
@@ -91,6 +90,8 @@ message! {
         Clock,
         /// Like `Announce`, but the validator passes it on to the others. It is answered like `Sighting`.
         Heartbeat(Box<Signed<Descriptor>>),
+        /// Like `Submit`, for a [`Withdrawal`](crate::Withdrawal). It waits for the notes' signatures too.
+        Withdraw(Transaction),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -131,6 +132,8 @@ message! {
         /// Oldest first. There may be more if there are [`EraProof::MAX_AT_ONCE`].
         Eras(Vec<EraProof>),
         Clock(Timestamp),
+        /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
+        Withdrawn(Proof, Vec<BlindSignature>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -163,6 +166,8 @@ message! {
         Outranked,
         #[error("it knows no era after {0}, and was shown a later one's certificate")]
         LacksEras(EraNumber),
+        #[error("the mint has more than it can sign; try again in a few seconds")]
+        MintBehind,
     }
 }
 
@@ -170,7 +175,7 @@ impl Request {
     /// What it asks to have logged.
     pub fn transaction(&self) -> Option<&Transaction> {
         match self {
-            Self::Submit(transaction) => Some(transaction),
+            Self::Submit(transaction) | Self::Withdraw(transaction) => Some(transaction),
             _ => None,
         }
     }
@@ -181,7 +186,7 @@ impl Response {
     pub fn era(&self) -> EraNumber {
         match self {
             Self::Tip(tip) => tip.era(),
-            Self::Proof(proof) => proof.era(),
+            Self::Proof(proof) | Self::Withdrawn(proof, _) => proof.era(),
             Self::Epoch(summary) | Self::Payouts(summary, _) | Self::Measurements(summary, _) => {
                 summary.newest_era()
             }
@@ -224,29 +229,52 @@ pub fn encode<T: BorshSerialize>(message: &T) -> Vec<u8> {
     codec::encode(&(VERSION, message))
 }
 
+/// Marks an encoded request as a [backup](Trailer::is_backup).
+pub fn as_backup(request: &[u8]) -> Vec<u8> {
+    [request, &[Trailer::BACKUP]].concat()
+}
+
 /// Appends a proof of work to an encoded request.
 pub fn with_proof(request: &[u8], proof: ProofOfWork) -> Vec<u8> {
     [request, &codec::encode(&proof)].concat()
 }
 
-/// Decodes a request, and drops any proof of work.
+/// Decodes a request, and drops what follows it.
 pub fn decode_request(bytes: &[u8]) -> Result<Request, DecodeError> {
-    decode_with_proof(bytes).map(|(request, _)| request)
+    decode_with_trailer(bytes).map(|(request, _)| request)
 }
 
 /// Decodes a request, and the proof of work after it if there is one.
 pub fn decode_with_proof(bytes: &[u8]) -> Result<(Request, Option<ProofOfWork>), DecodeError> {
-    decode(bytes, MAX_REQUEST_BYTES).map(|(request, Trailer(proof))| (request, proof))
+    decode_with_trailer(bytes).map(|(request, trailer)| (request, trailer.proof))
 }
 
-/// Whatever follows a request: nothing, or a proof.
-struct Trailer(Option<ProofOfWork>);
+/// Decodes a request, and all that follows it.
+pub fn decode_with_trailer(bytes: &[u8]) -> Result<(Request, Trailer), DecodeError> {
+    decode(bytes, MAX_REQUEST_BYTES)
+}
+
+/// What follows a request, in this order. Either part may be missing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Trailer {
+    /// Another validator was asked first, and has not answered yet. A busy validator leaves it time to.
+    pub is_backup: bool,
+    /// The work that was asked for.
+    pub proof: Option<ProofOfWork>,
+}
+
+impl Trailer {
+    const BACKUP: u8 = 1;
+}
 
 impl BorshDeserialize for Trailer {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let mut rest = Vec::new();
         reader.read_to_end(&mut rest)?;
-        Ok(Self(if rest.is_empty() { None } else { Some(borsh::from_slice(&rest)?) }))
+        // A proof's length is even.
+        let marked = rest.strip_prefix(&[Self::BACKUP]).filter(|proof| proof.len() % 2 == 0);
+        let proof = Some(marked.unwrap_or(&rest)).filter(|proof| !proof.is_empty());
+        Ok(Self { is_backup: marked.is_some(), proof: proof.map(borsh::from_slice).transpose()? })
     }
 }
 
@@ -273,5 +301,24 @@ fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, DecodeEr
     match bytes.first() {
         Some(&version) if version != VERSION => Err(DecodeError::Version(version)),
         _ => codec::decode::<(u8, T)>(bytes, limit).map(|(_, message)| message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backups_mark_is_told_from_a_proof_that_begins_with_the_same_byte() {
+        let plain = encode(&Request::Tip);
+        let proof = ProofOfWork { challenge: Challenge { seed: 1, hashes: 1 }, nonce: 1 };
+        for (is_backup, request) in [(false, plain.clone()), (true, as_backup(&plain))] {
+            for (proof, bytes) in [(Some(proof), with_proof(&request, proof)), (None, request)] {
+                let trailer = Trailer { is_backup, proof };
+                assert_eq!(decode_with_trailer(&bytes), Ok((Request::Tip, trailer)));
+            }
+        }
+        assert!(decode_request(&as_backup(&as_backup(&plain))).is_err());
+        assert!(decode_request(&[&plain[..], &[2]].concat()).is_err());
     }
 }

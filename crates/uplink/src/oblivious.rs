@@ -88,7 +88,7 @@ impl GatewayKeys {
 
     fn current(&self) -> Option<GatewayKey> {
         let known = self.known.lock();
-        known.key.clone().filter(|key| key.is_current(known.epoch))
+        known.key.clone().filter(|key| key.era == self.network.era() && key.is_current(known.epoch))
     }
 
     /// Whether the latest checkpoint is within one key's life of the present.
@@ -108,10 +108,12 @@ impl GatewayKeys {
     /// Other kinds of response are left to the uplink.
     fn check(&self, response: &Response, transaction: Option<Digest>) -> bool {
         let checkpoint = match (response, transaction) {
-            (Response::Proof(proof), _) => match proof.verify(&self.network) {
-                Ok((outcome, block)) if Some(outcome.transaction) == transaction => Some(block),
-                _ => None,
-            },
+            (Response::Proof(proof) | Response::Withdrawn(proof, _), _) => {
+                match proof.verify(&self.network) {
+                    Ok((outcome, block)) if Some(outcome.transaction) == transaction => Some(block),
+                    _ => None,
+                }
+            }
             (Response::Tip(tip), None) => tip.verify(&self.network).ok(),
             (_, transaction) => return transaction.is_none(),
         };
@@ -124,11 +126,14 @@ impl GatewayKeys {
 impl<Relay: Route> Oblivious<Relay> {
     async fn ask_relay(&self, request: &Request) -> Reply {
         let reply = self.relay.exchange(rpc::encode(request).into()).await?;
+        let era = self.keys.network.era();
         match rpc::decode_reply(&reply) {
             // Validators seal their refusals, so the relay has made these up.
             Ok(Err(RpcError::NotAdmitted(_) | RpcError::NotFound)) | Err(_) => {
                 Err(RpcError::Unreachable)
             }
+            // The uplink fetches the era, and asks again.
+            Ok(Ok(response)) if response.era() > era => Err(RpcError::LacksEras(era)),
             Ok(reply) => reply,
         }
     }
@@ -167,8 +172,8 @@ impl<Relay: Route> Oblivious<Relay> {
     /// Asks from the validator `first` places on, once the key is known not to be an old one.
     async fn ask_from(&self, first: u8, encoded: Bytes) -> Result<Bytes, RpcError> {
         let request = match rpc::decode_request(&encoded) {
-            // The relay answers this itself, and the network's identity is the hash of the answer.
-            Ok(Request::Network) => return self.relay.exchange(encoded).await,
+            // The relay answers these itself, and the answers prove themselves.
+            Ok(Request::Network | Request::Eras(_)) => return self.relay.exchange(encoded).await,
             Ok(request) => request,
             Err(error) => return Err(RpcError::Malformed(error.to_string())),
         };
@@ -233,7 +238,8 @@ impl<Relay: Route> Oblivious<Relay> {
         mut accept: impl FnMut(Response) -> bool,
     ) -> Result<Bytes, RpcError> {
         let mut denial = None;
-        for skip in first..Genesis::MAX_VALIDATORS as u8 {
+        let mut skips = first..Genesis::MAX_VALIDATORS as u8;
+        while let Some(skip) = skips.next() {
             let send = |request| self.ask_validator(request, skip);
             let reply = match work::send_and_pay(&self.relay, request.clone(), send).await {
                 Ok(reply) => reply,
@@ -242,6 +248,15 @@ impl<Relay: Route> Oblivious<Relay> {
             };
             match rpc::decode_reply(&reply).map(|reply| reply.map(&mut accept)) {
                 Ok(Ok(true)) => return Ok(reply),
+                // Every validator signs every note, so only a liar is further behind than the next. Two are asked on
+                // average, at doubling distances, so that a run of liars is passed in the end.
+                Ok(Err(RpcError::MintBehind)) if tollgate_runtime::random_range(0..2) == 0 => {
+                    return Ok(reply);
+                }
+                Ok(Err(RpcError::MintBehind)) => {
+                    denial = Some(RpcError::MintBehind);
+                    skips.start += skip - first;
+                }
                 Ok(Err(error)) => denial = Some(error),
                 Ok(Ok(false)) | Err(_) => {}
             }

@@ -123,7 +123,7 @@ impl Uplink {
         &self.inner.network
     }
 
-    /// Who sits, as far as this node knows. Until it is told, they are the founders.
+    /// Who sits, as far as this node knows. Until it is told, they are the newest era's members.
     pub fn validators(&self) -> Vec<ValidatorId> {
         self.inner.validators.lock().clone()
     }
@@ -209,6 +209,7 @@ impl Uplink {
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
         let mut hedge_delay = self.hedge_delay;
+        let may_be_logged = matches!(request, Request::Submit(_) | Request::Sealed(_));
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut roll = self.inner.roll.subscribe();
@@ -219,15 +220,16 @@ impl Uplink {
             order.sort_by_key(|&index| pacing.is_behind(index));
         }
         let mut untried = VecDeque::from(order);
-        let ask = |index: usize| {
+        let ask = |index: usize, is_backup: bool| {
             let route = &*routes[index];
-            let request = request.clone();
+            let is_marked = is_backup && may_be_logged;
+            let request = if is_marked { rpc::as_backup(&request).into() } else { request.clone() };
             async move {
                 if let Some(pacing) = &self.pacing {
                     pacing.ready(index).await;
                 }
                 let began = Instant::now();
-                let reply = exchange(route, request).await;
+                let reply = self.exchange(route, request).await;
                 if let Some(pacing) = &self.pacing {
                     pacing.handle_reply(index, began, &reply);
                 }
@@ -246,7 +248,8 @@ impl Uplink {
         loop {
             // Asking the next at once would spread one validator's overload to all.
             if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
-                asked.extend(untried.pop_front().map(ask));
+                let is_backup = !asked.is_empty();
+                asked.extend(untried.pop_front().map(|index| ask(index, is_backup)));
             }
             let (index, reply) = tokio::select! {
                 biased;
@@ -268,10 +271,17 @@ impl Uplink {
                 }
                 // One silent route must not decide how late the others' recovery is noticed.
                 () = tokio::time::sleep(Self::RETRY_DELAY), if untried.is_empty() && !unready.is_empty() => {
-                    asked_again.extend(unready.drain(..).map(ask));
+                    asked_again.extend(unready.drain(..).map(|index| ask(index, true)));
                     continue;
                 }
             };
+            // Every validator signs every note, so the others are as far behind. In case this one lies, the next
+            // call begins elsewhere.
+            if matches!(reply, Err(CallError::Unanswered(RpcError::MintBehind))) && asked.is_empty()
+            {
+                self.prefer_another_route();
+                return Err(RpcError::MintBehind.into());
+            }
             is_pushed_back = matches!(reply, Err(CallError::Unanswered(RpcError::Busy)));
             if reply.as_ref().is_err_and(is_transient) {
                 unready.push(index);
@@ -363,7 +373,7 @@ impl Uplink {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let asked: FuturesUnordered<_> =
-            routes.iter().map(|route| exchange(&**route, request.clone())).collect();
+            routes.iter().map(|route| self.exchange(&**route, request.clone())).collect();
         let mut asked = asked.inspect(|reply| {
             if let Err(error) = reply {
                 on_error(error);
@@ -393,12 +403,12 @@ impl Uplink {
     /// A relay that lies can send them all to one validator. What must hold even then needs a
     /// [certified query](tollgate_protocol::Query).
     pub async fn ask_several(&self, request: &Request) -> Result<Vec<Response>, CallError> {
-        let faults = self.network().genesis().validators.len().saturating_sub(1) / 3;
+        let faults = self.network().newest_era().max_liars();
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let ask = |route: Arc<dyn Route>, skip: usize| {
             let request = request.clone();
-            async move { exchange(&Skipping { route, skip: skip as u8 }, request).await }
+            async move { self.exchange(&Skipping { route, skip: skip as u8 }, request).await }
         };
         let ways = (0..=2 * faults).flat_map(|skip| routes.iter().map(move |route| (route, skip)));
         let mut asked = FuturesUnordered::new();
@@ -471,7 +481,7 @@ impl Uplink {
     ) -> Self {
         let preferred = AtomicUsize::new(0);
         let routes = Mutex::new(shuffled(routes));
-        let validators = Mutex::new(network.genesis().validators.clone());
+        let validators = Mutex::new(network.newest_era().members.clone());
         let roll = watch::Sender::default();
         let inner = Inner { network, routes, validators, preferred, roll, clock, keeper };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }

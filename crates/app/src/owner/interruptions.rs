@@ -13,7 +13,7 @@ use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::*;
 use tollgate_testkit::{Chain, Pace};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{ChannelSize, Gift, Movement, Origin, RequestId, Transfer, Wallet};
+use tollgate_wallet::{Gift, Movement, Origin, RequestId, Transfer, Usage, Wallet};
 
 use super::{Caller, Home, LedgerAccess, Owner, Reply, Report, Request, files, take_over};
 
@@ -208,17 +208,22 @@ fn list(payees: &[AccountId], again: bool) -> Request {
 #[async_trait]
 impl Route for World {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let Ok(rpc::Request::Submit(transaction)) = rpc::decode_request(&request) else {
-            let tip = Response::Tip(self.chain.authority.certify(self.checkpoint()));
-            return Ok(rpc::encode(&rpc::Reply::Ok(tip)).into());
+        let (transaction, respond): (_, fn(_) -> _) = match rpc::decode_request(&request) {
+            Ok(rpc::Request::Submit(transaction)) => (transaction, Response::Proof),
+            Ok(rpc::Request::Withdraw(transaction)) => {
+                (transaction, |proof| Response::Withdrawn(proof, Vec::new()))
+            }
+            _ => {
+                let tip = Response::Tip(self.chain.authority.certify(self.checkpoint()));
+                return Ok(rpc::encode(&rpc::Reply::Ok(tip)).into());
+            }
         };
         let mut fate = Fate::Answered;
         if matches!(transaction, Transaction::Account(_)) {
             self.kept.lock().push(transaction.clone());
             fate = *self.fate.lock();
         }
-        let response =
-            (fate != Fate::RequestLost).then(|| Response::Proof(self.chain.submit(transaction)));
+        let response = (fate != Fate::RequestLost).then(|| respond(self.chain.submit(transaction)));
         if fate == Fate::Suspended {
             self.outlive_transactions();
             *self.fate.lock() = Fate::Answered;
@@ -646,7 +651,7 @@ async fn a_long_list_holds_up_neither_a_payment_nor_a_clients_start_and_its_with
         world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
         let (wallet, owner) = world.start_owner(Fate::Answered).await;
         world.until_sent(12).await;
-        wallet.expect(ChannelSize::FIRST, 1);
+        wallet.expect(Usage::Client { has_two_lanes: false });
         while wallet.balance().notes == Amount::ZERO {
             sleep(Duration::from_millis(10)).await;
         }

@@ -6,10 +6,12 @@ mod caps;
 pub(crate) mod census;
 mod closing;
 mod conservation;
+mod eras;
 mod finality;
 mod partition;
 mod payouts;
 mod probes;
+pub(crate) mod purses;
 mod receipts;
 mod refunds;
 mod scores;
@@ -35,6 +37,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     receipts::check(history, &closings, &mut violations);
     refunds::check(history, &closings, &mut violations);
     finality::check(history, network.params(), &mut violations);
+    eras::check(history, network, &mut violations);
     totals::check(history, network.params(), &mut violations);
     scores::check(history, network, &mut violations);
     census::check(history, network.params(), &mut violations);
@@ -42,6 +45,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     caps::check(history, network.params(), &mut violations);
     partition::check(history, &mut violations);
     conservation::check(history, network, &mut violations);
+    purses::check(history, network.params(), &mut violations);
     accounts::check(history, network.params(), &mut violations);
     stake::check(history, &mut violations);
     violations.into_list()

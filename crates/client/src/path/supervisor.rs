@@ -12,7 +12,7 @@ use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
-use tollgate_wallet::ChangeTo;
+use tollgate_wallet::Lane;
 use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
@@ -67,6 +67,9 @@ impl Supervisor {
         let now = Instant::now();
         let mut departures = Vec::new();
         self.keep_channels_in_their_roles();
+        let foreign =
+            |is_behind| self.treasury.wallet.foreign_relays(self.treasury.lane(is_behind));
+        self.paths.state.lock().foreign = [false, true].map(foreign);
         let mut state = self.paths.with_roster();
         // Actions that events have already caused come first, or the statuses would be out of date.
         while let Some(action) = state.pool.poll_action() {
@@ -116,7 +119,10 @@ impl Supervisor {
             let Some(entry) = roster.known.relays.get(&channel.relay) else { continue };
             if !roster.history(entry).is_dialled {
                 is_changed |= log.add_exit_channel(channel.id);
-            } else if log.is_exit_channel(channel.id) {
+            } else if log.is_exit_channel(channel.id)
+                || wallet.lane_of(channel.id) == Some(Lane::Hidden)
+            {
+                // An opening that the ledger held up may arrive after the dial, and is then in no log.
                 spoilt.push(channel.id);
             }
         }
@@ -132,7 +138,7 @@ impl Supervisor {
     fn give_up(&self, channels: impl IntoIterator<Item = ChannelId>) {
         let wallet = self.treasury.wallet.clone();
         for channel in channels {
-            wallet.give_back(channel, ChangeTo::Notes);
+            wallet.give_back(channel);
         }
         self.tasks.spawn(async move { drop(wallet.save().await) });
     }
@@ -319,7 +325,7 @@ impl SessionTask {
         let command = *self.commands.borrow();
         if command == Command::Release || (command == Command::Serve && tasks.is_leaving()) {
             fund::gather(&treasury.wallet, &session).await;
-            session.release(ChangeTo::Notes).await;
+            session.release().await;
         } else {
             session.tunnel().close().await;
         }
@@ -384,7 +390,9 @@ impl SessionTask {
         let Supervisor { paths, treasury, .. } = &*self.supervisor;
         let funding = async {
             self.commands.clone().wait_for(|command| *command == Command::Serve).await.ok();
-            ChannelFunder::new(self.id, session, paths, treasury).run().await
+            ChannelFunder::new(self.id, session, self.first_hop().is_some(), paths, treasury)
+                .run()
+                .await
         };
         let why = tokio::select! {
             biased;
@@ -397,7 +405,7 @@ impl SessionTask {
             && session.tunnel().receipt(id).is_some()
         {
             // If too many copies of this wallet share the channel, coming back would push one out.
-            treasury.wallet.give_back(id, ChangeTo::Notes);
+            treasury.wallet.give_back(id);
         }
         why
     }

@@ -11,7 +11,7 @@ use tollgate_protocol::{Discover, Listing, Params, PublicKey, RelayId, Timestamp
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Discovery, PassPolicy};
 use tollgate_uplink::CallError;
-use tollgate_wallet::{Pass, Wallet};
+use tollgate_wallet::{Lane, Pass, Wallet};
 
 use crate::error::ConnectError;
 use crate::path::Paths;
@@ -51,7 +51,13 @@ impl Directory {
     }
 
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.meet_demand(), self.follow_moves(), self.survey(), self.keep_spares());
+        tokio::join!(
+            self.meet_demand(),
+            self.follow_moves(),
+            self.survey(),
+            self.keep_spares(),
+            self.keep_lanes()
+        );
     }
 
     /// Looks for relays that are not known yet, unless that was tried very lately. The first pass is
@@ -62,24 +68,17 @@ impl Directory {
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
-        let mut newest = self.paths.roster.lock().known.passes.first().cloned();
-        if let Some(pass) = &mut newest {
+        let newest = self.paths.roster.lock().known.passes.first().cloned();
+        if let Some(pass) = &newest {
             let shown = self.wallet.uplink().listings(&pass.request()).await;
             policy.handle_asked(Instant::now());
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
-            // It may have run out while the client was off, and renewing it is free.
             let shown = shown.ok().filter(|shown| !shown.is_empty());
-            if shown.is_none() && !pass.is_in_force(self.params(), self.now()) {
-                self.renew(pass).await;
-                if pass.is_renewable() {
-                    return Ok(());
-                }
-            }
             let mut has_news = false;
             let mut is_exhausted = false;
             if let Some(shown) = shown {
-                has_news = self.update(&shown);
+                has_news = self.update(pass, &shown);
                 // A pass that is not full has shown the whole network, unless a liar hid some.
                 let is_short = shown.len() < Discover::RELAYS;
                 let most = || self.confirmed.lock().filter(|(key, _)| *key == pass.key());
@@ -96,7 +95,7 @@ impl Directory {
         }
         let is_in_force = newest.is_some_and(|pass| pass.is_in_force(self.params(), self.now()));
         if policy.may_buy(need, is_in_force, Instant::now()) {
-            self.buy_pass(&mut policy).await?;
+            self.buy_pass(self.poorer_lane(), &mut policy).await?;
         }
         Ok(())
     }
@@ -114,7 +113,7 @@ impl Directory {
         let mut unconfirmed = Vec::new();
         for pass in passes {
             if let Ok(shown) = self.wallet.uplink().listings(&pass.request()).await {
-                self.update(&shown);
+                self.update(&pass, &shown);
                 unconfirmed.extend(self.has_strangers(&shown).then_some(pass));
             }
         }
@@ -154,7 +153,7 @@ impl Directory {
         }
     }
 
-    /// Every few epochs, renews a pass and asks them all. Time before a restart counts towards the wait.
+    /// Every few epochs, asks every pass. Time before a restart counts towards the wait.
     async fn survey(&self) {
         let epoch = Duration::from_millis(self.params().epoch_ms);
         let last_listed = self.paths.roster.lock().last_listed();
@@ -162,7 +161,6 @@ impl Directory {
         loop {
             let wait = epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0));
             sleep(wait.saturating_sub(std::mem::take(&mut waited)).max(wait / 32)).await;
-            self.renew_one_pass().await;
             self.ask_every_pass().await;
         }
     }
@@ -194,7 +192,7 @@ impl Directory {
                 self.confirm(pass).await;
             }
             for listings in answers {
-                self.update(&listings);
+                self.update(pass, &listings);
                 shown.extend(listings.iter().map(|it| it.descriptor.unverified().contact.relay));
             }
         }
@@ -204,24 +202,6 @@ impl Directory {
             self.paths.roster.lock().displace_all_but(&shown);
             self.paths.roster_changed.notify_one();
             self.paths.wake();
-        }
-    }
-
-    /// Renews the pass that has been due for longest, which is free. Renewals are in the public log, so
-    /// several at once would show that they have one owner.
-    async fn renew_one_pass(&self) {
-        let renewal_age = PassPolicy::renewal_age(self.params());
-        let is_due = |pass: &Pass| pass.is_renewable() && self.age(pass.proved()) >= renewal_age;
-        let passes = self.paths.roster.lock().known.passes.clone();
-        if let Some(mut pass) = passes.into_iter().filter(is_due).min_by_key(Pass::proved) {
-            self.renew(&mut pass).await;
-        }
-    }
-
-    async fn renew(&self, pass: &mut Pass) {
-        if self.wallet.renew_pass(pass).await.is_ok() {
-            self.paths.roster.lock().update_pass(pass.clone());
-            self.paths.roster_changed.notify_one();
         }
     }
 
@@ -241,16 +221,43 @@ impl Directory {
             sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
             let mut policy = self.policy().await;
             if self.wants_spare(&policy) {
-                self.buy_pass(&mut policy).await.ok();
+                self.buy_pass(self.poorer_lane(), &mut policy).await.ok();
             }
         }
+    }
+
+    /// Buys each purse its first pass, since it pays only relays that its own passes show.
+    async fn keep_lanes(&self) {
+        let epoch = Duration::from_millis(self.params().epoch_ms);
+        let pause = Liveness::KEEPALIVE.min(epoch);
+        // The client's very first pass is bought in any case.
+        self.paths.until(|| self.paths.roster.lock().known.passes.first().map(drop)).await;
+        loop {
+            for lane in self.lanes() {
+                let mut policy = self.policy().await;
+                if self.wallet.needs_pass(lane) {
+                    self.buy_pass(lane, &mut policy).await.ok();
+                }
+            }
+            sleep(pause.mul_f32(tollgate_runtime::random_range(0.25..1.0))).await;
+        }
+    }
+
+    fn lanes(&self) -> BTreeSet<Lane> {
+        [false, true].map(|is_behind_first_hop| self.treasury.lane(is_behind_first_hop)).into()
+    }
+
+    /// The lane that may pay the fewest of the known relays.
+    fn poorer_lane(&self) -> Lane {
+        let known = self.known_relays();
+        let own = |lane: &Lane| known.difference(&self.wallet.foreign_relays(*lane)).count();
+        self.lanes().into_iter().min_by_key(own).unwrap_or(Lane::Direct)
     }
 
     fn wants_spare(&self, policy: &PassPolicy) -> bool {
         /// A spare pass never takes more than this part of the credit.
         const DIVISOR: u64 = 100;
-        let is_affordable =
-            self.wallet.pass_size().value().0 <= self.wallet.balance().free().0 / DIVISOR;
+        let is_affordable = self.params().pass_fee.0 <= self.wallet.balance().free().0 / DIVISOR;
         let epoch = self.wallet.epoch().unwrap_or_default();
         let recent = self.wallet.channels().into_iter().filter(|channel| channel.expires > epoch);
         let signed = recent.map(|channel| channel.signed_bytes).sum();
@@ -260,15 +267,15 @@ impl Directory {
     }
 
     /// Buys a pass, and learns of its relays.
-    async fn buy_pass(&self, policy: &mut PassPolicy) -> Result<(), ConnectError> {
+    async fn buy_pass(&self, lane: Lane, policy: &mut PassPolicy) -> Result<(), ConnectError> {
         self.treasury.ready().await?;
-        let pass = self.wallet.buy_pass().await?;
+        let pass = self.wallet.buy_pass(lane).await?;
         self.paths.roster.lock().keep_pass(pass.clone());
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();
         let shown = self.deal(&pass).await;
         if let Ok(shown) = &shown {
-            self.learn(shown);
+            self.learn(&pass, shown);
         }
         let revealed = shown.as_ref().ok().filter(|shown| !shown.is_empty());
         let revealed = revealed.map(|_| self.known_relays().difference(&known).copied().collect());
@@ -289,14 +296,17 @@ impl Directory {
     /// Learns of those relays, and says whether any is new or has a new address.
     async fn confirm(&self, pass: &Pass) -> bool {
         let dealt = timeout(timers::DIRECTORY_REFRESH, self.deal(pass)).await;
-        dealt.is_ok_and(|dealt| dealt.is_ok_and(|dealt| self.learn(&dealt)))
+        dealt.is_ok_and(|dealt| dealt.is_ok_and(|dealt| self.learn(pass, &dealt)))
     }
 
     /// Takes one validator's word for where known relays are, and says whether any has moved. For others that is
     /// not enough, since a liar would show its friends.
-    fn update(&self, shown: &[Listing]) -> bool {
+    fn update(&self, pass: &Pass, shown: &[Listing]) -> bool {
         let known = self.known_relays();
-        self.learn(shown.iter().filter(|listing| known.contains(&listing.descriptor.signer())))
+        self.learn(
+            pass,
+            shown.iter().filter(|listing| known.contains(&listing.descriptor.signer())),
+        )
     }
 
     fn has_strangers(&self, shown: &[Listing]) -> bool {
@@ -322,7 +332,7 @@ impl Directory {
     }
 
     /// Adds listings to the roster, and says whether any is new or has a new address.
-    fn learn<'a>(&self, listings: impl IntoIterator<Item = &'a Listing>) -> bool {
+    fn learn<'a>(&self, pass: &Pass, listings: impl IntoIterator<Item = &'a Listing>) -> bool {
         /// More than any pass shows. Each may take a pairing to check.
         const MOST: usize = 8;
         /// A proof of an older score is genuine, and no longer true.
@@ -331,6 +341,8 @@ impl Directory {
         let epoch = self.wallet.epoch().unwrap_or_default();
         let now = self.now();
         let mut has_news = false;
+        let known = self.known_relays();
+        let mut shown = Vec::new();
         for (descriptor, row) in
             listings.into_iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
         {
@@ -340,9 +352,14 @@ impl Directory {
             });
             let score = row.and_then(|row| row.capacity_bps);
             has_news |= self.paths.roster.lock().learn(descriptor, score, now);
+            shown.push(descriptor.contact.relay);
         }
+        let new: Vec<_> = shown.iter().filter(|relay| !known.contains(relay)).copied().collect();
+        let is_any_freed = self.wallet.learn_relays(pass.key(), &shown, &new);
         if has_news {
             self.paths.roster_changed.notify_one();
+        }
+        if has_news || is_any_freed {
             self.paths.wake();
         }
         has_news

@@ -122,7 +122,7 @@ pub(super) async fn clear<E: Runtime>(
 
 impl VotingPermit {
     /// The limits in the term of this position, unless every earlier life ended before it began.
-    pub fn limits(&self, run: &Run, at: &EngineState) -> Option<VotingLimits> {
+    fn limits(&self, run: &Run, at: &EngineState, final_view: u64) -> Option<VotingLimits> {
         let recovered = run.shared.progress.read(|now| now.recovered);
         let outlived = recovered.is_some_and(|height| height / at.term_blocks() < at.term());
         self.confirmed.filter(|_| !outlived).map(|since| VotingLimits {
@@ -130,13 +130,14 @@ impl VotingPermit {
             host: run.shared.host.clone(),
             committee: at.committee().clone(),
             term: at.term(),
+            final_view,
             since,
         })
     }
 
-    /// A signer that keeps to these conditions.
-    pub fn restrict(&self, run: &Run, at: &EngineState, scheme: Scheme) -> Scheme {
-        scheme.guarded(self.forgotten.clone(), self.limits(run, at))
+    /// A signer that keeps to these conditions, in a term that is final up to `final_view`.
+    pub fn restrict(&self, run: &Run, at: &EngineState, final_view: u64, scheme: Scheme) -> Scheme {
+        scheme.guarded(self.forgotten.clone(), self.limits(run, at, final_view))
     }
 }
 
@@ -220,7 +221,7 @@ fn same(a: &Vote, b: &Vote) -> bool {
 fn is_mine(run: &Run, vote: &Vote) -> bool {
     let Some(alone) = Committee::new(&[run.shared.me]) else { return false };
     // The vote may be from a term whose committee is not known here.
-    let scheme = Scheme::verifier(run.shared.network.genesis_hash(), &alone);
+    let scheme = Scheme::verifier(run.shared.log, &alone);
     let rng = &mut rand::rng();
     let first = Participant::new(0);
     match &signed_as(vote.clone(), first) {

@@ -25,6 +25,9 @@ use crate::overlay::Overlay;
 const PROPOSAL_STEPS: u32 = 4;
 /// No timeout is over this many times `leader_timeout`.
 const MAX_STRETCH: u32 = 16;
+/// Views also fail while too few may vote, and the log then waits out a doubled timeout once they may. Slow links
+/// and disks need no doubling, since they lengthen the step.
+const MAX_DOUBLINGS: u32 = 2;
 const LEAST_SAMPLES: usize = 5;
 /// Doubled timeouts are halved again after so many final blocks.
 const RELAX_AFTER_BLOCKS: u64 = 128;
@@ -64,8 +67,10 @@ pub(super) struct Pacemaker {
     run: Arc<Run>,
     committee: Committee,
     started: Duration,
-    /// Of the view that simplex is in, or is about to enter.
-    pub leader: Mutex<Option<ValidatorId>>,
+    /// Of the view after the last that has a certificate, which simplex may not have entered yet.
+    pub next_leader: Mutex<Option<ValidatorId>>,
+    /// Of the view that began then.
+    leader: Mutex<Option<(SystemTime, Option<ValidatorId>)>>,
 }
 
 /// The runtime that simplex is given.
@@ -104,7 +109,7 @@ impl Estimator {
     /// Takes note that the present view has timed out, though its leader is there.
     fn handle_timeout(&mut self, faults: usize) {
         self.fruitless += 1;
-        if self.fruitless > faults + 1 && 1 << self.doublings < MAX_STRETCH {
+        if self.fruitless > faults + 1 && self.doublings < MAX_DOUBLINGS {
             tracing::warn!(step = ?self.step(), "every view times out, so the timeouts are doubled");
             self.fruitless = 0;
             self.doublings += 1;
@@ -148,7 +153,13 @@ impl Estimator {
 impl Pacemaker {
     pub fn new(run: Arc<Run>, committee: Committee) -> Arc<Self> {
         let started = run.shared.host.uptime();
-        Arc::new(Self { run, committee, started, leader: Mutex::default() })
+        Arc::new(Self {
+            run,
+            committee,
+            started,
+            next_leader: Mutex::default(),
+            leader: Mutex::default(),
+        })
     }
 
     /// Ends when a timer does, which has already run for so long at `now`.
@@ -161,15 +172,14 @@ impl Pacemaker {
         estimator.lock().handle_timer(timer, since, now, faults);
         let pause = self.run.idle_pause();
         let due = since + estimator.lock().timeout(timer, shared.timing.leader_timeout, pause);
-        let is_skipped = || timer == Timer::Proposal && self.is_leader_absent();
+        // A leader that dies while it sends its block leaves those who got it waiting for the others' votes.
+        let leader = (timer != Timer::Retry).then(|| self.leader_since(since)).flatten();
+        let is_skipped = || leader.is_some_and(|leader| self.is_absent(leader));
         while let Ok(left) = due.duration_since(current())
             && !left.is_zero()
             && !is_skipped()
         {
-            shared
-                .host
-                .sleep(if timer == Timer::Proposal { left.min(RECHECK) } else { left })
-                .await;
+            shared.host.sleep(if leader.is_some() { left.min(RECHECK) } else { left }).await;
         }
         if timer != Timer::Retry {
             estimator.lock().step_began = Some(current());
@@ -179,10 +189,17 @@ impl Pacemaker {
         }
     }
 
-    /// Whether the leader has fallen silent or stopped voting, and a quorum has not.
-    fn is_leader_absent(&self) -> bool {
+    fn leader_since(&self, entered: SystemTime) -> Option<ValidatorId> {
+        let mut leader = self.leader.lock();
+        if leader.is_none_or(|(known, _)| known != entered) {
+            *leader = Some((entered, *self.next_leader.lock()));
+        }
+        leader.and_then(|(_, leader)| leader)
+    }
+
+    /// Whether a leader has fallen silent or stopped voting, and a quorum has not.
+    fn is_absent(&self, leader: ValidatorId) -> bool {
         let Run { shared, estimator, .. } = &*self.run;
-        let Some(leader) = *self.leader.lock() else { return false };
         let base = shared.timing.leader_timeout;
         let longest_silence =
             gossip::SILENCE.max(gossip::TICK + estimator.lock().step() * PROPOSAL_STEPS);

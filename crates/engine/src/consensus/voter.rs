@@ -52,14 +52,17 @@ pub(super) async fn vote<E: Runtime>(
     loop {
         let at = shared.position.get();
         let term_over = shared.position.until(|now| now.term() != at.term());
-        let scheme =
-            Scheme::signer(shared.network.genesis_hash(), at.committee(), &shared.identity);
-        let scheme = scheme.map(|scheme| permit.restrict(run, &at, scheme));
+        let scheme = Scheme::signer(shared.log, at.committee(), &shared.identity);
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
             term_over.await;
             continue;
         };
+        let final_view = match &floor {
+            Floor::Finalized(last) => last.round().view().get(),
+            Floor::Genesis(_) => 0,
+        };
+        let scheme = permit.restrict(run, &at, final_view, scheme);
         memory.enter(at.term()).await?;
         introduce_voters(run, at.term());
         let mut simplex = start(context.child("term"), run, marshal, &at, scheme, floor);
@@ -175,7 +178,7 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
         if let Some(ended) = ended.filter(|ended| *ended >= *round) {
             *round = Round::new(ended.epoch(), ended.view().next());
             let leader = self.committee.members()[usize::from(self.elector.elect(*round, ()))];
-            *self.pacemaker.leader.lock() = Some(leader);
+            *self.pacemaker.next_leader.lock() = Some(leader);
             self.run.shared.progress.update(|progress| progress.leader = Some(leader));
         }
         self.marshal.report(activity)

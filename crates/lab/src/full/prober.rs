@@ -1,7 +1,6 @@
 //! A prober: the real timetable, wallet and reports, with the link model for a stopwatch.
 
 use std::collections::BTreeSet;
-use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,11 +12,11 @@ use tollgate_checker::Entry;
 use tollgate_prober::{Disclosures, Plan, PlannedProbe, UndisclosedChannels};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
-    Action, ByteCount, Delivery, Draw, Epoch, Locate, Lottery, LotteryTicket, ProbeStatus,
+    Action, Amount, ByteCount, Delivery, Draw, Epoch, Locate, Lottery, LotteryTicket, ProbeStatus,
     ProberId, Rate, RelayId, Report, Reports, RosterRelay, SecretKey, Signed, Transaction,
 };
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{ChangeTo, ChannelSize, Wallet};
+use tollgate_wallet::{ChannelSize, Lane, Usage, Wallet};
 
 use super::mail::Message;
 use super::receipt::PackedKey;
@@ -64,7 +63,7 @@ impl ModelProber {
     fn wallet(&self, world: &World) -> &Wallet {
         self.wallet.get_or_init(|| {
             let key = wallets::key(&world.setup, Member::Prober(self.index));
-            Wallet::for_load_test(key, self.uplink.clone(), NonZeroU32::MIN)
+            Wallet::for_load_test(key, self.uplink.clone())
         })
     }
 
@@ -123,7 +122,8 @@ impl ModelProber {
         drop(turn);
         let relays = plan.probes.iter().flat_map(|probe| &probe.relays);
         let relays: Vec<_> = relays.map(|relay| relay.id).collect();
-        self.wallet(world).expect(ChannelSize::FIRST, relays.len());
+        self.wallet(world)
+            .expect(Usage::Prober(Amount(relays.len() as u64 * ChannelSize::FIRST.value().0)));
         if let Some(first_ms) = plan.probes.iter().map(|probe| probe.connect_ms).min() {
             tokio::spawn(self.clone().locate(round.clone(), first_ms, relays));
         }
@@ -140,6 +140,7 @@ impl ModelProber {
             });
         }
         let ends = round.at(params.epoch_ms);
+        let last_reports = round.at(Plan::last_reports_ms(params));
         let mut next = ends - world.epochs(0.2) + world.epochs(rand::random_range(0.0..0.025));
         loop {
             world.sleep_until(next.min(ends)).await;
@@ -149,7 +150,8 @@ impl ModelProber {
             if next >= ends {
                 return;
             }
-            next += world.epochs(0.025);
+            let latest = if next < last_reports { last_reports } else { ends };
+            next = (next + world.epochs(0.025)).min(latest);
         }
     }
 
@@ -182,7 +184,7 @@ impl ModelProber {
         let pull_ms = if probe.pull.is_some() { params.pull_ms } else { 0 };
         let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
         let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
-        let opening = open_channel(self.wallet(world), listed.id, size);
+        let opening = open_channel(self.wallet(world), Lane::Probe, listed.id, size);
         let opened = timeout_at(round.at(params.epoch_ms), opening).await.ok()?;
         let channel = opened.inspect_err(|error| world.note_refusal(error)).ok();
         world.counters.opened.add(channel.is_some().into());
@@ -319,7 +321,7 @@ impl ModelProber {
             Ok(_) => {
                 world.counters.reports.add(count);
                 for channel in names.ids() {
-                    self.wallet(&world).give_back(channel, ChangeTo::Account);
+                    self.wallet(&world).give_back(channel);
                 }
             }
             Err(_) => self.undisclosed.put_back(names),

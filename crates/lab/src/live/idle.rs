@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use tollgate_protocol::RelayId;
 use tollgate_uplink::Backoff;
-use tollgate_wallet::Wallet;
+use tollgate_wallet::{Usage, Wallet};
 
 use super::Testbed;
 use crate::population::Member;
@@ -34,7 +34,7 @@ pub fn open(testbed: &Arc<Testbed>) -> anyhow::Result<()> {
     let opened = testbed.observer.run(async move {
         let wallet = &Wallet::open(key, &folder, uplink)?;
         let size = wallet.least_size();
-        wallet.expect(size, OPENED_AT_ONCE);
+        wallet.expect(Usage::Client { has_two_lanes: false });
         let relays = &relays;
         let open = |place: usize| async move {
             let mut backoff = Backoff::default();

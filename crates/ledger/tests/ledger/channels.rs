@@ -32,7 +32,7 @@ fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the
 }
 
 #[test]
-fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_key_once() {
+fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_purse_once() {
     let mut world = World::new();
     let (key, ChannelTerms { id, deposit, .. }) = world.open();
     for stranger in [key.clone(), relay(1)] {
@@ -47,7 +47,7 @@ fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_key_once() {
     assert_eq!(world.ledger.channel(id).unwrap().saved, ByteCount(1));
     world.skip(1);
     assert_eq!(world.ledger.channel(id), None);
-    assert_eq!(world.balance(&key), deposit.price() - size(0).value());
+    assert_eq!(world.balance(&purse(0)), deposit.price() - size(0).value());
 }
 
 #[test]
@@ -69,9 +69,9 @@ fn a_channel_takes_claims_to_the_end_of_its_windows_last_grace_and_is_refunded_a
         world.idle(500);
     }
     assert_eq!(world.claim(&key, 65_536), Ok(last));
-    assert_eq!(world.balance(&key), Amount::ZERO);
+    assert_eq!(world.balance(&purse(0)), Amount::ZERO);
     world.skip(1);
-    assert_eq!(world.balance(&key), deposit.price() - Amount(65_536));
+    assert_eq!(world.balance(&purse(0)), deposit.price() - Amount(65_536));
     assert_eq!(world.claim(&key, 70_000), Err(Refusal::UnknownChannel));
 }
 
@@ -82,7 +82,7 @@ fn a_halt_of_any_length_refunds_nothing_that_is_still_owed() {
     world.time = world.time.plus_ms(1_000 * EPOCH_MS);
     world.idle(EPOCH_MS / 3);
     assert_eq!(world.claim(&key, 5_000), Ok(Epoch(0)));
-    assert_eq!(world.balance(&key), Amount::ZERO);
+    assert_eq!(world.balance(&purse(0)), Amount::ZERO);
 }
 
 #[test]
@@ -140,16 +140,15 @@ fn an_idle_channel_is_read_from_disk_and_only_a_change_brings_it_back() {
     // The record on disk must not come back when the one in memory is forgotten.
     assert!(world.is_on_disk(closed.id()));
     world.submit(world.claims(&relay(0), Vec::new(), &[closed.id()]));
-    let change = world.balance(&closed);
+    assert_eq!(world.balance(&purse(0)), deposit.price());
     world.skip(params().closed_epochs + 2);
     assert_eq!(world.claim(&closed, 1), Err(Refusal::UnknownChannel));
 
     let last = expires.plus(params().claim_epochs - 1);
     world.skip(last.0 - world.epoch().0);
-    assert_eq!(world.balance(&key), Amount::ZERO);
+    assert_eq!(world.balance(&purse(0)), deposit.price());
     world.skip(1);
-    assert_eq!(world.balance(&key), deposit.price() - Amount(131_072));
-    assert!(change > Amount::ZERO && world.balance(&closed) <= change);
+    assert_eq!(world.balance(&purse(0)), deposit.price() + deposit.price() - Amount(131_072));
     assert_eq!(world.ledger.supply().escrow, Amount::ZERO);
     assert_eq!(world.ledger.channel_count(relay(0).id()), 0);
 }

@@ -10,6 +10,7 @@ mod model;
 mod notes;
 mod prober_pay;
 mod probes;
+mod purses;
 mod random;
 mod snapshots;
 mod totals;

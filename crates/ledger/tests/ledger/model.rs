@@ -44,6 +44,12 @@ impl Model {
         assert!(self.channels.insert(terms.id, Channel { state, last_epoch }).is_none());
     }
 
+    pub fn renew(&mut self, id: ChannelId, amount: ByteCount) {
+        let state = &mut self.channels.get_mut(&id).unwrap().state;
+        assert!(!state.closed);
+        state.terms.deposit += amount;
+    }
+
     pub fn claim(&mut self, params: &Params, receipt: &Receipt) -> Result<(), Refusal> {
         let channel = self.channels.get_mut(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
         let ChannelState { terms: ChannelTerms { id, relay, deposit, .. }, saved, closed } =
@@ -136,6 +142,10 @@ impl Model {
             }
         }
         assert_eq!(ledger.supply().escrow, escrow);
+        let purses = [0, 1, 2].map(|index| ledger.purse(crate::world::purse(index).id()));
+        assert_eq!(purses.iter().map(|purse| purse.escrow).sum::<Amount>(), escrow);
+        let open = self.channels.values().filter(|channel| !channel.state.closed).count();
+        assert_eq!(purses.iter().map(|purse| purse.channels as usize).sum::<usize>(), open);
         assert_eq!(ledger.supply().total(), ledger.issued());
     }
 }

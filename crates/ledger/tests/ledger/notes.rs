@@ -1,246 +1,229 @@
-//! Withdrawing and spending notes.
+//! Withdrawing, spending and reclaiming notes.
 
 use tollgate_protocol::*;
 
 use crate::world::*;
 
+fn refused(refusal: Refusal) -> TxResult {
+    TxResult::Refused(refusal)
+}
+
+fn blinded(power: usize) -> NoteRequest {
+    NoteRequest { denomination: size(power), blinded: BlindedMessage([1; 48]) }
+}
+
 #[test]
-fn each_kind_of_spend_can_be_repeated_and_its_note_buys_nothing_else() {
+fn a_note_goes_into_one_purse_or_back_to_its_buyer_and_only_once() {
     let mut world = World::new();
-    let uses = [Purpose::Channel(relay(0).id()), Purpose::Pass, Purpose::Deposit(user(9).id())];
-    let rivals = [Purpose::Channel(relay(1).id()), Purpose::Deposit(user(8).id())];
-    for purpose in uses {
-        let note = [world.note(size(3))];
-        let result = world.submit(world.spend(&note, purpose));
-        assert!(!matches!(result, TxResult::Refused(_)), "{result:?}");
-        let supply = world.ledger.supply();
-        assert_eq!(world.submit(world.spend(&note, purpose)), result);
-        for other in uses.into_iter().chain(rivals).filter(|&other| other != purpose) {
-            assert_eq!(
-                world.submit(world.spend(&note, other)),
-                TxResult::Refused(Refusal::SpentNote)
-            );
-        }
-        assert_eq!(world.ledger.supply(), supply);
-    }
-}
-
-#[test]
-fn a_pass_can_be_repeated_for_a_whole_life_and_never_after_two() {
-    let life = 3;
-    for offset in 0..life {
-        let mut world = World::with(Params { channel_epochs: life, ..params() });
-        world.skip(offset);
-        let note = [world.note(size(3))];
-        let purchase = world.spend(&note, Purpose::Pass);
-        let pass = world.submit(purchase.clone());
-        assert!(matches!(pass, TxResult::Pass(_)), "{pass:?}");
-        for age in 1..=2 * life {
-            world.skip(1);
-            let supply = world.ledger.supply();
-            let repeat = world.submit(purchase.clone());
-            assert!(age > life || repeat == pass, "{repeat:?} at {age}");
-            assert!(age < 2 * life || matches!(repeat, TxResult::Accounts(_)), "{repeat:?}");
-            assert_eq!(world.ledger.supply(), supply);
-        }
-    }
-}
-
-#[test]
-fn a_note_worth_exactly_the_fee_buys_a_pass_and_is_shown_as_spent_once_it_is_on_disk() {
-    let mut world = World::with(Params { pass_fee: size(1).value(), ..params() });
-    let notes = [world.note(size(1)), world.note(size(1))];
-    let pass = world.submit(world.spend(&notes[..1], Purpose::Pass));
-    assert!(matches!(pass, TxResult::Pass(_)), "{pass:?}");
+    let [spent, reclaimed] = [(); 2].map(|()| [world.note(size(3))]);
+    let (payment, _) = world.pay(&purse(0), &spent, Purchase::Pass);
+    let first = [payment, world.reclaim(&user(0), &reclaimed)];
+    let results = first.clone().map(|transaction| world.submit(transaction));
+    assert!(matches!(results, [TxResult::Pass(_), TxResult::Accounts(_)]), "{results:?}");
+    assert_eq!(world.balance(&user(0)), RICH - size(3).value());
     world.skip(2);
-    let serials = notes.iter().map(|(note, _)| (note.generation, note.key)).collect();
-    let answer = world
-        .submit(Transaction::Query { nonce: Default::default(), query: Query::Notes(serials) });
+
+    let supply = world.ledger.supply();
+    assert_eq!(first.map(|transaction| world.submit(transaction)), results);
+    for note in [&spent, &reclaimed] {
+        for rival in [purse(0), purse(1)] {
+            assert_eq!(world.buy(&rival, note, Purchase::Pass), refused(Refusal::SpentNote));
+        }
+        world.submit(world.reclaim(&user(1), note));
+    }
+    assert_eq!(world.ledger.supply(), supply);
+}
+
+#[test]
+fn queries_find_notes_once_they_are_on_disk() {
+    let mut world = World::new();
+    let notes = [world.note(size(2)), world.note(size(3))];
+    world.buy(&purse(0), &notes[..1], Purchase::Pass);
+    world.skip(2);
+    let serials = notes.iter().map(|(note, _)| (note.era.into(), note.key)).collect();
+    let answer = world.submit(Transaction::query(Query::Notes(serials)));
     assert_eq!(answer, TxResult::Notes(vec![true, false]));
+    let era = Keyset::Era(EraNumber::GENESIS);
+    let keys = [&notes[0].1, &notes[1].1, &user(9)];
+    let points = keys.map(|key| (era, BlindedNote::new(key, era).blind(world.id())));
+    let answer = world.submit(Transaction::query(Query::Issued(points.into())));
+    assert_eq!(answer, TxResult::Issued(vec![Some(size(2)), Some(size(3)), None]));
 }
 
 #[test]
-fn a_note_listed_twice_counts_for_nothing_and_is_still_good() {
+fn a_note_listed_twice_counts_once_at_most() {
     let mut world = World::new();
-    let note = world.note(size(2));
-    let deposit = Purpose::Deposit(user(9).id());
-    let twice = world.spend(&[note.clone(), note.clone()], deposit);
-    assert_eq!(world.submit(twice), TxResult::Refused(Refusal::SpentNote));
-    world.submit(world.spend(&[note], deposit));
-    assert_eq!(world.balance(&user(9)), size(2).value());
+    let note = world.note(size(3));
+    let twice = [note.clone(), note];
+    assert_eq!(world.buy(&purse(0), &twice, Purchase::Pass), refused(Refusal::SpentNote));
+    world.submit(world.reclaim(&user(0), &twice));
+    assert_eq!(world.balance(&user(0)), RICH);
 }
 
 #[test]
-fn an_opening_with_other_notes_behind_the_first_is_not_taken_for_a_repeat() {
+fn a_serial_that_was_paid_for_under_two_factors_comes_back_once() {
     let mut world = World::new();
-    let [first, second, third] = [(); 3].map(|()| world.note(size(2)));
-    let channel = Purpose::Channel(relay(0).id());
-    let opening = world.spend(&[first.clone(), second], channel);
-    let opened = world.submit(opening.clone());
-    assert!(opened.channel(first.0.purchase_key().into()).is_some());
-    assert_eq!(world.submit(opening), opened);
-    let rival = world.spend(&[first, third.clone()], channel);
-    assert_eq!(world.submit(rival.clone()), TxResult::Refused(Refusal::SpentNote));
-    world.submit(world.spend(&[third], Purpose::Deposit(user(9).id())));
-    assert_eq!(world.submit(rival), TxResult::Refused(Refusal::SpentNote));
+    let note = [world.note(size(3))];
+    let Transaction::Reclaim(mut reclaim) = world.reclaim(&user(0), &note) else { unreachable!() };
+    // Doubling the factor doubles the point.
+    let mut second = reclaim.notes[0];
+    let point = second.blinded.point().unwrap();
+    second.blinded = BlindedMessage(ThresholdSignature::from(point + &point).0);
+    second.factor = double(second.factor);
+    assert!(second.holds(world.id()));
+    let request = NoteRequest { denomination: size(3), blinded: second.blinded };
+    world.act(&user(0), world.withdrawal(vec![request]));
+    reclaim.notes.push(second);
+    world.submit(Transaction::Reclaim(reclaim));
+    assert_eq!(world.balance(&user(0)), RICH - size(3).value());
 }
 
-#[test]
-fn a_refused_opening_spends_nothing() {
-    let mut world = World::new();
-    let note = [world.note(size(1))];
-    let unknown = world.submit(world.spend(&note, Purpose::Channel(user(9).id())));
-    assert_eq!(unknown, TxResult::Refused(Refusal::UnknownRelay));
-    let all_fee = world.submit(world.spend(&note, Purpose::Channel(relay(0).id())));
-    assert!(matches!(all_fee, TxResult::Refused(Refusal::InsufficientFunds { .. })));
-    let asked = Transaction::query(Query::Notes(vec![(Generation(0), note[0].0.key)]));
-    assert_eq!(world.submit(asked), TxResult::Notes(vec![false]));
+/// Twice a big-endian scalar of BLS12-381.
+fn double(scalar: [u8; 32]) -> [u8; 32] {
+    const ORDER: (u128, u128) =
+        (0x73ed_a753_299d_7d48_3339_d808_09a1_d805, 0x53bd_a402_fffe_5bfe_ffff_ffff_0000_0001);
+    let half = |from: usize| u128::from_be_bytes(scalar[from..from + 16].try_into().unwrap());
+    let mut sum = (half(0) << 1 | half(16) >> 127, half(16) << 1);
+    if sum >= ORDER {
+        let (low, borrow) = sum.1.overflowing_sub(ORDER.1);
+        sum = (sum.0 - ORDER.0 - u128::from(borrow), low);
+    }
+    [sum.0.to_be_bytes(), sum.1.to_be_bytes()].concat().try_into().unwrap()
 }
 
 #[test]
 fn a_blinded_note_is_issued_in_one_size_only() {
     let mut world = World::new();
-    let request =
-        |power| NoteRequest { denomination: size(power), blinded: BlindedMessage([1; 48]) };
-    let refused = TxResult::Refused(Refusal::IssuedNote);
-    assert_eq!(world.act(&user(0), Action::Withdraw(vec![request(0), request(6)])), refused);
-    world.act(&user(0), Action::Withdraw(vec![request(0)]));
-    assert_eq!(world.act(&user(1), Action::Withdraw(vec![request(6)])), refused);
-    assert_eq!(world.ledger.issued_note(Generation(0), &BlindedMessage([1; 48])), Some(size(0)));
+    let both = world.withdrawal(vec![blinded(0), blinded(6)]);
+    assert_eq!(world.act(&user(0), both), refused(Refusal::IssuedNote));
+    world.act(&user(0), world.withdrawal(vec![blinded(0)]));
+    world.skip(3);
+    assert_eq!(
+        world.act(&user(1), world.withdrawal(vec![blinded(6)])),
+        refused(Refusal::IssuedNote)
+    );
+    assert_eq!(world.ledger.issued_note(EraNumber::GENESIS, &blinded(0).blinded), Some(size(0)));
 }
 
 #[test]
-fn paying_for_an_old_blinded_note_again_does_not_shrink_it() {
+fn paying_for_a_past_eras_blinded_note_again_neither_shrinks_it_nor_gets_it_signed() {
     let mut world = World::new();
-    let request =
-        |power| NoteRequest { denomination: size(power), blinded: BlindedMessage([1; 48]) };
-    world.act(&user(0), Action::Withdraw(vec![request(6)]));
-    world.skip(2 * params().generation_epochs);
-    world.act(&user(1), Action::Withdraw(vec![request(0)]));
-    assert_eq!(world.ledger.issued_note(Generation(0), &BlindedMessage([1; 48])), Some(size(6)));
+    let note = [world.note(size(6))];
+    let blinded = BlindedNote::new(&note[0].1, note[0].0.era).blind(world.id());
+    let late = world.withdrawal(vec![NoteRequest { denomination: size(0), blinded }]);
+    world.begin_era();
+    assert_eq!(world.act(&user(1), late), refused(Refusal::WrongEra));
+    assert_eq!(world.ledger.issued_note(EraNumber::GENESIS, &blinded), None);
+    world.act(&user(1), world.withdrawal(vec![NoteRequest { denomination: size(0), blinded }]));
+    world.submit(world.reclaim(&user(0), &note));
+    assert_eq!(world.balance(&user(0)), RICH);
 }
 
 #[test]
-fn a_note_that_has_expired_buys_nothing_and_can_be_paid_into_an_account_once() {
+fn a_past_eras_note_buys_nothing_and_comes_back_whole_after_any_absence() {
     let mut world = World::new();
-    let [spent, staying] = [(); 2].map(|()| [world.note(size(3))]);
-    world.submit(world.spend(&spent, Purpose::Pass));
-    world.skip(2 * params().generation_epochs);
-    for purpose in [Purpose::Pass, Purpose::Channel(relay(0).id())] {
-        assert_eq!(
-            world.submit(world.spend(&staying, purpose)),
-            TxResult::Refused(Refusal::ExpiredNote)
-        );
-    }
-    let [mine, rival] = [9, 8].map(|owner| Purpose::Deposit(user(owner).id()));
-    assert_eq!(world.submit(world.spend(&spent, mine)), TxResult::Refused(Refusal::SpentNote));
-    let result = world.submit(world.spend(&staying, mine));
-    world.skip(params().generation_epochs);
-    assert_eq!(world.submit(world.spend(&staying, mine)), result);
-    assert_eq!(world.submit(world.spend(&staying, rival)), TxResult::Refused(Refusal::SpentNote));
-    assert_eq!(world.balance(&user(9)), size(3).value());
-}
-
-#[test]
-fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() {
-    let mut world = World::new();
-    let [early, late] = [(); 2].map(|()| [world.note(size(5))]);
-    let deposit = Purpose::Deposit(user(9).id());
-    world.submit(world.spend(&early, deposit));
-    let life_epochs = (params().redeem_generations + 1) * params().generation_epochs;
-    world.skip(life_epochs - 1);
-    world.submit(world.spend(&late, deposit));
-    for (epochs, nullifiers) in [(1, 2), (life_epochs, 0)] {
-        world.skip(epochs);
-        assert_eq!(world.ledger.record_counts().nullifiers, nullifiers);
-        for note in [&early, &late] {
-            let again = world.submit(world.spend(note, deposit));
-            assert_eq!(again, TxResult::Refused(Refusal::ExpiredNote));
-        }
-    }
-    assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
-}
-
-// A limit: journal/bugs/bug-n168-notes-are-kept-for-ever.md.
-#[test]
-fn under_the_default_rules_a_spent_note_costs_three_nullifiers_for_ever_and_stays_spent() {
-    let redeem_generations = Params::for_epoch_ms(600_000).redeem_generations;
-    let mut world = World::with(Params { redeem_generations, ..params() });
     let [spent, kept] = [(); 2].map(|()| [world.note(size(5))]);
-    let [mine, rival] = [9, 8].map(|owner| Purpose::Deposit(user(owner).id()));
-    world.submit(world.spend(&spent, mine));
-    world.skip(160 * params().generation_epochs);
-    assert_eq!(world.submit(world.spend(&spent, rival)), TxResult::Refused(Refusal::SpentNote));
-    // One for a note's issue, one for its spending, and one for what that bought.
-    assert_eq!(world.ledger.record_counts().nullifiers, 3 + 1);
-    world.submit(world.spend(&kept, mine));
-    assert_eq!(world.ledger.record_counts().nullifiers, 3 + 3);
-    assert_eq!(world.balance(&user(9)), size(5).value() + size(5).value());
-}
-
-#[test]
-fn a_small_account_that_a_deposit_opened_is_charged_once_even_after_a_free_transfer() {
-    let mut world = World::new();
-    for (owner, power) in [(7, 3), (8, 3), (9, 5)] {
-        let note = [world.note(size(power))];
-        world.submit(world.spend(&note, Purpose::Deposit(user(owner).id())));
+    world.buy(&purse(0), &spent, Purchase::Pass);
+    for _ in 0..5 {
+        world.begin_era();
+        assert_eq!(world.buy(&purse(0), &kept, Purchase::Pass), refused(Refusal::WrongEra));
+        world.skip(30);
     }
-    let all = Action::Transfer { to: user(6).id(), amount: size(3).value() };
-    let valid_through = world.epoch();
-    let order = AccountTx { nonce: 0, valid_through, action: all };
-    world.submit(Transaction::Account(Signed::new(
-        world.authority.network().id(),
-        &user(7),
-        order,
-    )));
-    world.skip(4 * (params().generation_epochs + AccountTx::LIFE_EPOCHS));
-    let charged = size(3).value() - params().transfer_fee();
-    let balances = [6, 8, 9].map(|owner| world.balance(&user(owner)));
-    assert_eq!(balances, [charged, charged, size(5).value()]);
+    for _ in 0..2 {
+        world.submit(world.reclaim(&user(0), &[&spent[..], &kept].concat()));
+        assert_eq!(world.balance(&user(0)), RICH - size(5).value());
+        world.begin_era();
+        world.skip(2);
+    }
+    // One for each note's issue, and one for its return. What a note bought leaves none.
+    assert_eq!(world.ledger.record_counts().nullifiers, 4);
+    assert_eq!(world.balance(&purse(0)), size(5).value() - params().pass_fee);
 }
 
 #[test]
 fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
     let mut world = World::new();
-    let key = user(9);
-    let note = world.authority.note(&key, Generation(0), size(6));
-    let spend = world.spend(&[(note, key.clone())], Purpose::Deposit(key.id()));
-    assert_eq!(world.submit(spend), TxResult::Refused(Refusal::ForgedNote));
-}
-
-// An open bug: journal/bugs/bug-k13-past-keys.md.
-#[test]
-#[should_panic(expected = "the forger has her money")]
-fn a_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid() {
-    let mut world = World::new();
-    let paid_for = world.note(size(6));
-    let forger = user(9);
-    let forged = (world.authority.note(&forger, Generation(0), size(6)), forger.clone());
-    world.submit(world.spend(&[forged], Purpose::Deposit(forger.id())));
-    let result = world.submit(world.spend(&[paid_for], Purpose::Deposit(user(8).id())));
-    assert_ne!(result, TxResult::Refused(Refusal::ForgedNote), "the forger has her money");
+    let forged = [(world.authority.note(&user(9), size(6)), user(9))];
+    assert_eq!(world.buy(&purse(0), &forged, Purchase::Pass), refused(Refusal::ForgedNote));
 }
 
 #[test]
-fn one_key_in_two_generations_names_two_channels_and_a_receipt_counts_in_one() {
+fn a_retired_mint_that_signs_unpaid_notes_takes_nothing_from_those_who_paid() {
     let mut world = World::new();
-    world.skip(params().generation_epochs);
-    let key = key("reused", 0);
-    let open = |world: &mut World, generation| {
-        let note = world.note_with(key.clone(), generation, size(3));
-        let channel = key.bind(generation);
-        let opened = world.submit(world.spend(&[note], Purpose::Channel(relay(0).id())));
-        assert!(opened.channel(channel.id()).is_some(), "{opened:?}");
-        channel
+    let paid_for = [world.note(size(6))];
+    let forged = [(world.authority.note(&user(9), size(6)), user(9))];
+    world.begin_era();
+    let supply = world.ledger.supply();
+    assert_eq!(world.buy(&purse(0), &forged, Purchase::Pass), refused(Refusal::WrongEra));
+    world.submit(world.reclaim(&user(1), &forged));
+
+    // Nor can it open another's purchase as its own.
+    let Transaction::Reclaim(mut theft) = world.reclaim(&user(1), &forged) else { unreachable!() };
+    theft.notes[0].blinded = BlindedNote::new(&paid_for[0].1, EraNumber::GENESIS).blind(world.id());
+    assert_eq!(world.submit(Transaction::Reclaim(theft)), refused(Refusal::ForgedNote));
+    assert_eq!(world.ledger.supply(), supply);
+    world.submit(world.reclaim(&user(0), &paid_for));
+    assert_eq!(world.balance(&user(0)), RICH);
+}
+
+#[test]
+fn whoever_forwards_a_reclaim_cannot_redirect_it() {
+    let mut world = World::new();
+    let note = [world.note(size(3))];
+    let Transaction::Reclaim(reclaim) = world.reclaim(&user(0), &note) else { unreachable!() };
+    let redirected = Transaction::Reclaim(Reclaim { to: user(1).id(), ..reclaim });
+    assert_eq!(world.submit(redirected), refused(Refusal::BadSignature));
+}
+
+#[test]
+fn a_reclaim_opens_no_account_for_free() {
+    let mut world = World::new();
+    let [small, large] = [0, 3].map(|power| [world.note(size(power))]);
+    let result = world.submit(world.reclaim(&user(9), &small));
+    assert!(matches!(result, TxResult::Refused(Refusal::InsufficientFunds { .. })), "{result:?}");
+    world.submit(world.reclaim(&user(9), &large));
+    assert_eq!(world.balance(&user(9)), size(3).value() - params().transfer_fee());
+
+    // Nor does one renew the right to a free transfer, by which one note would open them without end.
+    let empty =
+        |world: &World| Action::Transfer { to: user(8).id(), amount: world.balance(&user(9)) };
+    assert!(matches!(world.act(&user(9), empty(&world)), TxResult::Accounts(_)));
+    world.submit(world.reclaim(&user(9), &small));
+    assert!(matches!(world.act(&user(9), empty(&world)), TxResult::Refused(_)));
+}
+
+#[test]
+fn one_withdrawal_takes_a_gift_buys_notes_and_leaves_a_memo_or_does_none_of_it() {
+    let mut world = World::new();
+    let [gift, newcomer, thief] = [7, 8, 9].map(user);
+    world.act(&user(0), Action::Transfer { to: gift.id(), amount: size(4).value() + Amount(5) });
+    let consent = gift.sign(world.id(), &Consent { to: newcomer.id() });
+    let memo = Some(Memo([3; 64]));
+    let withdrawal = |power| {
+        let gift = Some((gift.id(), consent));
+        let era = EraNumber::GENESIS;
+        Action::Withdraw(Withdrawal { era, notes: vec![blinded(power)], memo, gift })
     };
-    let first = open(&mut world, Generation(0));
-    world.claim(&first, 3 << 20).unwrap();
-    world.skip(params().closed_epochs + 2);
-    assert_eq!(world.ledger.channel(first.id()), None);
+    assert_eq!(world.act(&thief, withdrawal(4)), refused(Refusal::BadSignature));
+    let too_much = world.act(&newcomer, withdrawal(5));
+    assert!(matches!(too_much, TxResult::Refused(Refusal::InsufficientFunds { .. })));
+    assert_eq!(world.ledger.account(newcomer.id()), AccountState::default());
 
-    let second = open(&mut world, Generation(1));
-    assert_eq!(world.claim(&first, 3 << 20), Err(Refusal::UnknownChannel));
-    world.submit(world.claims(&relay(0), vec![], &[first.id()]));
-    let state = world.ledger.channel(second.id()).unwrap();
-    assert_eq!((state.saved, state.closed), (ByteCount::ZERO, false));
+    let fees = world.ledger.supply().fees;
+    world.act(&newcomer, withdrawal(4));
+    assert_eq!((world.balance(&gift), world.ledger.supply().fees), (Amount::ZERO, fees));
+    world.skip(AccountTx::LIFE_EPOCHS + 3 * params().hold_epochs);
+    let kept = AccountState { balance: Amount(5), next_nonce: 1, bonds: Vec::new(), memo };
+    assert_eq!(world.ledger.account(newcomer.id()), kept);
+}
+
+#[test]
+fn an_account_that_nobody_has_paid_for_keeps_no_memo() {
+    let mut world = World::new();
+    let memo = Some(Memo([3; 64]));
+    let only_memo = Withdrawal { era: EraNumber::GENESIS, notes: Vec::new(), memo, gift: None };
+    for (owner, kept) in [(user(0), memo), (user(9), None)] {
+        world.act(&owner, Action::Withdraw(only_memo.clone()));
+        assert_eq!(world.ledger.account(owner.id()).memo, kept);
+    }
 }

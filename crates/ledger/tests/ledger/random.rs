@@ -16,11 +16,16 @@ enum Step {
         relay: u32,
         power: usize,
     },
-    /// Spends a note again, or a new one, on a deposit or a pass.
+    /// Spends a note again, or a new one, on a pass, or reclaims it.
     Spend {
         old: Option<Index>,
         pass: bool,
     },
+    Renew {
+        purse: u32,
+        channel: Index,
+    },
+    BeginEra,
     Claim {
         by: u32,
         receipts: Vec<(Index, Total, bool)>,
@@ -69,6 +74,8 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         4 => (relay(), 1..7usize).prop_map(|(relay, power)| Step::Open { relay, power }),
         2 => any::<(Option<Index>, bool)>().prop_map(|(old, pass)| Step::Spend { old, pass }),
+        2 => (relay(), index()).prop_map(|(purse, channel)| Step::Renew { purse, channel }),
+        1 => Just(Step::BeginEra),
         8 => (relay(), receipts, prop::option::weighted(0.2, index()))
             .prop_map(|(by, receipts, close)| Step::Claim { by, receipts, close }),
         5 => (relay(), prop::collection::vec(1..30u64, 3..=9), (index(), total()))
@@ -98,7 +105,7 @@ struct Trial {
 
 impl Trial {
     fn new() -> Self {
-        let params = Params { channel_epochs: 3, hold_epochs: 2, generation_epochs: 3, ..params() };
+        let params = Params { channel_epochs: 3, hold_epochs: 2, ..params() };
 
         let mut trial = Self {
             world: World::with(params),
@@ -118,14 +125,26 @@ impl Trial {
         match step {
             Step::Open { relay: to, power } => {
                 let note = self.note(power);
-                self.send(self.world.spend(&[note], Purpose::Channel(relay(to).id())));
+                // The smallest is less than the fee, so it takes the purse's change too.
+                let deposit =
+                    size(power).value().saturating_sub(params().open_fee).buys().max(ByteCount(1));
+                self.pay(to, &[note], Purchase::Channel { relay: relay(to).id(), deposit });
             }
             Step::Spend { old, pass } => {
                 let note =
                     old.map(|old| old.get(&self.notes).clone()).unwrap_or_else(|| self.note(2));
-                let purpose = if pass { Purpose::Pass } else { Purpose::Deposit(user(4).id()) };
-                self.send(self.world.spend(&[note], purpose));
+                if pass {
+                    self.pay(0, &[note], Purchase::Pass);
+                } else {
+                    self.reclaim(note);
+                }
             }
+            Step::Renew { purse, channel } => {
+                let note = self.note(1);
+                let channel = channel.get(&self.channels).0.id();
+                self.pay(purse, &[note], Purchase::Renewal { channel, amount: ByteCount(100_000) });
+            }
+            Step::BeginEra => world.begin_era(),
             Step::Claim { by, receipts, close } => {
                 let receipt = |(channel, total, forged)| {
                     let (key, total) = self.total(channel, total);
@@ -177,6 +196,20 @@ impl Trial {
         note
     }
 
+    fn pay(&mut self, from: u32, notes: &[(Note, SecretKey)], purchase: Purchase) {
+        let (payment, _) = self.world.pay(&purse(from), notes, purchase);
+        self.send(payment);
+    }
+
+    fn reclaim(&mut self, note: (Note, SecretKey)) {
+        let before = self.world.balance(&user(0));
+        let is_unspent = self.spent.insert(note.0.key);
+        let worth = if is_unspent { note.0.denomination.value() } else { Amount::ZERO };
+        let reclaim = self.world.reclaim(&user(0), &[note]);
+        self.send(reclaim);
+        assert_eq!(self.world.balance(&user(0)), before + worth);
+    }
+
     fn total(&self, channel: Index, total: Total) -> (&SecretKey, u64) {
         let (key, deposit) = channel.get(&self.channels);
         match total {
@@ -206,17 +239,28 @@ impl Trial {
         let params = self.world.params();
         let model = &mut self.model;
         match transaction {
-            Transaction::Spend(spend) => {
-                let first = spend.notes[0];
-                let key = first.key;
-                assert!(self.spent.insert(key), "a note was spent twice");
-                if let Some(&ChannelState { terms, .. }) =
-                    result.channel(first.purchase_key().into())
-                {
-                    assert_eq!(terms.deposit.price() + params.open_fee, spend.value());
-                    model.open(params, terms);
-                    let (_, key) = self.notes.iter().find(|(note, _)| note.key == key).unwrap();
-                    self.channels.push((key.bind(first.generation), terms.deposit));
+            Transaction::Pay(signed) => {
+                let pay = signed.unverified();
+                for (note, _) in &pay.notes {
+                    assert!(self.spent.insert(note.key), "a note was spent twice");
+                    assert_eq!(note.era, self.world.ledger.era());
+                }
+                let purse =
+                    (0..RELAYS).map(purse).find(|key| key.public() == signed.signer()).unwrap();
+                let key = pay.secret_key(&purse);
+                match pay.purchase {
+                    Purchase::Channel { deposit, .. } => {
+                        let terms = result.channel(key.id()).unwrap().terms;
+                        assert_eq!(terms.deposit, deposit);
+                        model.open(params, terms);
+                        self.channels.push((key, deposit));
+                    }
+                    Purchase::Renewal { channel, amount } => {
+                        model.renew(channel, amount);
+                        self.channels.iter_mut().find(|(key, _)| channel == key.id()).unwrap().1 +=
+                            amount;
+                    }
+                    Purchase::Pass => {}
                 }
             }
             Transaction::Claims(claims) => {

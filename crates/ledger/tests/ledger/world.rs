@@ -32,6 +32,10 @@ pub fn user(index: u32) -> SecretKey {
     key("user", index)
 }
 
+pub fn purse(index: u32) -> SecretKey {
+    key("purse", index)
+}
+
 /// The denominations are 64 KiB times four to this power.
 pub fn size(power: usize) -> Denomination {
     Denomination::all().nth(power).unwrap()
@@ -46,8 +50,6 @@ pub fn params() -> Params {
         cap_epochs: 2,
         hold_epochs: 4,
         unbond_epochs: 2,
-        generation_epochs: 5,
-        redeem_generations: 3,
         ..Params::for_epoch_ms(EPOCH_MS)
     }
 }
@@ -62,7 +64,7 @@ pub struct World {
     pub twin: Option<Ledger>,
     /// Runs every block with no nullifiers or idle channels in memory but those of the present epoch, and must agree too.
     flusher: Ledger,
-    flushed: BTreeMap<(Fingerprint, Generation), Denomination>,
+    flushed: BTreeMap<(Fingerprint, Epoch), Denomination>,
     idle: Vec<(Slot, IdleChannel)>,
     height: u64,
     keys_made: u32,
@@ -131,7 +133,12 @@ impl World {
         };
         let filer_came_to = self.execute_filed(&block);
         let executed = self.ledger.execute(&block);
+        // The other ledgers do nothing ahead, and must agree all the same.
+        if let Some(chore) = self.ledger.next_chore().filter(|_| !self.height.is_multiple_of(3)) {
+            chore.run();
+        }
         assert_eq!(filer_came_to, executed.checkpoint);
+        assert_eq!(self.flusher.roots(), self.ledger.roots());
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.execute(&block).checkpoint, executed.checkpoint);
             assert_eq!(twin.supply(), self.ledger.supply());
@@ -146,22 +153,23 @@ impl World {
     }
 
     fn execute_filed(&mut self, block: &Block) -> Checkpoint {
-        let params = self.authority.network().params();
         let epoch = self.epoch();
-        let set_results = |Lookup { fingerprint, made_in }| {
-            let (first, last) = made_in.into_inner();
-            let newest = self.flushed.range((fingerprint, first)..=(fingerprint, last)).next_back();
-            (fingerprint, newest.map(|(&(_, made), &size)| (made, size)))
+        let answer = |lookup: Lookup| {
+            let found = self.flusher.keysets().made_in(&lookup).and_then(|made_in| {
+                let [first, last] =
+                    [made_in.start(), made_in.end()].map(|at| (lookup.fingerprint, *at));
+                self.flushed.range(first..=last).next_back()
+            });
+            (lookup, found.map(|(_, size)| *size))
         };
-        let results = Lookup::all(params, epoch, block.transactions).into_iter().map(set_results);
+        let results =
+            Lookup::all(self.flusher.era(), block.transactions).into_iter().map(answer).collect();
         let answers = self.flusher.idle_lookups(block.transactions).answer(self.idle.clone());
         self.flusher.provide(answers);
-        let checkpoint =
-            self.flusher.execute_with(block, tollgate_ledger::gather_results(results)).checkpoint;
+        let checkpoint = self.flusher.execute_with(block, results).checkpoint;
         if checkpoint.epoch != epoch {
             let batch = self.flusher.snapshot().flush_nullifiers();
-            for (epoch, nullifiers) in batch.nullifiers {
-                let made = params.generation(epoch);
+            for (made, nullifiers) in batch.nullifiers {
                 self.flushed.extend(
                     nullifiers
                         .iter()
@@ -293,45 +301,73 @@ impl World {
         self.submit(self.order(by, action))
     }
 
-    /// The first user pays for a note of this generation.
-    pub fn note(&mut self, denomination: Denomination) -> (Note, SecretKey) {
-        self.keys_made += 1;
-        let generation = self.params().generation(self.epoch());
-        self.note_with(key("note", self.keys_made), generation, denomination)
+    /// Retires the mint's keys.
+    pub fn begin_era(&mut self) {
+        self.authority.begin_era(self.ledger.boundary());
+        let era = self.authority.network().era();
+        for ledger in [&mut self.ledger, &mut self.flusher].into_iter().chain(&mut self.twin) {
+            ledger.begin_era(era);
+        }
     }
 
-    /// The same, with a key and a generation of the buyer's choosing.
-    pub fn note_with(
-        &mut self,
-        key: SecretKey,
-        generation: Generation,
-        denomination: Denomination,
-    ) -> (Note, SecretKey) {
-        let blinded_note = BlindedNote::new(&key, generation);
+    pub fn withdrawal(&self, notes: Vec<NoteRequest>) -> Action {
+        Action::Withdraw(Withdrawal::new(self.ledger.era(), notes))
+    }
+
+    /// The first user pays for a note.
+    pub fn note(&mut self, denomination: Denomination) -> (Note, SecretKey) {
+        self.keys_made += 1;
+        let key = key("note", self.keys_made);
+        let blinded_note = BlindedNote::new(&key, self.ledger.era());
         let request = NoteRequest { denomination, blinded: blinded_note.blind(self.id()) };
-        self.act(&user(0), Action::Withdraw(vec![request]));
+        self.act(&user(0), self.withdrawal(vec![request]));
         assert_eq!(
-            self.ledger.issued_note(blinded_note.generation(), &request.blinded),
+            self.ledger.issued_note(self.ledger.era(), &request.blinded),
             Some(denomination)
         );
         (blinded_note.unblind(&self.authority.mint(request)).unwrap(), key)
     }
 
-    pub fn spend(&self, notes: &[(Note, SecretKey)], purpose: Purpose) -> Transaction {
-        Transaction::Spend(Spend::new(self.id(), notes, purpose))
+    /// A new payment, and the key of what it buys.
+    pub fn pay(
+        &mut self,
+        purse: &SecretKey,
+        notes: &[(Note, SecretKey)],
+        purchase: Purchase,
+    ) -> (Transaction, SecretKey) {
+        self.keys_made += 1;
+        let valid_through = self.epoch().plus(AccountTx::LIFE_EPOCHS);
+        let pay =
+            Pay::new(self.id(), purse.id(), valid_through, self.keys_made.into(), notes, purchase);
+        pay.sign(self.id(), purse)
     }
 
-    /// A channel of 256 MiB, less the fee, to the first relay.
+    pub fn buy(
+        &mut self,
+        purse: &SecretKey,
+        notes: &[(Note, SecretKey)],
+        purchase: Purchase,
+    ) -> TxResult {
+        let (payment, _) = self.pay(purse, notes, purchase);
+        self.submit(payment)
+    }
+
+    pub fn reclaim(&self, to: &SecretKey, notes: &[(Note, SecretKey)]) -> Transaction {
+        let notes = Vec::from_iter(notes.iter().map(|(note, key)| (note.era.into(), key.clone())));
+        Transaction::Reclaim(Reclaim::new(self.id(), to.id(), &notes))
+    }
+
+    /// A channel of 256 MiB, less the fee, from the first purse to the first relay.
     pub fn open(&mut self) -> (SecretKey, ChannelTerms) {
         self.open_to(0)
     }
 
     pub fn open_to(&mut self, index: u32) -> (SecretKey, ChannelTerms) {
         let note = [self.note(size(6))];
-        let result = self.submit(self.spend(&note, Purpose::Channel(relay(index).id())));
-        let [(note, key)] = note;
-        let key = key.bind(note.generation);
-        let terms = result.channel(key.id()).unwrap().terms;
+        let deposit = (size(6).value() - self.params().open_fee).buys();
+        let (payment, key) =
+            self.pay(&purse(0), &note, Purchase::Channel { relay: relay(index).id(), deposit });
+        let terms = self.submit(payment).channel(key.id()).unwrap().terms;
         (key, terms)
     }
 

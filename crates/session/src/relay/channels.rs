@@ -1,7 +1,7 @@
 //! Every channel that a relay knows, and the checks on a client who presents one.
 //!
 //! A proof of a channel never goes stale, because only this relay's service can spend the deposit
-//! and only this relay can close it early. So the check is offline, provided that the relay
+//! and only this relay can close it early. A newer proof may show a higher deposit. So the check is offline, provided that the relay
 //! remembers what it has been paid. A relay cannot tell whether its disk was rolled back, so it
 //! trusts its memory only for what happened after a *horizon*: the ledger's height when this process
 //! started. For an older proof it asks the ledger, and carries on without the answer if none comes.
@@ -9,6 +9,8 @@
 //! Anyone may save a receipt, so a row can also have bytes that the relay has no receipt for: *unplaced*
 //! bytes. Their receipts may still come. So after such a row the relay checks each channel's total on the
 //! ledger, and counts as news only what is above it.
+
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
@@ -18,7 +20,10 @@ use tollgate_protocol::{
 use tollgate_runtime::Instant;
 
 use super::lease::Lease;
-use super::{ChannelCredit, LedgerTime, Output, PendingClaims, SessionId, Sessions, Unsaved};
+use super::{
+    ChannelCredit, CreditShortage, LedgerTime, Output, PendingClaims, SessionId, Sessions, Unsaved,
+    Wake,
+};
 use crate::wire::{Attach, Binding, Ending, FromRelay, Highest, MAX_CHANNELS, Rejection};
 
 /// About 20 MB. Beyond it, idle channels are forgotten, and looked up again if they return.
@@ -30,6 +35,7 @@ pub struct Credentials {
     pub(super) state: ChannelState,
     pub(super) checkpoint: Checkpoint,
     pub(super) receipt: Option<Verified<Receipt>>,
+    pub(super) is_retired: bool,
 }
 
 impl Credentials {
@@ -51,13 +57,18 @@ impl Credentials {
             receipt.verify(network.id()).ok().filter(|_| fits).ok_or(Rejection::BadReceipt)
         };
         let receipt = receipt.map(check).transpose()?;
-        let (_, &checkpoint) = proof.verify(network).map_err(|_| Rejection::BadProof)?;
-        Ok(Self { state, checkpoint, receipt })
+        let (_, &checkpoint) = proof.verify_credential(network).map_err(|_| Rejection::BadProof)?;
+        Ok(Self { state, checkpoint, receipt, is_retired: proof.era() < network.era() })
     }
 
     /// What the ledger certified.
     pub fn terms(&self) -> ChannelTerms {
         self.state.terms
+    }
+
+    /// Whether that was with keys that are now retired, and so counts only until the ledger can be asked.
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
     }
 
     /// When it did.
@@ -81,6 +92,10 @@ pub(super) struct Channel {
     pub account: ChannelCredit,
     pub lease: Lease,
     pub is_closed: bool,
+    /// It closed only because its deposit was used up. The ledger may have had a renewal first.
+    is_only_spent: bool,
+    /// If it has been renewed, the sessions that have shown the newest renewal.
+    renewal_shown_by: Option<BTreeSet<SessionId>>,
     /// When it was first seen to have expired. From then on it is kept only until its holder has paid up.
     pub expired_in: Option<Epoch>,
     receipt: Option<Receipt>,
@@ -100,6 +115,8 @@ impl Channel {
             account: ChannelCredit::new(stored.terms, stored.paid),
             lease: Lease::default(),
             is_closed: stored.is_closed,
+            is_only_spent: false,
+            renewal_shown_by: None,
             expired_in: None,
             receipt: stored.receipt,
             proof: None,
@@ -114,6 +131,15 @@ impl Channel {
             channel.is_closed |= unsaved.close;
         }
         (stored.terms.id, channel)
+    }
+
+    /// Takes a deposit that the ledger has certified.
+    fn raise_deposit(&mut self, deposit: ByteCount) {
+        if deposit > self.account.terms.deposit {
+            self.renewal_shown_by = Some(BTreeSet::new());
+            self.account.terms.deposit = deposit;
+            self.is_closed &= !std::mem::take(&mut self.is_only_spent);
+        }
     }
 
     fn note_saved(&mut self, saved: ByteCount, settled: Option<Epoch>) {
@@ -169,6 +195,7 @@ impl Sessions {
         let height = credentials.checkpoint.rank();
         match self.channels.get(&credentials.state.terms.id) {
             Some(channel) if channel.is_closed => false,
+            None if credentials.is_retired => true,
             Some(channel) => !channel.is_confirmed || settled.max(channel.checked) < self.unplaced,
             None => self.horizon.is_none_or(|horizon| height <= horizon) || settled < self.unplaced,
         }
@@ -191,7 +218,9 @@ impl Sessions {
     /// Takes a channel as the ledger had it after this epoch had settled.
     pub fn handle_checked(&mut self, state: ChannelState, settled: Epoch) {
         let channel = self.channels.get_mut(&state.terms.id);
-        if let Some(channel) = channel.filter(|channel| channel.account.terms == state.terms) {
+        if let Some(channel) =
+            channel.filter(|channel| channel.account.terms.is_same_channel(&state.terms))
+        {
             channel.note_saved(state.saved, Some(settled));
         }
     }
@@ -212,8 +241,15 @@ impl Sessions {
     /// saved total loses the channel, and gets it back with the proof.
     pub fn handle_lookup(&mut self, terms: ChannelTerms, proof: Proof) {
         // Once the ledger has forgotten a channel, its key can open another, to any relay.
-        let state =
-            proof.unverified().result.channel(terms.id).filter(|state| state.terms == terms);
+        let state = proof
+            .unverified()
+            .result
+            .channel(terms.id)
+            .filter(|state| state.terms.is_same_channel(&terms));
+        if let Some(state) = state {
+            let channel = self.channel(terms);
+            channel.raise_deposit(state.terms.deposit);
+        }
         let is_over = state.is_none_or(|state| state.closed);
         let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
         let is_behind = saved > self.channel(terms).account.paid;
@@ -234,6 +270,7 @@ impl Sessions {
     pub fn handle_dead(&mut self, channel_id: ChannelId) {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.is_closed = true;
+        channel.is_only_spent = false;
         if let Some(holder) = channel.lease.holder() {
             self.end(holder, Ending::Expired(channel_id));
         }
@@ -305,12 +342,16 @@ impl Sessions {
         time: LedgerTime,
         now: Instant,
     ) -> Result<(Highest, bool), Rejection> {
-        let Credentials { state, checkpoint, receipt } = credentials;
+        let Credentials { state, checkpoint, receipt, .. } = credentials;
         let channel_id = state.terms.id;
         let session = self.sessions.get(&id).filter(|session| session.ending.is_none());
         let session = session.ok_or(Rejection::Resting)?;
         let is_here =
             session.channels.contains(&channel_id) || session.queued.contains_key(&channel_id);
+        if is_here && self.renew(id, state) {
+            return Ok((Highest::AsOffered, false));
+        }
+        let session = &self.sessions[&id];
         if is_here || session.channels.len().max(session.queued.len()) >= MAX_CHANNELS {
             return Err(Rejection::TooMany);
         }
@@ -318,12 +359,13 @@ impl Sessions {
         if self.channels.len() >= MAX_KNOWN_CHANNELS {
             self.forget_idle(channel_id);
         }
-        if self.channel(state.terms).account.terms != state.terms {
+        if !self.channel(state.terms).account.terms.is_same_channel(&state.terms) {
             return Err(Rejection::Closed);
         }
         self.preempt(channel_id, id);
 
         let channel = self.channel(state.terms);
+        channel.raise_deposit(state.terms.deposit);
         channel.is_confirmed = !is_in_doubt;
         channel.is_closed |= state.closed;
         channel.account.raise(state.saved);
@@ -348,6 +390,26 @@ impl Sessions {
         Ok((highest, paid.0 == 0))
     }
 
+    /// Takes a newer proof of a channel that the session has, and says whether that is what it was.
+    fn renew(&mut self, id: SessionId, state: &ChannelState) -> bool {
+        let Some(channel) = self.channels.get_mut(&state.terms.id) else { return false };
+        let terms = channel.account.terms;
+        if state.terms.deposit < terms.deposit || !terms.is_same_channel(&state.terms) {
+            return false;
+        }
+        channel.raise_deposit(state.terms.deposit);
+        // A lookup, or another copy of the wallet, may have brought the news first.
+        if !channel.renewal_shown_by.as_mut().is_some_and(|shown| shown.insert(id)) {
+            return false;
+        }
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.shortage = CreditShortage::None;
+        }
+        self.wakes.push((id, Wake::Streams));
+        self.revision += 1;
+        true
+    }
+
     fn pay(
         &mut self,
         id: SessionId,
@@ -370,6 +432,7 @@ impl Sessions {
             .outputs
             .extend(session.deliveries.handle_receipt(receipt.channel).map(Output::Sign));
         if channel.account.left().0 == 0 {
+            channel.is_only_spent = !channel.is_closed;
             session.meter.write_off(self.rule.first_window());
             self.retire(receipt.channel);
         }

@@ -56,6 +56,7 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     assert!(!complaint(account).contains("warning"));
     let too_much = failure(&["wallet", "send", account, "900GB", &friend[0], &friend[1]]);
     assert!(too_much.contains("nothing was changed"), "{too_much}");
+    assert!(too_much.contains("in the account"), "{too_much}");
 
     drop(user);
     let user = User::start(&net, &phone, &["--hops", "two"]);
@@ -324,10 +325,16 @@ fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_i
     };
     balance();
     net.stop(&node, Signal::TERM);
-    assert!(number(&balance()["where"]["returning"]) > 0);
+    let before = balance()["where"].take();
+    assert!(
+        number(&before["notes"]) > 128 << 20 && number(&before["channels"]) > COSTS,
+        "{before}"
+    );
     here("collect");
     let after = balance();
     assert_eq!((&after["where"]["notes"], &after["where"]["returning"]), (&0.into(), &0.into()));
+    let free = number(&before["account"]) + number(&before["notes"]);
+    assert!(number(&after["where"]["account"]).abs_diff(free) < COSTS, "{after} after {before}");
 }
 
 /// What the owner is shown for a form that has a link in it.
@@ -348,6 +355,68 @@ fn request(client: &Node, method: &str, path: &str, body: &str) -> String {
     )
     .unwrap();
     std::io::read_to_string(stream).unwrap()
+}
+
+#[test]
+fn a_program_joins_redeems_invites_and_backs_up_by_json_and_gets_true_statuses() {
+    use serde_json::json;
+
+    let net = Devnet::without_validators(1);
+    let friend = friend(&net);
+    let [first, second, spent] = ["1GB", "2GB", "1GB"]
+        .map(|amount| text(&wallet(&friend, &["gift", amount, "--invite"])["link"]));
+    wallet(&friend, &["redeem", &spent]);
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &[]);
+    let page = text(&user.next_line()["page"]);
+    let post_to = |address: String, body: Value| {
+        let mut curl = Command::new("curl");
+        curl.args([
+            "-s",
+            "--noproxy",
+            "*",
+            "-w",
+            "%{http_code}",
+            "--json",
+            &body.to_string(),
+            &address,
+        ]);
+        let mut answer = String::from_utf8(curl.output().unwrap().stdout).unwrap();
+        let status: u16 = answer.split_off(answer.len() - 3).parse().unwrap();
+        (status, serde_json::from_str::<Value>(&answer).unwrap())
+    };
+    let post = |action: &str, body| post_to(page.replace("/?", &format!("/v1/{action}?")), body);
+    let refusal = |action, body| {
+        let (status, answer) = post(action, body);
+        assert!(answer["message"].is_string(), "{answer}");
+        format!("{status} {}", text(&answer["error"]))
+    };
+    let success = |action, body| {
+        let (status, answer) = post(action, body);
+        assert_eq!(status, 200, "{answer}");
+        answer
+    };
+
+    assert_eq!(post_to(page.replace("/?key=", "/v1/join?key=0"), json!({ "link": first })).0, 403);
+    assert_eq!(refusal("backup", json!({})), "409 not_joined");
+    assert_eq!(refusal("join", json!({ "link": "tollgate:x" })), "400 bad_input");
+    assert_eq!(refusal("join", json!({ "link": first, "phrase": "" })), "400 bad_input");
+    assert_eq!(refusal("join", json!({ "lnk": first })), "422 bad_input");
+    let account = success("join", json!({ "link": first }))["account"].clone();
+    assert_eq!(success("join", json!({ "link": first }))["account"], account);
+    let other = wallet(&friend, &["backup"])["phrase"].clone();
+    assert_eq!(refusal("join", json!({ "link": first, "phrase": other })), "409 conflict");
+    assert_eq!(refusal("redeem", json!({ "link": spent })), "410 spent_gift");
+    success("redeem", json!({ "link": second }));
+
+    let gift = |id, amount: u64| json!({ "gift": { "id": id, "amount": amount } });
+    assert_eq!(refusal("invite", gift("much", u64::MAX / 2)), "402 too_little_credit");
+    let links = [(); 2].map(|()| text(&success("invite", gift("sister", 100_000_000))["link"]));
+    assert_eq!(refusal("invite", gift("sister", 200_000_000)), "409 conflict");
+    wallet(&friend, &["redeem", &links[0]]);
+    assert_eq!(refusal("redeem", json!({ "link": links[1] })), "410 spent_gift");
+    assert!(success("invite", json!({}))["link"].is_string());
+    assert_eq!(success("backup", json!({}))["phrase"], wallet(&phone, &["backup"])["phrase"]);
 }
 
 #[test]
@@ -748,6 +817,8 @@ fn a_newcomer_whose_remembered_gift_has_been_taken_is_asked_for_another() {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let friend = friend(&net);
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    // She cannot learn of this until the halt is over. A taker who waited for that would race her first request.
+    wallet(&friend, &["redeem", link]);
     let validators = net.all("validator");
     validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
     let phone = home(&net, "phone");
@@ -757,8 +828,34 @@ fn a_newcomer_whose_remembered_gift_has_been_taken_is_asked_for_another() {
     assert!(user.process.wait().unwrap().success());
     validators[..2].iter().for_each(|validator| net.restart(validator));
     validators[0].read("/v1/supply");
-    wallet(&friend, &["redeem", link]);
     assert_eq!(User::launch(&net, &phone, &[]).next_line()["waiting_for"], "invitation");
+}
+
+#[test]
+fn a_gift_that_a_stopped_newcomer_asked_for_in_a_halt_goes_to_exactly_one_taker() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let friend = friend(&net);
+    let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    let validators = net.all("validator");
+    validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &["--invite", link]);
+    wait("a key", || Path::new(&phone[1]).join("wallet.key").exists().then_some(()));
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+    validators[..2].iter().for_each(|validator| net.restart(validator));
+    validators[0].read("/v1/supply");
+
+    let rival = program(&["wallet", "redeem", link], &friend).output().unwrap();
+    let mut user = User::launch(&net, &phone, &[]);
+    if rival.status.success() {
+        assert_eq!(user.next_line()["waiting_for"], "invitation");
+    } else {
+        assert!(String::from_utf8_lossy(&rival.stderr).contains("spent gift"), "{rival:?}");
+        user.await_connection();
+        let total = wallet(&phone, &["balance"])["total"].as_u64().unwrap();
+        assert!(total.abs_diff(2_000_000_000) < COSTS, "{total}");
+    }
 }
 
 #[test]
@@ -766,6 +863,8 @@ fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let friend = friend(&net);
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+    // She cannot learn of this until the halt is over. A taker who waited for that would race her first request.
+    wallet(&friend, &["redeem", link]);
     let validators = net.all("validator");
     validators[..2].iter().for_each(|validator| net.stop(validator, Signal::KILL));
     let phone = home(&net, "phone");
@@ -779,7 +878,6 @@ fn a_client_that_joined_in_a_halt_and_whose_gift_was_then_taken_starts_and_takes
     drop(user);
     validators[..2].iter().for_each(|validator| net.restart(validator));
     validators[0].read("/v1/supply");
-    wallet(&friend, &["redeem", link]);
 
     let mut user = User::launch(&net, &phone, &[]);
     let has_said = |words| fs::read_to_string(&user.node.log).unwrap().contains(words);

@@ -18,15 +18,15 @@ use tollgate_ledger::{Executed, Ledger};
 use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Purpose,
-    Role, RoutedPrefix, Timestamp, Transaction, Verified,
+    Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Role,
+    RoutedPrefix, Timestamp, Transaction, Verified,
 };
 
 use crate::admission::proof_of_work::Challenges;
 use crate::admission::rate_limits::RateLimits;
 
 /// The credit that pays for a microsecond: about 1 GB for a second of one core. At the usual fees, an
-/// opening fee pays for a spend of four notes, and a receipt for itself if it raises a total by 360 kB.
+/// opening fee pays for a payment with three notes, and a receipt for itself if it raises a total by 360 kB.
 const CREDIT_PER_US: u64 = 1024;
 /// What a relay's least stake may leave unpaid in an epoch: 8,500 receipts, where Driftway's average
 /// relay claims 750. Twice that can be saved up.
@@ -38,7 +38,7 @@ const RESERVE_BURST: Duration = Duration::from_secs(25);
 /// An IP prefix gets as much as this many of its addresses.
 const ADDRESSES_PER_PREFIX: u32 = 16;
 const BURST: Duration = Duration::from_secs(5);
-/// Restoring a wallet asks about 320 notes twice for each week of the last year, all at once:
+/// A wallet from format 1 asks about 320 notes twice for each week of its last year, all at once:
 /// one second's work. This much of an address's allowance is three.
 const RESTORE_BURST: Duration = Duration::from_secs(600);
 
@@ -47,11 +47,11 @@ const RESTORE_BURST: Duration = Duration::from_secs(600);
 pub enum Category {
     /// Channels, passes, transfers and bonds, which pay or lock up credit if they succeed.
     Payments,
-    /// Reads, withdrawals, deposits, and whatever else has no fee.
+    /// Reads, withdrawals, reclaims, and whatever else has no fee.
     Feeless,
     /// Showing a pass to the directory.
     Directory,
-    /// Asking the mint about notes that were not bought lately, as a wallet does to restore itself.
+    /// Reading the records of notes that were not bought lately, as a wallet does to restore itself.
     OldNotes,
 }
 
@@ -60,6 +60,10 @@ pub enum Category {
 pub struct Requester {
     pub address: IpPrefix,
     pub proof: Option<ProofOfWork>,
+    /// That work has been taken already, and covers all of the request.
+    pub has_paid: bool,
+    /// Another validator was asked first.
+    pub is_backup: bool,
 }
 
 /// How a request was paid for.
@@ -121,7 +125,7 @@ impl Allowances {
 impl Category {
     pub fn of(transaction: &Transaction) -> Self {
         let pays = match transaction {
-            Transaction::Spend(spend) => !matches!(spend.purpose, Purpose::Deposit(_)),
+            Transaction::Pay(_) => true,
             Transaction::Account(order) => {
                 !matches!(order.unverified().action, Action::Withdraw(_))
             }
@@ -156,7 +160,9 @@ impl Charges {
         now: Duration,
     ) -> Result<Payment, RpcError> {
         let hashes = cost_us * Challenge::HASHES_PER_US;
-        if from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now)) {
+        if from.has_paid
+            || from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now))
+        {
             return Ok(Payment::Work);
         }
         if self.categories[category as usize].is_open(from.address, now) {
@@ -243,6 +249,8 @@ mod tests {
         Requester {
             address: IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into()),
             proof: None,
+            has_paid: false,
+            is_backup: false,
         }
     }
 
@@ -276,7 +284,12 @@ mod tests {
             let address = IpPrefix::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
             let now = MINUTE * u32::from(*request) / 60_000;
             charges
-                .collect(Category::Feeless, Requester { address, proof: None }, 1_000, now)
+                .collect(
+                    Category::Feeless,
+                    Requester { address, proof: None, has_paid: false, is_backup: false },
+                    1_000,
+                    now,
+                )
                 .is_ok()
         };
         let free_ms_per_s = (0..60_000).filter(is_free).count() / 60;

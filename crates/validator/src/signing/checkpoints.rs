@@ -19,7 +19,7 @@ use crate::context::Context;
 const REMEMBERED: usize = 4096;
 const ACKNOWLEDGEMENTS_KEPT: Duration = Duration::from_secs(5);
 /// A certificate that takes longer than this may never come.
-const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
+const CERTIFIED_WITHIN: Duration = Duration::from_millis(rpc::WAIT_MS / 2);
 const HEARTBEAT_MS: u64 = 1000;
 
 /// Where a transaction's answer goes. Dropping it tells its senders to try again.
@@ -133,12 +133,16 @@ impl Certifier {
             saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()?
         };
         let block = self.context.host.within(CERTIFIED_WITHIN, block.find(Option::clone)).await?;
-        Some(Answer { block, place, outcome })
+        self.is_in_force(&block.1).then_some(Answer { block, place, outcome })
     }
 
     /// The newest certified checkpoint, once there is one.
     pub async fn newest(&self) -> Certified<Checkpoint> {
-        self.newest.find(Option::clone).await
+        self.newest.find(|newest| newest.clone().filter(|it| self.is_in_force(it))).await
+    }
+
+    fn is_in_force(&self, checkpoint: &Certified<Checkpoint>) -> bool {
+        checkpoint.era() >= self.context.network.era()
     }
 
     /// Whether this validator came to the same checkpoint.

@@ -30,11 +30,15 @@ const VERSION: u8 = 5;
 const SAVES_PER_EPOCH: u64 = 20;
 /// With many relays the file is saved less often. Heartbeats soon make up for an old one.
 const SAVED_BYTES_PER_S: f64 = (128 << 10) as f64;
+/// The pause after weighing the directory, for each relay in it: 20 s with 200,000.
+const WEIGHING_PAUSE: Duration = Duration::from_micros(100);
 
 pub struct DirectoryService {
     context: Arc<Context>,
+    archive: Arc<Archive>,
     directory: Arc<RwLock<Directory>>,
     unsaved: Notify,
+    unweighed: Notify,
     /// The relays that have announced since the start, while this validator was not caught up. Its disk may be
     /// an old one, so until it is, it lists no others.
     heard_anew: Mutex<BTreeSet<RelayId>>,
@@ -58,7 +62,9 @@ impl DirectoryService {
             prefixes: Mutex::new(prefixes),
             heartbeats: Heartbeats::start(context.clone()),
             directory: Arc::new(RwLock::new(directory)),
+            archive,
             unsaved: Notify::new(),
+            unweighed: Notify::new(),
             heard_anew: Mutex::default(),
             standings: Mutex::default(),
             signings: Limit::new(10, 500),
@@ -71,8 +77,9 @@ impl DirectoryService {
             unlocked.directory.write().await.unlock(&secret);
             secrets::save(&unlocked.context, secrets::DIRECTORY, &secret).await;
         });
-        this.context.spawn(this.clone().follow(archive));
+        this.context.spawn(this.clone().follow());
         this.context.spawn(this.clone().save());
+        this.context.spawn(this.clone().weigh());
         this
     }
 
@@ -190,6 +197,9 @@ impl DirectoryService {
             let heard = if is_firsthand { now } else { now.min(Timestamp(*serial)) };
             directory.accept(news, heard);
         }
+        if !directory.is_weighed() {
+            self.unweighed.notify_one();
+        }
         self.unsaved.notify_one();
         Ok(())
     }
@@ -260,11 +270,11 @@ impl DirectoryService {
     ) -> Result<Vec<Listing>, RpcError> {
         let picked = self.only_sure(self.pick(pick).await?);
         let settled = self.standings.lock().clone();
+        let summary = settled.as_ref().map(|settled| self.archive.show(&settled.summary));
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
-            let payout = settled
-                .as_ref()
-                .and_then(|settled| settled.payouts.prove(relay, &settled.summary).into_row());
+            let payout = (settled.as_ref().zip(summary.as_ref()))
+                .and_then(|(settled, summary)| settled.payouts.prove(relay, summary).into_row());
             Listing { descriptor, payout }
         };
         Ok(picked.into_iter().map(listing).collect())
@@ -289,10 +299,25 @@ impl DirectoryService {
         }
     }
 
-    async fn follow(self: Arc<Self>, archive: Arc<Archive>) {
+    /// Each validator hears of relays in an order of its own, and `f + 1` must agree on a deal.
+    async fn weigh(self: Arc<Self>) {
+        loop {
+            let mut directory = self.directory.clone().write_owned().await;
+            if directory.is_weighed() {
+                drop(directory);
+                self.unweighed.notified().await;
+                continue;
+            }
+            let pause = WEIGHING_PAUSE * directory.known() as u32;
+            self.context.host.compute(move || directory.weigh_changes()).await;
+            self.context.host.sleep(pause).await;
+        }
+    }
+
+    async fn follow(self: Arc<Self>) {
         let mut next = Epoch(0);
         loop {
-            let settled = archive.newest_from(next).await;
+            let settled = self.archive.newest_from(next).await;
             next = settled.epoch().next();
             *self.standings.lock() = Some(settled.clone());
             let mut directory = self.directory.clone().write_owned().await;

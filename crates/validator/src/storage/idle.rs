@@ -213,7 +213,7 @@ impl IdleArchive {
     /// Writes and indexes the runs that a snapshot has given up, and deletes those that are over. It blocks.
     pub fn flush(&self, disk: &dyn Disk, runs: &[FlushedRun]) -> Option<Self> {
         let catalogue =
-            Catalogue { segments: self.catalogue.with_runs(disk, runs), ..self.catalogue };
+            Catalogue { segments: self.catalogue.with_runs(disk, runs), ..self.catalogue.clone() };
         for old in self.catalogue.runs().filter(|old| !catalogue.segments.contains(old)) {
             disk.remove(&old.span.file());
         }
@@ -345,7 +345,7 @@ mod tests {
         let found = Vec::from_iter((0..CHANNELS).step_by(3).map(|number| world.deposit(number)));
         assert!(found.contains(&None) && !found.contains(&Some(None)));
         assert!(world.archive.files.index(&world.disk, segment).is_err());
-        assert_eq!(world.archive.catalogue.repair(&world.disk), Ok(()));
+        assert_eq!(world.archive.catalogue.repair(&world.disk), []);
         assert!(world.archive.files.index(&world.disk, segment).is_ok());
     }
 }

@@ -10,7 +10,7 @@ use tollgate_engine::Subject;
 use tollgate_engine::simulation::Simulation;
 use tollgate_engine::wire::{Interceptor, Topic, Transport, block_request, is_well_formed};
 use tollgate_protocol::{
-    BlindedMessage, Denomination, Digest, Epoch, Generation, NoteRequest, ValidatorId, codec,
+    BlindedMessage, Denomination, Digest, Epoch, EraNumber, NoteRequest, ValidatorId, codec,
 };
 use tollgate_validator::wire::{Batch, Entry, Fetch, PeerMessage, Span};
 
@@ -117,7 +117,7 @@ impl Schemer {
         let eager = self.coin();
         for _ in 0..self.simulation.roll(0..40) {
             let batch = self.make(status.height);
-            liar.send(&to, &PeerMessage::Held(vec![batch.digest]));
+            liar.send(&to, &PeerMessage::held(vec![batch.digest]));
             liar.send(&to, &PeerMessage::Batch { eager, bytes: batch.bytes.into() });
         }
     }
@@ -128,7 +128,7 @@ impl Schemer {
         let message = match self.simulation.roll(0..4) {
             0 => PeerMessage::Offer(digests),
             1 => PeerMessage::Missing(digests),
-            2 => PeerMessage::Held(digests),
+            2 => PeerMessage::held(digests),
             _ => PeerMessage::Needs(self.simulation.roll(0..=status.height)),
         };
         liar.send(&status.committee, &message);
@@ -174,8 +174,8 @@ impl Schemer {
             wire.send(Topic::Backfill, to, block_request(simulation.roll(0..=height)));
             let blinded = BlindedMessage([simulation.roll(..=u8::MAX); _]);
             let notes = vec![NoteRequest { denomination: Denomination::SMALLEST, blinded }];
-            let evidence = codec::encode(&(simulation.roll(0..=2 * height), vec![Generation(0)]));
-            let ask = codec::encode(&(0_u8, Subject::Notes(notes), evidence));
+            let evidence = codec::encode(&simulation.roll(0..=2 * height));
+            let ask = codec::encode(&(0_u8, Subject::Notes(EraNumber::GENESIS, notes), evidence));
             assert!(is_well_formed(Topic::Signing, &ask));
             wire.send(Topic::Signing, to, ask.into());
         }

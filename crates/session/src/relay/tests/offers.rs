@@ -187,3 +187,54 @@ fn a_payer_signs_nothing_on_a_revoked_channel_and_what_it_owes_once_that_is_retu
     pair.payer.handle_revoke(revoke);
     assert!(!pair.payer.awaits_turn(), "it owes nothing");
 }
+
+#[test]
+fn a_renewals_proof_raises_the_deposit_in_place_and_an_older_proof_never_lowers_it() {
+    let mut pair = Pair::new();
+    let key = pair.attach(1000);
+    assert_eq!(pair.send(0, u64::MAX), 1000);
+    let show = |pair: &mut Pair, deposit| {
+        let proved = as_opened(terms(key.id(), deposit));
+        pair.relay.handle_attach(pair.id, Ok(&proved), TIME, pair.now)
+    };
+    assert_eq!(
+        [3000, 3000, 1000].map(|deposit| show(&mut pair, deposit)),
+        [Some(false), None, None]
+    );
+    assert_eq!(pair.send(0, u64::MAX), 2000);
+    pair.reconnect(terms(key.id(), 1000));
+    assert!(pair.relay.handle_receipt(pair.id, &receipt(&key, 2999), TIME).is_ok());
+    let over = pair.relay.handle_receipt(pair.id, &receipt(&key, 3001), TIME);
+    assert_eq!(over, Err(Ending::OverflowingReceipt));
+}
+
+#[test]
+fn two_copies_of_a_wallet_can_each_show_one_renewal() {
+    let mut pair = Pair::new();
+    let key = pair.attach(1000);
+    let copy = pair.relay.open(pair.now);
+    let mut show = |session, deposit| {
+        let proved = as_opened(terms(key.id(), deposit));
+        pair.relay.handle_attach(session, Ok(&proved), TIME, pair.now).is_some()
+    };
+    assert!(show(copy, 1000) && show(copy, 3000) && show(pair.id, 3000));
+}
+
+#[test]
+fn a_renewal_reopens_a_channel_that_was_only_spent_and_none_that_the_relay_has_closed() {
+    for (total, is_released, is_disclosed) in
+        [(1000, false, false), (10, true, false), (1000, false, true)]
+    {
+        let mut pair = Pair::new();
+        let key = pair.attach(1000);
+        pair.relay.handle_receipt(pair.id, &receipt(&key, total), TIME).unwrap();
+        if is_released {
+            pair.relay.handle_release(pair.id, key.id(), TIME);
+        }
+        if is_disclosed {
+            pair.relay.handle_disclosed(terms(key.id(), 1000), TIME);
+        }
+        let answer = offer(&mut pair.relay, &as_opened(terms(key.id(), 3000)));
+        assert_eq!(answer.is_ok(), !is_released && !is_disclosed);
+    }
+}
