@@ -54,6 +54,25 @@ This is the product at "mux: keep probing beside a sender that fills the queue",
 
 A page costs 1.20 times its size on the wire on *far*, and 1.33 on *hostile*; with two hops, 1.48 and 1.57. TCP takes 1.07 and 1.13. Relays are paid 1.00 times with one hop and 2.05 with two, so they bear the rest.
 
+**With the lane off, the same cases met 13.** That is the default, at "client, relay: leave the UDP lane off until it can pass for HTTP/3", and again one round. So this is what the lane is worth:
+
+| | Off | On |
+| --- | --- | --- |
+| A page's time over plain TCP's: *good* | 0.80; 1.00 | 0.78; 0.85 |
+| *far* | 0.68; 0.77 | 0.53; 0.52 |
+| *hostile* | 1.06; 1.16 | 0.48; 0.48 |
+| A download's speed over TCP's, *hostile* | 0.96; 0.96 | 1.20; 1.20 |
+| A call's bad packets, *far*, % | 2.9; 3.7 | 0; 0 |
+| *hostile* | 44; 81 | 0.3; 0 |
+| A crowd's longest stall, s | 9.3; 12.2 | 2.3; 12.1 |
+| The gap at a new address, s | 0.58; 0.61 | 0.35; 0.31 |
+
+## A relay's CPU
+
+With one stream on loopback, and UDP blocked, a relay took 1.53 to 1.62 times shadowsocks-rust's CPU in three runs, at 0.76 to 0.84 of its speed. The targets are 1.15 and 0.9.
+That build had no link-time optimisation, and its profile shows iterators that were not inlined. A build of the old session gave 1.38 and 0.86 in one run on the same cores, but was not made the same way.
+A tenth of the time is one copy, of a stream's chunks into a packet, which a vectored write would save. Neither the UDP lane's CPU nor that for 200 users has been measured in the product.
+
 ## The crowd behind a first hop
 
 Packet captures at a first hop of 400 kbps showed two faults, and mending them took the longest stall from 15 s to between 9 and 12.
