@@ -68,3 +68,68 @@ Three things had to come back in a new form:
 - That spare lanes stalled because of BBR's pacing. Two bulk connections had filled the user's queue.
 - That a run with under 1% late packets is sound. With 12 runs of the product on 3 cores none was flagged, and pages on *good* took 1.3 and 2.5 s. With 4 they took 0.66 and 0.84 s.
 - That an exit could be given up after 3 s. The prototypes did, but a path with 15% loss is often silent for longer, and promise 5 keeps its connections. The product still waits until every way has failed.
+
+## The product without UDP
+
+This is one round at "mux: size an ordered lane's window by the last seconds", with 8 runs at a time on 3 cores and no link-time optimisation. **It met 24 of these 42 targets**, where the prototype met 31.
+The old session's figures are medians of five rounds on another machine. Misses are bold.
+
+| | Old session | Now | Target |
+| --- | --- | --- | ---: |
+| A page over plain TCP's: *good* | 0.77; 1.12 | 0.78; **0.99** | 0.85 |
+| *far* | 0.66; 1.01 | **0.71**; **0.75** | 0.68 |
+| *hostile* | 0.80; 1.42 | **1.21**; **1.53** | 0.80 |
+| A call's bad packets on *far*, % | 27; 100 | 0.1; 4.4 | 10 |
+| On *hostile* | 85; 100 | 26; **76** | 30 |
+| A request beside a download over one alone, worst link | 3.4; 4.7 | 1.2; 1.8 | 2 |
+| A cold start on *far*, s | 3.3; 4.0 | **4.5**; **4.4** | 3 |
+| A crowd on a fallen link: longest stall, s | 7; 12 | 5.7; **12.2** | 7 |
+| Its requests answered, % | 0; 0 | 98; **55** | 85 |
+| The share of the link that it uses | 0.6; 0.6 | **0.58**; **0.55** | 0.8 |
+| One download over small first hops, over TCP's | 0.94 | **1.8** | 2.2 |
+| Gap when a first hop dies, s | 1.6 | **1.5** | 1 |
+| When the exit dies | 11.7; 13.4 | **11.3**; **12.8** | 3 |
+| At a new address | 2.2; 1.7 | 0.46; 0.63 | 1 |
+
+Two hops were paid 2.06 to 2.07 times a page, and about 2.0 times a download. So first hops get 6 to 7% extra on pages, for handshakes, framing and copies together. It is 6% with no loss too.
+
+The next commit lengthened the window's memory, gave direct lanes a larger floor, and paid for a third first hop. In one shorter run, with a floor of 1 MiB that was then cut to 64 KiB, pages took 2.4; 2.6 s on *far* and 5.9; 6.8 s on *hostile*.
+One download got 2.1 times TCP's speed, and four got 2.8. But with one hop on *hostile* a download got only 3.1 Mbps, against the old session's 7.6, and 67% of a call was bad. Other runs got 5.4 and 7.7 Mbps. That is not traced.
+
+## Crowds in the simulation
+
+The first version stalled three worlds that the old session passed. These are 3 draws of `slowed-hop`, where the old session's longest stall was 20 s, with 2 transfers failed.
+
+| Change | Draws that stall | Longest stall, s | Transfers failed |
+| --- | ---: | ---: | ---: |
+| None | 3 | 46 | 544 |
+| No spare lanes (not kept) | 0 | 20 | 540 |
+| One spare lane (not kept) | 0 | 27 | 489 |
+| No overdraft of quanta (not kept) | 3 | 56 | 588 |
+| The window goes by the last seconds and not by rounds, and nothing is copied into a full queue | 3 | 36 | 218 |
+| And no lanes are added to an overloaded link | 0 | 26 | 133 |
+| And urgent packets overdraw a window by at most its own size | 0 | 28 | 169 |
+
+With 8 draws at the last commit, `slowed-exit`, `crowded-hop`, `crawling-exit`, `cancels-behind-slow-hop` and, for the first time, `cancels-at-crawling-exit` are clean.
+**`slowed-hop` stalls in 2 draws, for up to 35 s**, so its test fails. `cancels-behind-hop` still stalled in all 3 draws that were last run, and once also cut a connection. Nine random seeds were clean, at an earlier commit.
+
+## What is left
+
+In order. The first three must be done before this replaces the old session.
+
+1. **`slowed-hop`.** Its stalls were of users who restart on the fallen link, and one spare lane each already costs them 7 s. About 60 connections a draw also fail to open in 40 s, which hardly any did before.
+   Try closing spare lanes, and returning the window's memory to 5 round trips, while the first hop says `Overloaded`. `cancels-behind-hop` may then need its expected failure looked at.
+2. **`a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody`** failed: the ring gained 0.96 and 1.04 links, where the test wants 1.1 to 1.35. Honest relays' scores were whole.
+   Sockets are no longer braked during a census, which may mend it. It has not been run since.
+3. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
+4. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
+5. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
+6. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
+7. **A dead exit** is still waited for until every way has failed. Dials to all ways at once, with a timeout from the round trip, might give 4 to 5 s without cutting lossy paths' connections.
+8. **A dead first hop** costs 1.5 s, against the prototype's 0.33. The exit's and the client's lanes probably stall one after the other.
+9. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
+10. **Repeats are charged as overhead** at the exit, so after a first hop's death a small exit sends them at 1/16 of its limit.
+11. A third first hop comes only after 8 MB and a hold-down of 5 to 10 s. `Role::Standby` is no longer used by the client, and could go.
+12. **Not begun:** taking two hops only when they are needed or much faster, and closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
+    For that, an exit would encrypt a stream's bytes beyond the earned credit, by offset, and send each range's key on the control stream once a receipt covers it. The multiplexer needs no change:
+    it already counts what has arrived apart from what is taken, and the control stream overtakes bulk. The payer would have to sign for those bytes on arrival.

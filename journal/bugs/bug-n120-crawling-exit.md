@@ -48,3 +48,4 @@
   It has costs. On a full link of 400 kbps applications got 12 to 30% fewer bytes, though several times more small requests were answered. At 160 kB/s a first hop's overhead rose from 2.0 to 3.6%, which its user pays. Two-hop users' small requests still mostly went unanswered.
   One client that could reach only one relay of six stayed unconnected for 90 s, which was not traced or repeated.
 - **The check of the promises** then ran [eight seeds](../promise-check.md#three-seeds-at-5bb23095), in which no funded user stalled for over 25 s. But two sessions stayed at 1 to 2 kB/s for 33 and 53 s after their links were mended, as some may have before this fix. That was not traced, and has no test.
+- **With [lanes](../multipath.md),** requests overtake queued bytes, and a lane that crawls with cancelled ones is closed. The expected failure now passes all 8 draws, with stalls of up to 29 s. The check of the promises has not been run on it.

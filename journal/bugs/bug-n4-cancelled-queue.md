@@ -26,3 +26,4 @@
   Expected to fail: `directed_cancelled_downloads_behind_a_crawling_first_hop_stall_no_user`, which fails if any of 8 draws stalls. All did before, for 58 to 74 s. With the window, 4 of 5 did, for up to a minute or so.
 - **Cost.** N36's.
 - **Tries at breaking it.** A tester's cancellation on a slow hop delayed an answer by 0.7 s, against 2.6 before. After a fall from 20 Mbps to 400 kbps, even one user waited 20 s, as before.
+- **With [lanes](../multipath.md),** cancelled bytes are never sent again, but those in the first hop still come first unless the session has a spare lane. The expected failure still stalled in 3 draws of 3.
