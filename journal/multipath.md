@@ -92,6 +92,7 @@ The old session's figures are medians of five rounds on another machine. Misses 
 | At a new address | 2.2; 1.7 | 0.46; 0.63 | 1 |
 
 Two hops were paid 2.06 to 2.07 times a page, and about 2.0 times a download. So first hops get 6 to 7% extra on pages, for handshakes, framing and copies together. It is 6% with no loss too.
+The other 42 targets are stricter, and assume UDP. With [the UDP lane](udp-lanes.md) off, as it is by default, the product met 13 of them, and with it on, 29.
 
 The next commit lengthened the window's memory, gave direct lanes a larger floor, and paid for a third first hop. In one shorter run, with a floor of 1 MiB that was then cut to 64 KiB, pages took 2.4; 2.6 s on *far* and 5.9; 6.8 s on *hostile*.
 One download got 2.1 times TCP's speed, and four got 2.8. But with one hop on *hostile* a download got only 3.1 Mbps, against the old session's 7.6, and 67% of a call was bad. Other runs got 5.4 and 7.7 Mbps. That is not traced.
@@ -122,6 +123,7 @@ In order. The first three must be done before this replaces the old session.
 2. **`a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody`** failed: the ring gained 0.96 and 1.04 links, where the test wants 1.1 to 1.35. Honest relays' scores were whole.
    Sockets are no longer braked during a census, which may mend it. It has not been run since.
 3. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
+   [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
 4. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
 5. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
 6. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.

@@ -104,7 +104,7 @@ mod tests {
     #[test]
     fn a_window_outlasts_a_pages_pause_but_not_a_long_one() {
         let mut rtt = Rtt::new(Duration::from_millis(100));
-        rtt.add(Duration::from_millis(100), false, Time::ZERO);
+        rtt.add(Duration::from_millis(100), None, false, Time::ZERO);
         let mut window = OrderedWindow::new(Time::ZERO);
         window.handle_ack(1e6, Duration::ZERO, &rtt, Duration::from_millis(1400));
         window.advance(&rtt, Duration::from_millis(2400));
