@@ -87,6 +87,10 @@ impl Session {
         if self.crawled_at.is_some_and(|at| now < at + SUCCESSION) {
             lane.start_gently();
         }
+        // Only a direct session has a UDP lane.
+        if carrier == Carrier::Datagram {
+            self.lanes.values_mut().for_each(Lane::handle_direct);
+        }
     }
 
     /// Says that an ordered lane runs through no first hop, which would queue whatever it is sent.

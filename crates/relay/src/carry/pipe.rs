@@ -65,6 +65,9 @@ impl Pipes {
 
     pub(super) async fn serve(&self, peer: &Peer, target: Target, stream: RawStream) {
         let is_udp = matches!(target, Target::Datagrams { .. });
+        if matches!(target, Target::Relay(_)) {
+            peer.meter.with(|sessions, id| sessions.handle_next_hop(id));
+        }
         let dialled = tokio::select! {
             biased;
             () = poll_fn(|cx| stream.poll_cancelled(cx)) => return,
