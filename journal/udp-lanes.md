@@ -82,10 +82,23 @@ Packet captures at a first hop of 400 kbps showed two faults, and mending them t
 
 After that a quarter still went to the exit, and a fifth in bare acknowledgements to users. Each byte is acknowledged by two sessions and by TCP, and signed for twice.
 
+## What a censor sees of lanes
+
+With the UDP lane off, we repeated [the censor's attacks](censor-attacks.md), but recorded for only 3.5 minutes, on 3 cores that were busy: 524 flows of Tollgate's and 227 of Chromium's. That is too few to resolve 0.1% false positives, so these shares are rough.
+
+| It sees | The handshake's sizes | Those and its times | The first 30 packets | The rest of the flow |
+| --- | ---: | ---: | ---: | ---: |
+| Caught before lanes, in a full recording | 0% | 3% | 99.9% | 100% |
+| Now | 0% | 27% | 99.2% | 40%, with an AUC of 0.997 |
+
+The times differ in the wait for the relay's hello, which may be only the busy machine. **One tell is new:** a fifth of the flows have a record of exactly 2,826 bytes, which is a slow lane's packet, and none of Chromium's has.
+A visit makes about 6 connections to three relays. Of the first 53 probes, 50 got the site's answer. The others are the silent UDP port, the time to answer, and the limit after 8 MB, as before.
+
 ## What is left
 
 1. **Make the lane pass for HTTP/3**, to the cover site's name and only where that site has it. Until then it stays off.
 2. A port mapping asks only for TCP, so a relay behind a router has no UDP lane. A punched path is still one QUIC stream, where this lane could take QUIC's place.
 3. Probers, the simulation and the second client do not use the lane. Once it is on by default, probers must, or a relay could favour TLS.
 4. A crawling lane could hold its acknowledgements for its next packet of payload.
-5. The brake on TCP does not restart BBR after a collapse, as the QUIC prototype's did.
+5. Vary the size of a slow ordered lane's packets, and repeat the classifier in full on quiet cores.
+6. The brake on TCP does not restart BBR after a collapse, as the QUIC prototype's did.
