@@ -92,7 +92,7 @@ With the UDP lane off, we repeated [the censor's attacks](censor-attacks.md), bu
 | Now | 0% | 27% | 99.2% | 40%, with an AUC of 0.997 |
 
 The times differ in the wait for the relay's hello, which may be only the busy machine. **One tell is new:** a fifth of the flows have a record of exactly 2,826 bytes, which is a slow lane's packet, and none of Chromium's has.
-A visit makes about 6 connections to three relays. Of the first 53 probes, 50 got the site's answer. The others are the silent UDP port, the time to answer, and the limit after 8 MB, as before.
+A visit makes about 6 connections to three relays. Of 54 probes, 51 got the site's answer. The others are the silent UDP port, the time to answer, and the limit after 8 MB, as before.
 
 ## What is left
 
