@@ -63,6 +63,9 @@ Three things had to come back in a new form:
 - A request waited for its session's next quantum behind a download. Short chunks may now overdraw it by 8 KiB.
 - A spare lane's stream in a first hop outgrew 4 KiB outstanding and became bulk. A stream of short writes now stays urgent up to 32 KiB.
 
+Two faults of the new code were found by old tests. The brake on TCP changed what a census measured, and is now off during probes and censuses.
+And putting off the acknowledgement of small uploads left an exit's last request unpaid, so only first hops do that.
+
 ## Wrong guesses
 
 - That spare lanes stalled because of BBR's pacing. Two bulk connections had filled the user's queue.
@@ -111,27 +114,25 @@ The first version stalled three worlds that the old session passed. These are 3 
 | And no lanes are added to an overloaded link | 0 | 26 | 133 |
 | And urgent packets overdraw a window by at most its own size | 0 | 28 | 169 |
 
-With 8 draws at the last commit, `slowed-exit`, `crowded-hop`, `crawling-exit`, `cancels-behind-slow-hop` and, for the first time, `cancels-at-crawling-exit` are clean.
+With 8 draws at "mux: let a direct lane start with a page's document", `slowed-exit`, `crowded-hop`, `crawling-exit`, `cancels-behind-slow-hop` and, for the first time, `cancels-at-crawling-exit` are clean.
 **`slowed-hop` stalls in 2 draws, for up to 35 s**, so its test fails. `cancels-behind-hop` still stalled in all 3 draws that were last run, and once also cut a connection. Nine random seeds were clean, at an earlier commit.
 
 ## What is left
 
-In order. The first three must be done before this replaces the old session.
+In order. The first two must be done before this replaces the old session.
 
 1. **`slowed-hop`.** Its stalls were of users who restart on the fallen link, and one spare lane each already costs them 7 s. About 60 connections a draw also fail to open in 40 s, which hardly any did before.
    Try closing spare lanes, and returning the window's memory to 5 round trips, while the first hop says `Overloaded`. `cancels-behind-hop` may then need its expected failure looked at.
-2. **`a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody`** failed: the ring gained 0.96 and 1.04 links, where the test wants 1.1 to 1.35. Honest relays' scores were whole.
-   Sockets are no longer braked during a census, which may mend it. It has not been run since.
-3. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
+2. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
    [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
-4. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
-5. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
-6. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
-7. **A dead exit** is still waited for until every way has failed. Dials to all ways at once, with a timeout from the round trip, might give 4 to 5 s without cutting lossy paths' connections.
-8. **A dead first hop** costs 1.5 s, against the prototype's 0.33. The exit's and the client's lanes probably stall one after the other.
-9. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
-10. **Repeats are charged as overhead** at the exit, so after a first hop's death a small exit sends them at 1/16 of its limit.
-11. A third first hop comes only after 8 MB and a hold-down of 5 to 10 s. `Role::Standby` is no longer used by the client, and could go.
-12. **Not begun:** taking two hops only when they are needed or much faster, and closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
+3. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
+4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
+5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
+6. **A dead exit** is still waited for until every way has failed. Dials to all ways at once, with a timeout from the round trip, might give 4 to 5 s without cutting lossy paths' connections.
+7. **A dead first hop** costs 1.5 s, against the prototype's 0.33. The exit's and the client's lanes probably stall one after the other.
+8. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
+9. **Repeats are charged as overhead** at the exit, so after a first hop's death a small exit sends them at 1/16 of its limit.
+10. A third first hop comes only after 8 MB and a hold-down of 5 to 10 s. `Role::Standby` is no longer used by the client, and could go.
+11. **Not begun:** taking two hops only when they are needed or much faster, and closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
     For that, an exit would encrypt a stream's bytes beyond the earned credit, by offset, and send each range's key on the control stream once a receipt covers it. The multiplexer needs no change:
     it already counts what has arrived apart from what is taken, and the control stream overtakes bulk. The payer would have to sign for those bytes on arrival.
