@@ -115,18 +115,19 @@ The first version stalled three worlds that the old session passed. These are 3 
 | And urgent packets overdraw a window by at most its own size | 0 | 28 | 169 |
 
 With 8 draws at "mux: let a direct lane start with a page's document", `slowed-exit`, `crowded-hop`, `crawling-exit`, `cancels-behind-slow-hop` and, for the first time, `cancels-at-crawling-exit` are clean.
-**`slowed-hop` stalls in 2 draws, for up to 35 s**, so its test fails. `cancels-behind-hop` still stalled in all 3 draws that were last run, and once also cut a connection. Nine random seeds were clean, at an earlier commit.
+**`slowed-hop` stalls in 2 draws, for up to 35 s**, so its test fails. `cancels-behind-hop` still stalled in all 3 draws that were last run, and once also cut a connection.
+At "docs: mend links to the requests", `slowed-hop` stalls in 1 draw of 8, for 31.5 s, and 12 random seeds are clean.
 
 ## What is left
 
-In order. The first two must be done before this replaces the old session.
+In order. Items 1, 2 and 4 must be done before this replaces the old session.
 
 1. **`slowed-hop`.** Its stalls were of users who restart on the fallen link, and one spare lane each already costs them 7 s. About 60 connections a draw also fail to open in 40 s, which hardly any did before.
    Try closing spare lanes, and returning the window's memory to 5 round trips, while the first hop says `Overloaded`. `cancels-behind-hop` may then need its expected failure looked at.
 2. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
    [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
 3. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
-4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
+4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together. A slow lane's packets also make [records of one fixed size](udp-lanes.md), 2,826 bytes, which must be drawn at random.
 5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
 6. **A dead exit** is still waited for until every way has failed. Dials to all ways at once, with a timeout from the round trip, might give 4 to 5 s without cutting lossy paths' connections.
 7. **A dead first hop** costs 1.5 s, against the prototype's 0.33. The exit's and the client's lanes probably stall one after the other.
