@@ -1,0 +1,141 @@
+# One session over several lanes
+
+**Not in the product yet.** The code that this entry describes is commit ab8561e5, which is in the history and not in the tree. `git diff 39b05fb5 ab8561e5 -- . ':!journal' | git apply -3` brings it back.
+
+## The problem
+
+A session was HTTP/2 in one ordered byte stream, through one first hop. Bytes were fixed in that order long before they left, so nothing could overtake them,
+a resumption replayed even cancelled ones, and volunteers' links did not add up. Nine limits had grown round that ([N4](bugs/bug-n4-cancelled-queue.md), [S5](bugs/bug-s5-shrinking-link.md), [N120](bugs/bug-n120-crawling-exit.md)).
+Of 84 targets on emulated links, half with UDP blocked, it met 15. The links are *good* (40 ms, 50 Mbps), *far* (200 ms, 1% loss, 20 Mbps) and *hostile* (300 ms, 5%, 10 Mbps),
+with relays of 10 Mbps, a crowded relay that falls from 30 Mbps to 400 kbps, and relays that die.
+
+## Two prototypes
+
+Each was a sans-I/O core and a throwaway proxy with real TLS, a credit window and signed receipts, but no disguise, ledger or scheduler.
+Ours is last whole in `mux: start gently on a crowded link, and recover at once from a silence`. The other is `multipath: try one QUIC session over lanes that the session steers`.
+These are single rounds, on 3 cores of a busy machine, and pages vary by 10% between runs. Pairs are one hop; two hops.
+
+| | Our multiplexer | Multipath QUIC (`noq`) | Target |
+| --- | --- | --- | --- |
+| Targets met, with UDP and without | 37 and 31 of 42 | 37 and 40 | all |
+| Page on *hostile*, over plain TCP's, with UDP | 0.57; 0.61 | 0.53; 0.56 | 0.55 |
+| The same without | 0.91; 0.83 | 0.64; 0.63 | 0.80 |
+| A call's bad packets on *hostile* without UDP, % | 48; 50 | 26; 29 | 30 |
+| Crowd without UDP: longest stall, s | 3.6; 15 | 4.8; 6.9 | 7 |
+| One download over three small first hops, over TCP's | 3.1 | 3.0 | 2.5 |
+| Gap when a first hop dies, with UDP and without, s | 0.21 and 0.33 | 0.46 and 0.67 | 0.5 and 1 |
+| Relay CPU over shadowsocks's on TLS: one stream | 1.24 (1.17 in one turn) | 5.4 (2.3 at best) | 1.15 |
+| The same with 200 users at 2 Mbps | 3.0 (2.1 in one turn) | 4.1 | 2.5 |
+| Paid to first hops beyond the payload, pages at 1% loss | 2 to 3% | 6 to 8% | 5% |
+
+QUIC met more targets, and ours was chosen. QUIC's lead was all without UDP, and seemed to come from parts outside the library: a brake on TCP's pacing, and more copies of urgent packets.
+Those could be moved, and its CPU could not: it has one packet size for all lanes, and encrypts twice. Its streams also confirm arrival and not delivery, which payment needs.
+
+What single changes gave our prototype:
+
+| Change | Before | After |
+| --- | --- | --- |
+| A pacer that makes up for 10 ms of lateness, and an estimate that falls only in rounds that met a queue | Page on *far* 3.6 s | 2.3 s |
+| One TCP connection for bulk instead of two on the same bottleneck | 66% of a call bad on *far* | 2% |
+| The same | Page on *hostile* 4.9 s | 5.7 s |
+| Bulk never moves to a spare lane, and a lane that still delivers is not redialled | 68% of a crowd's requests answered | 100% |
+| After a pause the client repeats what it has taken, on another lane | Gap of 0.58 s when a first hop dies | 0.23 s |
+| Reno and 5 spare lanes instead of BBR and 3 (not kept) | 45% of a call bad on *hostile* | 35% |
+
+The fifth mattered because the dead hop takes the last acknowledgements with it, and the exit began by repeating what had arrived.
+
+## Two hops stay nested
+
+Both prototypes had first hops forward end-to-end UDP packets. The product does not: an exit's lane is TLS inside a stream of the first hop's session, and only a direct session has a UDP lane.
+
+With forwarding, a client signs only for packets that arrive, so the first hop must forgive loss. The prototypes forgave up to 1/8, and a client that lies gets that as a discount.
+Nested, the first hop repairs its own losses and is paid for each byte once, as before. It also keeps its meter, scheduler, address guard and NAT traversal, and sends no UDP to exits.
+The price is that streams which share an exit's lane wait for each other's repairs, and that the client handles each byte in two sessions.
+
+For the same reason a datagram is repaired too, though it is read whole and out of order. A lost one would be debt that is never paid, and its flow would look paused.
+
+## What went
+
+HTTP/2, `Sequence` and its replay, `FlightWindow`, `FrameSize`, `DownloadWindow`, the upload turns, the inboxes, the readers beneath h2, and the messages `Gone`, `UploadEnded` and `Track`.
+Each direction of a stream is `Open`, `Finished`, `Delivered` or `Reset`, and `Taken` is both flow control and the confirmation of delivery ([N228](bugs/bug-n228-slow-stop-after-a-reset.md)).
+
+Three things had to come back in a new form:
+
+- A hundred uploads took the relay's whole buffer, and a request waited for 880 kB. A quarter is now kept for streams that hold under 2 KiB.
+- A request waited for its session's next quantum behind a download. Short chunks may now overdraw it by 8 KiB.
+- A spare lane's stream in a first hop outgrew 4 KiB outstanding and became bulk. A stream of short writes now stays urgent up to 32 KiB.
+
+Two faults of the new code were found by old tests. The brake on TCP changed what a census measured, and is now off during probes and censuses.
+And putting off the acknowledgement of small uploads left an exit's last request unpaid, so only first hops do that.
+
+## Wrong guesses
+
+- That spare lanes stalled because of BBR's pacing. Two bulk connections had filled the user's queue.
+- That a run with under 1% late packets is sound. With 12 runs of the product on 3 cores none was flagged, and pages on *good* took 1.3 and 2.5 s. With 4 they took 0.66 and 0.84 s.
+- That an exit could be given up after 3 s. The prototypes did, but a path with 15% loss is often silent for longer, and promise 5 keeps its connections. The product still waits until every way has failed.
+
+## The product without UDP
+
+This is one round at "mux: size an ordered lane's window by the last seconds", with 8 runs at a time on 3 cores and no link-time optimisation. **It met 24 of these 42 targets**, where the prototype met 31.
+The old session's figures are medians of five rounds on another machine. Misses are bold.
+
+| | Old session | Now | Target |
+| --- | --- | --- | ---: |
+| A page over plain TCP's: *good* | 0.77; 1.12 | 0.78; **0.99** | 0.85 |
+| *far* | 0.66; 1.01 | **0.71**; **0.75** | 0.68 |
+| *hostile* | 0.80; 1.42 | **1.21**; **1.53** | 0.80 |
+| A call's bad packets on *far*, % | 27; 100 | 0.1; 4.4 | 10 |
+| On *hostile* | 85; 100 | 26; **76** | 30 |
+| A request beside a download over one alone, worst link | 3.4; 4.7 | 1.2; 1.8 | 2 |
+| A cold start on *far*, s | 3.3; 4.0 | **4.5**; **4.4** | 3 |
+| A crowd on a fallen link: longest stall, s | 7; 12 | 5.7; **12.2** | 7 |
+| Its requests answered, % | 0; 0 | 98; **55** | 85 |
+| The share of the link that it uses | 0.6; 0.6 | **0.58**; **0.55** | 0.8 |
+| One download over small first hops, over TCP's | 0.94 | **1.8** | 2.2 |
+| Gap when a first hop dies, s | 1.6 | **1.5** | 1 |
+| When the exit dies | 11.7; 13.4 | **11.3**; **12.8** | 3 |
+| At a new address | 2.2; 1.7 | 0.46; 0.63 | 1 |
+
+Two hops were paid 2.06 to 2.07 times a page, and about 2.0 times a download. So first hops get 6 to 7% extra on pages, for handshakes, framing and copies together. It is 6% with no loss too.
+The other 42 targets are stricter, and assume UDP. With [the UDP lane](udp-lanes.md) off, as it is by default, the product met 13 of them, and with it on, 29.
+
+The next commit lengthened the window's memory, gave direct lanes a larger floor, and paid for a third first hop. In one shorter run, with a floor of 1 MiB that was then cut to 64 KiB, pages took 2.4; 2.6 s on *far* and 5.9; 6.8 s on *hostile*.
+One download got 2.1 times TCP's speed, and four got 2.8. But with one hop on *hostile* a download got only 3.1 Mbps, against the old session's 7.6, and 67% of a call was bad. Other runs got 5.4 and 7.7 Mbps. That is not traced.
+
+## Crowds in the simulation
+
+The first version stalled three worlds that the old session passed. These are 3 draws of `slowed-hop`, where the old session's longest stall was 20 s, with 2 transfers failed.
+
+| Change | Draws that stall | Longest stall, s | Transfers failed |
+| --- | ---: | ---: | ---: |
+| None | 3 | 46 | 544 |
+| No spare lanes (not kept) | 0 | 20 | 540 |
+| One spare lane (not kept) | 0 | 27 | 489 |
+| No overdraft of quanta (not kept) | 3 | 56 | 588 |
+| The window goes by the last seconds and not by rounds, and nothing is copied into a full queue | 3 | 36 | 218 |
+| And no lanes are added to an overloaded link | 0 | 26 | 133 |
+| And urgent packets overdraw a window by at most its own size | 0 | 28 | 169 |
+
+With 8 draws at "mux: let a direct lane start with a page's document", `slowed-exit`, `crowded-hop`, `crawling-exit`, `cancels-behind-slow-hop` and, for the first time, `cancels-at-crawling-exit` are clean.
+**`slowed-hop` stalls in 2 draws, for up to 35 s**, so its test fails. `cancels-behind-hop` still stalled in all 3 draws that were last run, and once also cut a connection.
+At "docs: mend links to the requests", `slowed-hop` stalls in 1 draw of 8, for 31.5 s, and 12 random seeds are clean.
+
+## What is left
+
+In order. Items 1, 2 and 4 must be done before this replaces the old session.
+
+1. **`slowed-hop`.** Its stalls were of users who restart on the fallen link, and one spare lane each already costs them 7 s. About 60 connections a draw also fail to open in 40 s, which hardly any did before.
+   Try closing spare lanes, and returning the window's memory to 5 round trips, while the first hop says `Overloaded`. `cancels-behind-hop` may then need its expected failure looked at.
+2. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
+   [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
+3. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
+4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together. A slow lane's packets also make [records of one fixed size](udp-lanes.md), 2,826 bytes, which must be drawn at random.
+5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
+6. **A dead exit** is still waited for until every way has failed. Dials to all ways at once, with a timeout from the round trip, might give 4 to 5 s without cutting lossy paths' connections.
+7. **A dead first hop** costs 1.5 s, against the prototype's 0.33. The exit's and the client's lanes probably stall one after the other.
+8. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
+9. **Repeats are charged as overhead** at the exit, so after a first hop's death a small exit sends them at 1/16 of its limit.
+10. A third first hop comes only after 8 MB and a hold-down of 5 to 10 s. `Role::Standby` is no longer used by the client, and could go.
+11. **Not begun:** taking two hops only when they are needed or much faster, and closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
+    For that, an exit would encrypt a stream's bytes beyond the earned credit, by offset, and send each range's key on the control stream once a receipt covers it. The multiplexer needs no change:
+    it already counts what has arrived apart from what is taken, and the control stream overtakes bulk. The payer would have to sign for those bytes on arrival.
