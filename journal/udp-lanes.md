@@ -8,7 +8,7 @@ On TLS, one lost packet holds up everything behind it for a round trip. [Spare l
 
 ## The choice
 
-A session that dials its relay may add [one lane on UDP](../docs/wire.md#the-udp-lane), with the same frames. It is asked for inside TLS once a channel is attached, so the port answers no stranger, and it needs no handshake of its own.
+A session that dials its relay may add one lane on UDP (in that commit), with the same frames. It is asked for inside TLS once a channel is attached, so the port answers no stranger, and it needs no handshake of its own.
 
 **It is off by default, at both ends.** Its datagrams look random, and go to the port of a connection that claims to be a browser's visit. A scan learns nothing from that, but a passive censor picks out the user and the relay with one rule.
 We first had it on. The outside check of camouflage then failed, since it found hardly any TLS records to judge.
