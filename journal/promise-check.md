@@ -506,3 +506,58 @@ Trying the new features by hand found more than the seeds did:
 
 The review of changed tests found these less strict: N142's model now assumes that users leave; a stopped wallet's balance is checked only as an upper bound; N81's test names witnesses; and the
 simulation's `Metering` check allows every relay one unanswered download when it runs the proxies. Tests of a key that is moved, of a failed join beside another client, and of a killed command that pays late were deleted and not replaced.
+
+## Purses and eras
+
+The outside check ran unchanged, once for each of three seeds that were chosen beforehand, by someone who wrote none of the code. Each run had 3 cores of a busy machine.
+
+| Commit | Seed | Faults | Verdict |
+| --- | --- | ---: | --- |
+| f418ff6a | 7201 | 122 | **Failed:** `STOCK` and `STALE` |
+| 2ad22c66 | 7202 | | **Will fail:** a two-hop user hung. It had not ended when this was written. |
+| 2ad22c66 | 7203 | 128 | Held |
+
+7201 and 7203 found every unit, and caught all 44 planted faults. No seed has run on the fixes after 2ad22c66.
+
+- **`STOCK`** is the product's fault, [N229](bugs/bug-n229-credit-that-cannot-be-sent.md). A user of 45 MB held 1.2 GB that she could not send. The stock of notes ignores what purses hold, and nothing goes back.
+- **`STALE`** is 2.4 MB too much, while a second copy spent on channels of its own. That is [a stated limit](../docs/client.md#limits), which the check does not allow for.
+- **In 7202** the two-hop user had `no private exit` from 397 s on, through every restart. She had dialled two of the four relays at the start, and a third when those were down. Then her wallet and one copy of her log of dials were garbled.
+  The fourth stopped being an exit at the next start, 110 s before she first dialled it. A recovery does that to a channel that the log does not know as an exit's, but the copy beside the key was not garbled, so this may be a bug. It was not traced further.
+
+### By hand
+
+These ran on devnets of real processes, first at f418ff6a.
+
+| Tried | Result |
+| --- | --- |
+| 48 kills of four newcomers as they joined and opened channels, 10 during gifts and 10 during redemptions | Only fees were spent, and each `id` made one gift |
+| Restoring those wallets from their phrases; two devices draining one phrase | Nothing was lost or doubled |
+| Six wallets of e217baac: killed in the sweep, swept by two copies at once, or found by phrase | Each lacked only 1 to 4 MiB of fees |
+| A join, an eviction and a restart with two newcomers | An old invitation, a phrase, a sleeping client and an old network file all worked |
+| 14 epochs' ends, with up to 2 of 7 validators killed or frozen | Paid in 1.1 to 2.4 s, with every receipt in its own epoch |
+| Malformed requests and answers at the HTTP proxy; wrong passwords; bad JSON | Refused clearly. Nothing behind a request reached the site. |
+| `--tun` with tied sockets, IPv6, bad DNS, dead relays, a second client and kills | No leak, and the routes came back |
+
+| Fault | Now |
+| --- | --- |
+| After a restart, only the first relay in a prefix could ever be listed. Validators cached its certificate without the era. | Fixed, and tried again at 2ad22c66 |
+| A relay refused a renewal that another device had shown first. Both devices then stalled, with 2 to 4 MB in that channel. | The same |
+| After a declared loss, a wallet called an undone gift spent, and an undone `send --id` paid | [Fixed](bugs/bug-n231-outbox-after-a-declared-loss.md), and tried again at bcc3c461 |
+| If a declared loss undoes a renewal, the relay's receipt exceeds the deposit and is refused whole. One was unpaid for 45 MB that the deposit covered. | Open: N232 |
+| A client ran on after its TUN was deleted. An empty phrase in JSON made a new wallet. | Fixed. Only the first was tried again. |
+
+`old_data.py` and `main_job.py` passed at f418ff6a and 2ad22c66, the first also at bcc3c461, and `field_cases.py` at f418ff6a.
+**`rollback.py` failed there in one trial of eight,** before any disk was restored: it saw no three new epochs in the 120 s after a brief freeze of all validators. The eight devnets shared 4 cores with a ninth, and it keeps no logs.
+69 such freezes gave no stall, so that is unexplained. That trial alone held at 2ad22c66.
+
+### Weaker tests
+
+- The four months' wallet may hold 768 MiB in notes and purses, up from 516. The guide's bound went from 540 to 800 MB, and the two tests that a surplus does not pile up are gone, with nothing in their place.
+- A restore may show one unspent note, which may then go into a purse. Four tests used to forbid paying with any note that was shown. It is a stated limit.
+- The wiped validator's double spend is now sent through a healthy validator while the wiped one lacks its nullifiers. Only its supply is checked then.
+- Two tests of a taken gift now take it before the halt, and not after. A new test has the old order, and accepts either taker.
+- The test of a client that was off no longer outlasts its passes. The test of a stopped prober no longer needs `returning` credit, though a new wallet test collects late change.
+- The test of colliding lookups of nullifiers has no successor, since their ranges are gone.
+
+The other deleted tests were of generations, parking, markers, deposits, renewed passes, proposers' words and kept-alive proxy connections. Their scenarios have tests on the new design, or cannot arise in it.
+That was judged by names and by the changed assertions, and no test was run. No test newly expects a failure, and those of N34, N168 and N185 no longer do.
