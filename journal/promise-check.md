@@ -514,7 +514,7 @@ The outside check ran unchanged, once for each of three seeds that were chosen b
 | Commit | Seed | Faults | Verdict |
 | --- | --- | ---: | --- |
 | f418ff6a | 7201 | 122 | **Failed:** `STOCK` and `STALE` |
-| 2ad22c66 | 7202 | | **Will fail:** a two-hop user hung. It had not ended when this was written. |
+| 2ad22c66 | 7202 | | **Failed:** a two-hop user hung ([N233](bugs/bug-n233-no-private-exit-after-a-recovery.md)). It was stopped after 30 minutes, before its money was counted. |
 | 2ad22c66 | 7203 | 128 | Held |
 
 7201 and 7203 found every unit, and caught all 44 planted faults. No seed has run on the fixes after 2ad22c66.
@@ -547,7 +547,7 @@ These ran on devnets of real processes, first at f418ff6a.
 | A client ran on after its TUN was deleted. An empty phrase in JSON made a new wallet. | Fixed. Only the first was tried again. |
 
 `old_data.py` and `main_job.py` passed at f418ff6a and 2ad22c66, the first also at bcc3c461, and `field_cases.py` at f418ff6a.
-**`rollback.py` failed there in one trial of eight,** before any disk was restored: it saw no three new epochs in the 120 s after a brief freeze of all validators. The eight devnets shared 4 cores with a ninth, and it keeps no logs.
+**`rollback.py` failed there in one trial of eight,** before any disk was restored: it saw no three new epochs in the 120 s after a brief freeze of all validators. The eight devnets shared 4 cores with a ninth, and it keeps no logs. On bcc3c461, with 25 cores, all eight held.
 69 such freezes gave no stall, so that is unexplained. That trial alone held at 2ad22c66.
 
 ### Weaker tests

@@ -63,7 +63,7 @@ Two rows shaped the wallet. Exits have a purse of their own. And a purse keeps t
 The CPU is all that a validator used, idle cost included. The runs are too short for purses to run dry: the model's note for every 7 channels would add perhaps 0.1 ms.
 On 4 cores at 150 channels a second, in turns, the old code took 7.2, 11.9 and 15.2 ms, in runs that were void, and served 29 to 57% of the users. Purses took 1.4, 1.2 and 1.4 ms, and served all.
 
-With 31 validators on 32 cores without IFMA, we ran `crowd --validators 31 --validator-rtt-ms 200 --seconds 12 --warm-up-s 20 --regulars-per-s 700` four times, to find [N230](bugs/bug-n230-a-validator-panicked.md). They have not been repeated since its fix.
+With 31 validators on 32 cores without IFMA, we ran `crowd --validators 31 --validator-rtt-ms 200 --seconds 12 --warm-up-s 20 --regulars-per-s 700` four times, to find [N230](bugs/bug-n230-a-validator-panicked.md). Since its fix, three runs with no newcomers on 21 cores had no panic, and cost 0.88 to 0.89 ms a channel.
 
 | Newcomers a second | Outcome |
 |---|---|
