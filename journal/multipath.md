@@ -1,7 +1,5 @@
 # One session over several lanes
 
-**Not in the product yet.** The code that this entry describes is commit ab8561e5, which is in the history and not in the tree. `git diff 39b05fb5 ab8561e5 -- . ':!journal' | git apply -3` brings it back.
-
 ## The problem
 
 A session was HTTP/2 in one ordered byte stream, through one first hop. Bytes were fixed in that order long before they left, so nothing could overtake them,

@@ -1,7 +1,5 @@
 # A lane on UDP
 
-**Not in the product yet.** The code that this entry describes is commit ab8561e5, which is in the history and not in the tree. `git diff 39b05fb5 ab8561e5 -- . ':!journal' | git apply -3` brings it back.
-
 ## The problem
 
 On TLS, one lost packet holds up everything behind it for a round trip. [Spare lanes](multipath.md) keep urgent packets clear of bulk, but at 5% loss a call still suffers, and each page waits for TCP's repairs.

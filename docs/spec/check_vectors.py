@@ -107,8 +107,7 @@ def check_formulas(network, vector):
     same("rpc_busy_reply", encode("(u8, Reply)", [RPC_VERSION, Variant("Err", Variant("Busy"))]))
 
     expect("hello", wire.hello_proof(raw("hello_bridge_secret"), raw("hello")), raw("hello")[44:76])
-    same("binding_resume_ticket", wire.resume_ticket(raw("binding")))
-    same("frame_last_hello", wire.sequence_frame(b"hello", received=0, is_last=True))
+    same("binding_join_ticket", wire.join_ticket(raw("binding")))
     same("frame_ping", wire.control_frame(Variant("Ping")))
     same("frame_datagram_hello", wire.counted(b"hello"))
 

@@ -9,45 +9,32 @@ connection on the way. Then it buys a pass, and fetches the URL again over two h
 
 import hmac
 import io
-import ipaddress
 import os
 import sys
 from urllib.parse import urlsplit
 
-import h2.connection
-import h2.events
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from codec import Struct, Variant, decode, encode, read
 from protocol import RPC_VERSION, BlindedNote, Network, SecretKey, check, gift_key, little, read_link, solve, transaction_digest
-from wire import Resumable, Stream, Tcp, control_frame
+from session import Link
+from wire import Stream, Tcp, control_frame
 
-SESSION_PATH = "/v5/session"
 PAY_EVERY = 256 << 10
 
 
-class Http2Stream(Stream):
-    def __init__(self, session, headers):
-        self.session, self.id = session, session.http.get_next_available_stream_id()
-        self.is_metered = headers[0] == (":method", "CONNECT")
-        self.arrived, self.status, self.has_ended = b"", None, False
-        session.streams[self.id] = self
-        session.http.send_headers(self.id, headers)
+class MeteredStream(Stream):
+    def __init__(self, session, target):
+        self.session, self.stream = session, session.link.open(Variant("Connect", target))
 
-    def write(self, data, end_stream=False):
-        self.session.uploaded += len(data) if self.is_metered else 0
-        self.session.http.send_data(self.id, data, end_stream)
-        self.session.flush()
+    def write(self, data):
+        self.session.uploaded += len(data)
+        self.stream.write(data)
 
     def receive(self):
-        """More bytes, or none at the stream's end."""
-        while not self.arrived and not self.has_ended:
-            self.session.handle_more()
-        check(self.status == b"200", f"the status {self.status}")
-        data, self.arrived = self.arrived, b""
-        if self.is_metered:
-            self.session.handle_taken(self.id, len(data))
+        data = self.stream.receive()
+        self.session.handle_taken(self.stream.number, len(data))
         return data
 
     def read_to_end(self):
@@ -56,37 +43,15 @@ class Http2Stream(Stream):
 
 class Session:
     def __init__(self, stream, contact):
-        self.transport = Resumable(stream, contact)
-        self.http = h2.connection.H2Connection()
-        self.http.config.validate_outbound_headers = False  # It refuses a plain CONNECT.
-        self.http.initiate_connection()
-        self.streams, self.answers, self.taken = {}, [], {}
+        self.link = Link(stream, contact, self.handle_control)
+        self.messages, self.answers, self.taken = b"", [], {}
         self.uploaded = self.forwarded = self.counted = self.signed = 0
-        self.control = self.post(SESSION_PATH)
+        self.control = self.link.open(Variant("Session"))
 
-    def post(self, path):
-        return Http2Stream(self, [(":method", "POST"), (":scheme", "https"), (":authority", "localhost"), (":path", path)])
-
-    def connect(self, authority, *headers):
-        return Http2Stream(self, [(":method", "CONNECT"), (":authority", authority), *headers])
-
-    def flush(self):
-        if data := self.http.data_to_send():
-            self.transport.write(data)
-
-    def handle_more(self):
-        self.flush()
-        for event in self.http.receive_data(self.transport.receive()):
-            match event:
-                case h2.events.ResponseReceived():
-                    self.streams[event.stream_id].status = dict(event.headers)[b":status"]
-                case h2.events.DataReceived():
-                    self.streams[event.stream_id].arrived += event.data
-                    self.http.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
-                case h2.events.StreamEnded() | h2.events.StreamReset():
-                    self.streams[event.stream_id].has_ended = True
-        while len(data := self.control.arrived) >= (end := 4 + little(data[:4])):
-            self.control.arrived = data[end:]
+    def handle_control(self):
+        self.messages += self.control.take()
+        while len(data := self.messages) >= (end := 4 + little(data[:4])):
+            self.messages = data[end:]
             self.handle_message(decode("FromRelay", data[4:end], self.network.verify_part))
 
     def handle_message(self, message):
@@ -103,12 +68,12 @@ class Session:
     def ask(self, message):
         self.control.write(control_frame(message))
         while not self.answers:
-            self.handle_more()
+            self.link.handle_packet()
         return self.answers.pop(0)
 
     def attach(self, network, key, proof):
         self.network, self.key = network, key
-        signature = network.sign(key, "Binding", self.transport.binding).signature
+        signature = network.sign(key, "Binding", self.link.binding).signature
         attach = Struct(channel=key.public, proof=proof, signature=signature, receipt=Variant("None"))
         answer = self.ask(Variant("Attach", attach))
         check(answer == Variant("Attached", Variant("Ok", Variant("AsOffered"))), answer)
@@ -180,8 +145,9 @@ class Ledger:
         self.gateway = self.response(self.post(Variant("GatewayKey")), "GatewayKey").statement
 
     def post(self, request):
-        stream = self.session.post("/v1/ledger")
-        stream.write(encode("(u8, Request)", [RPC_VERSION, request]), end_stream=True)
+        stream = self.session.link.open(Variant("Ledger"))
+        stream.write(encode("(u8, Request)", [RPC_VERSION, request]))
+        stream.finish()
         return stream.read_to_end()
 
     def response(self, reply, kind):
@@ -229,7 +195,7 @@ class Ledger:
 
 
 def request(session, url):
-    stream = session.connect(url.netloc)
+    stream = MeteredStream(session, Variant("Host", Struct(host=url.hostname, port=url.port)))
     stream.write(f"GET {url.path} HTTP/1.1\r\nHost: {url.netloc}\r\nConnection: close\r\n\r\n".encode())
     return stream
 
@@ -246,9 +212,9 @@ def main(link, url):
     first.attach(network, *ledger.buy(purse, [note], Variant("Channel", Struct(relay=contact.relay, deposit=63 << 20))))
     stream = request(first, url)
     start = stream.receive()
-    first.transport.resume(Tcp(contact))
+    first.link.move(Tcp(contact))
     response = start + stream.read_to_end()
-    print(f"One hop, resumed on the way: {len(response)} bytes, and {first.signed} signed for.")
+    print(f"One hop, moved on the way: {len(response)} bytes, and {first.signed} signed for.")
 
     key, proof = ledger.buy(purse, [], Variant("Pass"))
     listings = ledger.ask(Variant("Discover", network.sign(key, "Discover", Struct(**{"pass": proof}))), "Listings")
@@ -256,10 +222,7 @@ def main(link, url):
     contact = next(each.contact for each in descriptors if each.exit.name == "Some" and each.contact.relay != contact.relay)
     print(f"A pass showed {len(listings)} relays.")
 
-    ip, port = contact.address
-    host = ipaddress.ip_address(ip.value)
-    authority = f"{host}:{port}" if host.version == 4 else f"[{host}]:{port}"
-    second = Session(first.connect(authority, ("next-hop", encode("Contact", contact).hex())), contact)
+    second = Session(MeteredStream(first, Variant("Relay", contact)), contact)
     second.attach(network, *ledger.buy(purse, [], Variant("Channel", Struct(relay=contact.relay, deposit=63 << 20))))
     again = request(second, url).read_to_end()
     check(len(again) == len(response), "the second response's length")

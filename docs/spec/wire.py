@@ -1,4 +1,4 @@
-"""The layers of docs/wire.md beneath HTTP/2: the handshake, padding and resumption."""
+"""The layers of docs/wire.md beneath the session: the handshake and padding."""
 
 import hashlib
 import hmac
@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
-from codec import Struct, encode, read
+from codec import encode, read
 from protocol import H, check, little
 
 CHANGE_CIPHER_SPEC = bytes.fromhex("140303000101")
@@ -39,12 +39,8 @@ def hello_proof(bridge_secret, record):
     return H("tollgate/hello/1", "([u8; 16], Vec<u8>)", [bridge_secret, unproved])
 
 
-def resume_ticket(binding):
-    return H("tollgate/resume/1", "Binding", binding)
-
-
-def sequence_frame(payload, received, is_last=False):
-    return encode("(u32, u64)", [len(payload) | is_last << 31, received]) + payload
+def join_ticket(binding):
+    return H("tollgate/join/1", "Binding", binding)
 
 
 def control_frame(message):
@@ -218,35 +214,3 @@ class Padded(Stream):
         header = self.stream.read(5)
         self.stream.read(big(header[3:]))
         return self.stream.read(big(header[:3]))
-
-
-class Resumable(Stream):
-    """A session's byte stream. It keeps all that it has sent."""
-
-    def __init__(self, stream, contact):
-        self.contact = contact
-        self.sent, self.received, self.number = b"", 0, 0
-        tls = Tls(stream, contact)
-        self.binding = tls.binding
-        self.begin_leg(tls, resends_from=0)
-
-    def begin_leg(self, tls, resends_from):
-        self.leg = Padded(tls)
-        resume = Struct(ticket=resume_ticket(self.binding), leg=self.number, received=self.received, resends_from=resends_from)
-        self.leg.write(encode("Resume", resume))
-
-    def resume(self, stream):
-        self.number += 1
-        self.begin_leg(Tls(stream, self.contact), resends_from=2**64 - 1)
-        check(self.leg.read(1) == b"\1", "the new leg")
-        self.leg.write(self.sent[little(self.leg.read(8)) :])
-
-    def write(self, data):
-        frame = sequence_frame(data, self.received)
-        self.sent += frame
-        self.leg.write(frame)
-
-    def receive(self):
-        payload = self.leg.read(little(self.leg.read(12)[:4]) % 2**31)
-        self.received += 12 + len(payload)
-        return payload

@@ -174,7 +174,10 @@ class World:
             router, host = host, host.attach(self.folder / f"{name}-home", "192.168.1.2")
             host.address = router.address
         host.wrapper = "" if can_have_443 else "setpriv --bounding-set -net_bind_service"
-        self.fund(host.run(f"{self.program} relay init --network {self.network} --mbps 100 --exit --cover {COVER}"), "2GB")
+        self.fund(host.run(f"{self.program} relay init --network {self.network} --mbps 100 --exit"), "2GB")
+        # Only a relay of a test network takes a cover site whose certificate is home-made.
+        with open(host.folder / "relay.toml", "a") as config:
+            config.write(f'cover = "{COVER}"\nexit.allow_private = true\n')
         self.relays.append(host)
         self.start_relay(host)
         return host

@@ -192,7 +192,11 @@ impl Client {
             paths: paths.clone(),
             access: access.clone(),
             treasury: treasury.clone(),
-            options: TunnelOptions { source: config.source, observer: hooks.signed },
+            options: TunnelOptions {
+                source: config.source,
+                observer: hooks.signed,
+                uses_udp: config.udp,
+            },
             tasks: tasks.clone(),
         };
 

@@ -49,11 +49,10 @@ pub fn from_client(bytes: &[u8]) {
                         time,
                     );
                 }
-                sessions.handle_taken(id, &taken, now);
+                sessions.handle_taken(id, &taken);
             }
             FromClient::Release(channel) => sessions.handle_release(id, channel, time),
             FromClient::Yield(channel) => sessions.handle_yield(id, channel, time),
-            FromClient::Track(_) => sessions.handle_track(id, None),
             FromClient::Ping | FromClient::Priority(_) => ids.reverse(),
         }
         now += Duration::from_millis(300);

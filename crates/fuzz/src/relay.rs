@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, SecretKey};
 use tollgate_relay::{Config, Dial, PayingClient, Relay, RelayHooks};
-use tollgate_transport::wire::{self, Attach, FromClient, Payment};
+use tollgate_transport::wire::{self, Attach, FromClient, Payment, Request};
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, Tunnel, TunnelOptions};
 use tollgate_uplink::Uplink;
 
@@ -53,10 +53,10 @@ async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
         let link = RelayConnection::connect(&relay.contact(), None)
             .await
             .expect("the relay should listen");
-        ends.push((link.session().await.expect("a new link has room"), link));
+        ends.push((link.session(), link));
     }
     for _ in 0..24 {
-        let ((_, control), link) = &mut ends[input.choose_index(2)?];
+        let (control, link) = &mut ends[input.choose_index(2)?];
         let key = input.choose(&keys)?;
         let total = ByteCount(number(&mut input)?);
         let channel = key.id();
@@ -86,30 +86,34 @@ async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
             4 => wire::frame(&FromClient::Release(channel)),
             5 => input.arbitrary::<Vec<u8>>()?.into(),
             6 => {
-                let paths =
-                    [wire::LEDGER_PATH, wire::STANDBY_PATH, wire::CALL_PATH, wire::CALLBACK_PATH];
-                let exchange =
-                    link.exchange(input.choose(&paths)?, input.arbitrary::<Vec<u8>>()?.into());
+                let requests = [
+                    Request::Ledger,
+                    Request::Census,
+                    Request::Standby,
+                    Request::Call,
+                    Request::Callback,
+                ];
+                let exchange = link.exchange(
+                    input.choose(&requests)?.clone(),
+                    input.arbitrary::<Vec<u8>>()?.into(),
+                );
                 drop(timeout(Duration::from_millis(1), exchange).await);
                 continue;
             }
             _ => {
                 let host = input.arbitrary::<Option<String>>()?.unwrap_or("example.org".into());
-                if let Ok((answer, mut send)) = link.stream(&Target::Host { host, port: 443 }).await
-                {
-                    drop(
-                        send.send_data(
-                            vec![0; total.0 as usize % 70_000].into(),
-                            input.arbitrary()?,
-                        ),
-                    );
-                    streams.push((answer, send));
+                if let Ok(stream) = link.stream(&Target::Host { host, port: 443 }).await {
+                    stream.write(vec![0; total.0 as usize % 70_000].into());
+                    if input.arbitrary()? {
+                        stream.finish();
+                    }
+                    streams.push(stream);
                 }
                 streams.truncate(input.int_in_range(0..=8)?);
                 continue;
             }
         };
-        drop(control.send_data(message, false));
+        control.write(message);
         tokio::time::sleep(Duration::ZERO).await;
     }
     Ok(())

@@ -160,13 +160,13 @@ fn a_sink_that_opens_early_and_signs_nothing_gets_little_and_cuts_nobody() {
 /// Opens the window at once, and counts what comes.
 async fn take(contact: &Contact, hello: FromSink) -> Result<usize, TunnelError> {
     let connection = RelayConnection::connect(contact, None).await?;
-    let (answer, messages) = connection.post(wire::CENSUS_PATH).await?;
-    let mut messages = MessageSender::new(messages);
+    let bytes = connection.open(&wire::Request::Census).await?;
+    let mut messages = MessageSender::new(bytes.clone());
     messages.send(&hello)?;
     messages.send(&FromSink::Open([0; 32]))?;
-    let mut bytes = RelayConnection::granted(answer.await?)?;
+    bytes.granted().await?;
     let mut taken = 0;
-    while let Some(Ok(chunk)) = bytes.data().await {
+    while let Ok(Some(chunk)) = bytes.data().await {
         taken += chunk.len();
     }
     Ok(taken)

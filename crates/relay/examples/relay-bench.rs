@@ -19,7 +19,7 @@ use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{Config, ExitConfig};
 use tollgate_transport::tls::TlsIdentity;
-use tollgate_transport::{Funding, RelayConnection, Tunnel, TunnelOptions, poll_drained, tcp};
+use tollgate_transport::{Funding, Link, RawStream, RelayConnection, Tunnel, TunnelOptions, tcp};
 
 const ORIGIN_PORT: u16 = 7001;
 const BLOCK: usize = 251 * 256;
@@ -148,13 +148,12 @@ async fn browse(mut stream: tollgate_transport::Stream, until: Instant) -> anyho
 
 async fn fetch_unmetered(server: SocketAddr, bytes: u64) -> anyhow::Result<u64> {
     let link = RelayConnection::connect(&contact(server), None).await?;
-    let (answer, mut send) = link.stream(&server.into()).await?;
-    send.send_data(bytes.to_be_bytes().to_vec().into(), true)?;
-    let mut body = RelayConnection::granted(answer.await?)?;
+    let stream = link.stream(&server.into()).await?;
+    stream.write(bytes.to_be_bytes().to_vec().into());
     let mut got = 0;
     while got < bytes {
-        let chunk = body.data().await.context("the download ended early")??;
-        body.flow_control().release_capacity(check(&chunk, &mut got)?)?;
+        let chunk = stream.data().await?.context("the download ended early")?;
+        check(&chunk, &mut got)?;
     }
     Ok(got)
 }
@@ -193,14 +192,17 @@ async fn serve_unmetered(stream: TcpStream) -> anyhow::Result<()> {
     let stream = stream.into();
     tcp::tune(&stream, 128 << 10);
     let stream = TlsIdentity::of(&key()).accept_uncovered(stream).await?;
-    let mut connection = h2::server::handshake(stream).await?;
-    let (request, mut respond) = connection.accept().await.context("no request came")??;
-    tokio::spawn(async move { while connection.accept().await.is_some() {} });
-    let size = request.into_body().data().await.context("no size came")??;
-    let mut send = respond.send_response(http::Response::new(()), false)?;
+    Link::serve(stream, |stream, _| drop(tokio::spawn(send_unmetered(stream)))).await;
+    Ok(())
+}
+
+async fn send_unmetered(stream: RawStream) -> anyhow::Result<()> {
+    let size = stream.data().await?.context("no size came")?;
+    stream.grant();
     for block in blocks(u64::from_be_bytes(size[..].try_into()?)) {
-        poll_fn(|cx| poll_drained(&mut send, cx)).await?;
-        send.send_data(Bytes::from_static(block), false)?;
+        poll_fn(|cx| stream.poll_room(cx)).await?;
+        stream.write(Bytes::from_static(block));
     }
-    Ok(send.send_data(Bytes::new(), true)?)
+    stream.finish();
+    Ok(poll_fn(|cx| stream.poll_delivered(cx)).await?)
 }

@@ -9,6 +9,8 @@ pub(crate) struct Budget {
     pub unpaid: usize,
     /// Connections with one.
     pub clients: usize,
+    /// Connections that have joined a session, besides its first.
+    pub lanes: usize,
     /// Onward connections that are being made.
     pub dials: usize,
     /// Streams, but for the next.
@@ -48,18 +50,20 @@ impl Budget {
         budget
     }
 
-    /// Connections get up to half of what is not set aside, and dials up to a third of the rest.
+    /// Connections get up to 2/3 of what is not set aside, and dials up to a third of the rest.
     pub fn within(files: usize, max_clients: usize) -> Self {
         // A sixteenth is slack, for sockets that have lost their places and are still closing.
         let set_aside = Self::OWN_FILES + Self::CALLS + Self::CALLBACKS + files / 16;
         let files = files.saturating_sub(set_aside).max(files / 2);
         let unpaid = Self::MAX_UNPAID.min(files / 6 / Self::FILES_PER_UNPAID);
-        let clients = max_clients.min(files / 3);
-        let onward = files - Self::FILES_PER_UNPAID * unpaid - clients;
+        let connections = max_clients.saturating_mul(3).min(files / 3);
+        let clients = max_clients.min(connections - connections / 4);
+        let lanes = connections - clients;
+        let onward = files - Self::FILES_PER_UNPAID * unpaid - clients - lanes;
         let dials = Self::MAX_DIALS.min(onward / 3 / Self::FILES_PER_DIAL);
         let streams = Self::MAX_STREAMS.min(onward - Self::FILES_PER_DIAL * dials);
         let punched_streams = streams / Self::STREAMS_PER_PUNCHED;
-        Self { unpaid, clients, dials, streams: streams - punched_streams, punched_streams }
+        Self { unpaid, clients, lanes, dials, streams: streams - punched_streams, punched_streams }
     }
 }
 
@@ -70,15 +74,16 @@ mod tests {
     #[test]
     fn the_parts_fit_in_any_limit_and_are_whole_in_the_one_that_a_relay_asks_for() {
         for files in [1024, 4096, 10_240, 20_000, 1 << 16] {
-            let Budget { unpaid, clients, dials, streams, punched_streams } =
+            let Budget { unpaid, clients, lanes, dials, streams, punched_streams } =
                 Budget::within(files, 4096);
-            let held = 2 * unpaid + clients + 6 * dials + streams + punched_streams;
+            let held = 2 * unpaid + clients + lanes + 6 * dials + streams + punched_streams;
             assert!(held + Budget::CALLS + Budget::CALLBACKS + Budget::OWN_FILES < files);
             assert!(unpaid.min(clients).min(dials).min(punched_streams) > 0);
         }
         let whole = Budget {
             unpaid: 1024,
             clients: 4096,
+            lanes: 8192,
             dials: 2048,
             streams: 31_744,
             punched_streams: 1024,

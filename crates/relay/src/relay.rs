@@ -19,7 +19,7 @@ use tollgate_web::ListenError;
 use crate::budget::Budget;
 use crate::carry::{
     self, AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
-    Priority, RendezvousService, Server, Services,
+    Priority, RendezvousService, Server, Services, Tickets,
 };
 use crate::census::{Census, CensusPlanner};
 use crate::identity::{AddressProofs, RotatingIdentity};
@@ -189,7 +189,7 @@ pub fn start_with(
         status.subscribe(),
         registration,
     ));
-    tasks.spawn(carry::reflect(identity.clone(), address));
+    tasks.spawn(server.services.udp.clone().run(identity.clone(), address));
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
@@ -349,6 +349,7 @@ fn assemble_server(
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let guard = Arc::new(AddressGuard::new(config));
     let services = Services {
+        udp: Arc::new(carry::UdpService::new(config.udp, scheduler.clone())),
         control,
         pipes: Arc::new(Pipes::new(dial, &budget, status.subscribe(), earnings.carried.clone())),
         rendezvous: RendezvousService::new(
@@ -372,7 +373,7 @@ fn assemble_server(
     };
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Arc::new(Server {
-        tickets: Default::default(),
+        tickets: Tickets::new(&budget),
         windows: Default::default(),
         guard,
         proofs: AddressProofs::load(&config.data),

@@ -10,7 +10,6 @@ use tollgate_protocol::{
 use tollgate_runtime::Instant;
 
 use crate::cancelled::CancelledDownloads;
-use crate::frame_size::FrameSize;
 use crate::jitter::Jitter;
 use crate::liveness::Due;
 use crate::relay::CreditRule;
@@ -26,16 +25,11 @@ pub struct ClientSession {
     payer: Payer,
     cancelled: CancelledDownloads,
     liveness: Liveness,
-    frame_size: FrameSize,
     /// Known once a channel is attached.
     network: Option<Network>,
     offers: VecDeque<Offer>,
     /// For each unanswered ping, whether the driver asked for it.
     pings: VecDeque<bool>,
-    /// How many more pongs will show that the newest end of an upload has arrived.
-    pongs_to_confirm_end: usize,
-    /// That end may be queued behind bytes that wait for a window, where a ping overtakes it.
-    is_end_behind_backlog: bool,
     outputs: VecDeque<Output>,
     is_credit_blocked: bool,
     is_draining: bool,
@@ -67,12 +61,6 @@ pub enum Output {
     Attached(Result<ByteCount, Rejection>),
     /// The oldest [ping](ClientSession::ping) took this long.
     Pong(Duration),
-    /// This stream's destination has gone.
-    Gone(u32),
-    /// All of this stream's upload has been passed on.
-    UploadEnded(u32),
-    /// The answer to the oldest [`ClientSession::track`].
-    Tracked(Option<ByteCount>),
     /// The channels, the relay's flags or its responsiveness may have changed.
     Changed,
 }
@@ -100,12 +88,9 @@ impl ClientSession {
             payer: Payer::default(),
             cancelled: CancelledDownloads::default(),
             liveness: Liveness::new(now),
-            frame_size: FrameSize::new(now),
             network: None,
             offers: VecDeque::new(),
             pings: VecDeque::new(),
-            pongs_to_confirm_end: 0,
-            is_end_behind_backlog: false,
             outputs: VecDeque::new(),
             is_credit_blocked: false,
             is_draining: false,
@@ -144,11 +129,6 @@ impl ClientSession {
         self.send_ping(now, heard, true);
     }
 
-    /// Asks for an [`Output::Tracked`].
-    pub fn track(&mut self, stream: u32) {
-        self.send(FromClient::Track(stream));
-    }
-
     /// Signs for all that is owed, without waiting for more to gather.
     pub fn pay_up(&mut self, now: Instant) {
         self.payer.flush();
@@ -160,18 +140,9 @@ impl ClientSession {
         self.liveness.handle_use(now);
     }
 
-    /// The application offers these bytes to a stream. Returns how many to send, as one frame.
-    pub fn handle_write(&mut self, offered: ByteCount, now: Instant) -> ByteCount {
-        let bytes = offered.min(self.frame_size.get(now));
+    /// The application wrote these bytes to a stream.
+    pub fn handle_write(&mut self, bytes: ByteCount, now: Instant) {
         self.payer.handle_sent(bytes);
-        self.liveness.handle_use(now);
-        bytes
-    }
-
-    /// The application has ended an upload. Only the answer to a later ping acknowledges that.
-    pub fn handle_shutdown(&mut self, now: Instant) {
-        self.pongs_to_confirm_end = self.pings.len() + 1;
-        self.is_end_behind_backlog = self.payer.backlog().0 > 0;
         self.liveness.handle_use(now);
     }
 
@@ -219,11 +190,6 @@ impl ClientSession {
                 self.payer.handle_forwarded(total, now)?;
                 if self.payer.backlog() < backlog {
                     self.liveness.handle_payload(now);
-                    self.frame_size.handle_forwarded(backlog - self.payer.backlog(), now);
-                    // These may have been the last bytes before the end, which leaves only now.
-                    if self.is_end_behind_backlog {
-                        self.handle_shutdown(now);
-                    }
                 }
             }
             FromRelay::CreditBlocked(is_credit_blocked) => {
@@ -239,12 +205,8 @@ impl ClientSession {
                 self.deliveries
                     .retain(|&id, _| self.payer.channels().any(|usage| usage.terms.id == id));
             }
-            FromRelay::Gone(stream) => self.outputs.push_back(Output::Gone(stream)),
-            FromRelay::UploadEnded(stream) => self.outputs.push_back(Output::UploadEnded(stream)),
-            FromRelay::Tracked(passed) => self.outputs.push_back(Output::Tracked(passed)),
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
-                self.pongs_to_confirm_end = self.pongs_to_confirm_end.saturating_sub(1);
                 if self.pings.pop_front() == Some(true) {
                     self.outputs.push_back(Output::Pong(round_trip));
                 }
@@ -318,11 +280,6 @@ impl ClientSession {
     /// Whether streams are stuck, or crawl, until another channel is attached.
     pub fn is_credit_blocked(&self) -> bool {
         self.is_credit_blocked
-    }
-
-    /// Whether the end of an upload may not have reached the relay yet.
-    pub fn has_unconfirmed_end(&self) -> bool {
-        self.pongs_to_confirm_end > 0
     }
 
     /// Whether the relay is stopping, and has asked for new streams to go elsewhere.
@@ -407,30 +364,4 @@ fn proved(
         }
     };
     shown.ok_or(SessionError::FalseTotal)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_ping_that_overtakes_an_upload_does_not_confirm_its_end() {
-        let now = Instant::now();
-        let mut session = ClientSession::new(now);
-        let round_trip = |session: &mut ClientSession| {
-            session.ping(now, 0);
-            session.handle_message(FromRelay::Pong, now).unwrap();
-        };
-        let upload = session.handle_write(ByteCount(1000), now);
-        session.handle_shutdown(now);
-        round_trip(&mut session);
-        session.handle_message(FromRelay::Forwarded(upload), now).unwrap();
-        assert!(session.has_unconfirmed_end());
-        round_trip(&mut session);
-        assert!(!session.has_unconfirmed_end());
-
-        let total = upload + session.handle_write(ByteCount(1000), now);
-        session.handle_message(FromRelay::Forwarded(total), now).unwrap();
-        assert!(!session.has_unconfirmed_end());
-    }
 }

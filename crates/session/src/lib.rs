@@ -7,7 +7,7 @@
 //! - [`wire`] is what the two ends of a session say to each other.
 //! - [`ClientSession`] is the client's end. Its [`Payer`] signs for what the application has taken,
 //!   and its [`Liveness`] measures the round trip and notices silence.
-//! - [`Sequence`] lets a session go on over a new connection.
+//! - [`lanes::LanePlan`] decides how many connections a session has.
 //! - [`paths::Pool`] decides which relays a client connects to, and which carries each connection.
 //! - [`relay::Sessions`] is the relay's end of all its sessions, with the channels that pay for them.
 
@@ -16,21 +16,16 @@
 mod cancelled;
 mod client;
 mod delivery;
-mod flight_window;
-mod frame_size;
 mod jitter;
+pub mod lanes;
 mod liveness;
 pub mod paths;
 mod payer;
 pub mod relay;
-mod sequence;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
-pub use flight_window::FlightWindow;
-pub use frame_size::FrameSize;
 pub use jitter::Jitter;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};
-pub use sequence::{Expected, Flight, Resume, Sequence};
 pub use wire::{Denial, Ending, Rejection, Target};

@@ -243,6 +243,11 @@ impl Payer {
         self.left().saturating_sub(self.unsigned)
     }
 
+    /// All that has been counted, in both directions.
+    pub fn counted(&self) -> ByteCount {
+        self.signed + self.unsigned
+    }
+
     /// Uploaded, and not yet passed on.
     pub fn backlog(&self) -> ByteCount {
         self.sent - self.forwarded

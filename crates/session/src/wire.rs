@@ -1,49 +1,23 @@
 //! What is said inside the tunnel.
 //!
-//! | Request | Purpose |
-//! | --- | --- |
-//! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
-//! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
-//! | `POST` [`CENSUS_PATH`] | A sink's messages, answered with the bytes that it counts |
-//! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay; with [`UDP_HEADER`], of datagrams |
-//! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see the tunnel crate's `punch` |
+//! Each stream begins with a [`Request`] and has an [`Answer`]. A session's control stream then carries
+//! [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length.
 //!
-//! A request that is turned down has a [`Denial`] as its status.
-//!
-//! A later protocol version only adds messages. The relay names its newest in [`VERSION_HEADER`], and
-//! the client then uses only what both know. The client never names its own, so a relay sends a later
+//! A later protocol version only adds requests and messages. The relay names its newest in each answer,
+//! and the client then uses only what both know. The client never names its own, so a relay sends a later
 //! message only to a client that has used one. Nothing outside TLS depends on either's version.
 
 use std::marker::PhantomData;
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
-use http::StatusCode;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Delivery, PriorityClaim, Proof, Receipt, Signature, Signed,
     Statement, Version,
 };
 
-/// The control stream.
-pub const SESSION_PATH: &str = "/v5/session";
-/// On the answer to [`SESSION_PATH`], the newest protocol version that the relay knows.
-pub const VERSION_HEADER: &str = "version";
-/// Forwards a request to the validators.
-pub const LEDGER_PATH: &str = "/v1/ledger";
-/// Keeps a relay that is behind NAT on call.
-pub const STANDBY_PATH: &str = "/v2/standby";
-/// Passes a call on to such a relay.
-pub const CALL_PATH: &str = "/v2/call";
-/// Tries to connect to the asker, to see whether anyone can.
-pub const CALLBACK_PATH: &str = "/v1/callback";
-/// A prober's stream in a census.
-pub const CENSUS_PATH: &str = "/v1/census";
-/// On a `CONNECT`, the [`Contact`] of the relay that is said to be there, in hexadecimal.
-pub const CONTACT_HEADER: &str = "next-hop";
-/// On a `CONNECT`, says that the destination is a UDP port. The stream then carries [`datagram`]s.
-pub const UDP_HEADER: &str = "udp";
 /// The most that UDP can carry at once.
 pub const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
 /// The longest control message.
@@ -56,13 +30,36 @@ pub const MAX_LEDGER_REPLY_BYTES: usize = 2 << 20;
 pub const MAX_CHANNELS: usize = 8;
 /// The most streams on one connection.
 pub const MAX_STREAMS: u32 = 256;
-/// The largest HTTP/2 frame that a client takes. Each frame is one write to the relay's socket, which
-/// the kernel cuts into units of just under 64 KiB and paces one by one. With its header and TLS's, a
-/// frame of this size fills two. One of 128 KiB leaves a third with almost nothing, at half as much CPU again.
-pub const FRAME_BYTES: u32 = 127 << 10;
+/// The longest name of a destination (RFC 1035, section 2.3.4).
+pub const MAX_HOST_BYTES: usize = 255;
+
+/// What a stream is for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a request lives only while its stream is opened")]
+pub enum Request {
+    /// On the control stream: a client's messages.
+    Session,
+    /// A metered stream.
+    Connect(Target),
+    /// One request to the validators.
+    Ledger,
+    /// A sink's messages in a census, answered with the bytes that it counts.
+    Census,
+    /// On the control stream: keeps a relay that is behind NAT on call.
+    Standby,
+    /// Passes a call on to such a relay.
+    Call,
+    /// Tries to connect to the asker, to see whether anyone can.
+    Callback,
+    /// Asks for a lane on UDP.
+    Udp,
+}
+
+/// The newest protocol version that the relay knows, or why it will not do what was asked.
+pub type Answer = Result<Version, Denial>;
 
 /// Where a stream goes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "a target lives only while its stream is opened")]
 pub enum Target {
     /// The open internet, which only an exit will reach.
@@ -72,7 +69,7 @@ pub enum Target {
         /// The TCP port.
         port: u16,
     },
-    /// The same, over UDP.
+    /// The same, over UDP. The stream carries [`datagram`]s.
     Datagrams {
         /// A name or an address.
         host: String,
@@ -84,22 +81,17 @@ pub enum Target {
 }
 
 impl Target {
-    /// What a `CONNECT` asks for.
-    pub fn of<Body>(request: &http::Request<Body>) -> Result<Self, Denial> {
-        let parse = || match request.headers().get(CONTACT_HEADER) {
-            Some(contact) => {
-                codec::decode(&hex::decode(contact).ok()?, MAX_MESSAGE_BYTES).ok().map(Self::Relay)
+    /// Checks that its host could be a name or an address, and takes the brackets off an IPv6 one.
+    pub fn checked(mut self) -> Result<Self, Denial> {
+        if let Self::Host { host, .. } | Self::Datagrams { host, .. } = &mut self {
+            *host = host.trim_matches(['[', ']']).to_owned();
+            let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._~".contains(&byte);
+            let is_name = (1..=MAX_HOST_BYTES).contains(&host.len()) && host.bytes().all(is_plain);
+            if !is_name && host.parse::<Ipv6Addr>().is_err() {
+                return Err(Denial::BadTarget);
             }
-            None => {
-                let host = request.uri().host()?.trim_matches(['[', ']']).to_owned();
-                let port = request.uri().port_u16()?;
-                if request.headers().contains_key(UDP_HEADER) {
-                    return Some(Self::Datagrams { host, port });
-                }
-                Some(Self::Host { host, port })
-            }
-        };
-        parse().ok_or(Denial::BadTarget)
+        }
+        Ok(self)
     }
 }
 
@@ -107,20 +99,6 @@ impl From<SocketAddr> for Target {
     fn from(address: SocketAddr) -> Self {
         Self::Host { host: address.ip().to_string(), port: address.port() }
     }
-}
-
-/// The answer that opens a control stream. Its version is two hexadecimal digits, which HPACK's Huffman
-/// code (RFC 7541, appendix B) always packs into two bytes. So its length is the same in every release.
-pub fn session_answer(newest: Version) -> http::Response<()> {
-    let answer = http::Response::builder().header(VERSION_HEADER, hex::encode([newest.0]));
-    answer.body(()).expect("hexadecimal digits are a valid header")
-}
-
-/// The newest version that both a relay, by its [`session_answer`], and a client that knows `own` speak.
-pub fn common_version<Body>(answer: &http::Response<Body>, own: Version) -> Version {
-    let header = answer.headers().get(VERSION_HEADER);
-    let named = header.and_then(|digits| hex::FromHex::from_hex(digits).ok());
-    named.map_or(Version::FIRST, |[newest]: [u8; 1]| Version(newest)).clamp(Version::FIRST, own)
 }
 
 /// A datagram as it goes in a stream: its length in two bytes, big-endian, and its payload (as in
@@ -163,8 +141,6 @@ pub enum FromClient {
     Yield(ChannelId),
     /// Only a prober says this, and only when its probe reads low. It has no answer.
     Priority(Signed<PriorityClaim>),
-    /// Asks how far this stream's upload has come.
-    Track(u32),
 }
 
 /// A channel's credentials.
@@ -213,14 +189,6 @@ pub enum FromRelay {
     Overloaded(bool),
     /// How much it has sent, for a client that must prove that it made a probe.
     Delivered(Signed<Delivery>),
-    /// This stream's destination has gone. Its end or its reset says so only after the rest of its download.
-    Gone(u32),
-    /// All of this stream's upload has left, and its end, so a reset would cut none of it. It is said
-    /// before a pong, of streams that are still open.
-    UploadEnded(u32),
-    /// Answers each [`FromClient::Track`], in order, with how much has been passed on. It is `None` once
-    /// no more will be: the upload's end has left, or its stream or its destination has gone.
-    Tracked(Option<ByteCount>),
 }
 
 /// Asks for a [`FromClient::Yield`].
@@ -297,7 +265,7 @@ pub enum Ending {
 }
 
 /// Why a relay turned a request down. The connection stays open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Denial {
     #[error("the destination is not a host and port")]
@@ -320,42 +288,6 @@ pub enum Denial {
     Resting,
     #[error("the destination did not answer in time")]
     TimedOut,
-}
-
-impl Denial {
-    const ALL: [Self; 10] = [
-        Self::BadTarget,
-        Self::Unpaid,
-        Self::Forbidden,
-        Self::NotAnExit,
-        Self::NoSuchHost,
-        Self::Oversized,
-        Self::Busy,
-        Self::Refused,
-        Self::Resting,
-        Self::TimedOut,
-    ];
-
-    /// How it is sent.
-    pub fn status(self) -> StatusCode {
-        match self {
-            Self::BadTarget => StatusCode::UNPROCESSABLE_ENTITY,
-            Self::Unpaid => StatusCode::PAYMENT_REQUIRED,
-            Self::Forbidden => StatusCode::FORBIDDEN,
-            Self::NotAnExit => StatusCode::MISDIRECTED_REQUEST,
-            Self::NoSuchHost => StatusCode::GONE,
-            Self::Oversized => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
-            Self::Refused => StatusCode::BAD_GATEWAY,
-            Self::Resting => StatusCode::SERVICE_UNAVAILABLE,
-            Self::TimedOut => StatusCode::GATEWAY_TIMEOUT,
-        }
-    }
-
-    /// The denial that a status stands for, if any does.
-    pub fn from_status(status: StatusCode) -> Option<Self> {
-        Self::ALL.into_iter().find(|denial| denial.status() == status)
-    }
 }
 
 /// A control message with its length in front.
@@ -431,18 +363,14 @@ mod tests {
     }
 
     #[test]
-    fn a_session_speaks_the_older_ends_version() {
-        for (relay, client, common) in [(2, 3, 2), (3, 2, 2), (3, 3, 3), (255, 17, 17), (0, 3, 2)] {
-            let answer = session_answer(Version(relay));
-            assert_eq!(answer.headers()[VERSION_HEADER].len(), 2);
-            assert_eq!(common_version(&answer, Version(client)), Version(common));
+    fn a_host_must_be_a_name_or_an_address() {
+        let checked = |host: &str| Target::Host { host: host.into(), port: 443 }.checked();
+        for host in ["example.com", "_dmarc.a-b.example.", "192.0.2.1", "::1"] {
+            assert_eq!(checked(host), Ok(Target::Host { host: host.into(), port: 443 }));
         }
-    }
-
-    #[test]
-    fn each_denial_has_a_status_of_its_own() {
-        for denial in Denial::ALL {
-            assert_eq!(Denial::from_status(denial.status()), Some(denial));
+        assert_eq!(checked("[::1]"), checked("::1"));
+        for host in ["", "a b", "user@host", "a/b", "a:1", "é", &"a".repeat(MAX_HOST_BYTES + 1)] {
+            assert_eq!(checked(host), Err(Denial::BadTarget), "{host}");
         }
     }
 }

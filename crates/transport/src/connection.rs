@@ -1,54 +1,48 @@
-//! A connection to a relay, with no meter: TLS and HTTP/2.
+//! A connection to a relay, with no meter: a link, and the TLS connections beneath it.
 
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use h2::client::{ResponseFuture, SendRequest};
-use h2::{RecvStream, SendStream};
-use http::{Method, Request, Response};
-use parking_lot::Mutex;
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Rendezvous};
 use tollgate_runtime::net::TcpStream;
-use tollgate_session::wire::{self, Binding};
-use tollgate_session::{Denial, Liveness, Resume, Target};
+use tollgate_session::wire::{self, Binding, Request};
+use tollgate_session::{Liveness, Target};
 
-use crate::arrivals::Arrivals;
 use crate::error::TunnelError;
-use crate::inbox::Inboxes;
 use crate::io::Transport;
-use crate::padding::{Padding, StreamOpenings};
+use crate::link::{Join, LaneId, Link, LinkError, NewLane, RawStream, Role, Side};
+use crate::padding::Padding;
 use crate::punch::{Forwarder, PunchAnswer, PunchSocket};
-use crate::resume::{Legs, Resumable};
 use crate::timeout::waking_timeout;
 use crate::tls::ServerInfo;
+use crate::udp_dialer::{DirectWay, UdpDialer};
 use crate::{tcp, tls};
 
-/// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
-/// to be dropped closes it.
+/// The requests of [`wire`], as bare streams. Clones share the connection, and the last one to be
+/// dropped closes it.
 #[derive(Clone, Debug)]
 pub struct RelayConnection {
-    requests: SendRequest<Bytes>,
+    link: Link,
     padding: Padding,
-    openings: StreamOpenings,
     binding: Binding,
-    heard: Arc<AtomicU64>,
-    pub(crate) legs: Legs,
-    pub(crate) arrivals: Arc<Mutex<Arrivals>>,
-    pub(crate) inboxes: Arc<Mutex<Inboxes>>,
-    task: Arc<AbortOnDropHandle<()>>,
+    /// Its first lane runs through a first hop.
+    pub(crate) is_forwarded: bool,
+    next_lane: Arc<AtomicU32>,
+    udp: Arc<UdpDialer>,
+    _driver: Arc<AbortOnDropHandle<LinkError>>,
 }
 
-/// A new TLS connection to a relay, on which a [`RelayConnection`] can go on.
+/// A new TLS connection to a relay, which can become a lane of a [`RelayConnection`].
 pub struct Leg {
-    pub(crate) transport: Box<dyn Transport>,
+    connection: Box<dyn Transport>,
+    way: Option<DirectWay>,
     /// It runs through a first hop.
     pub(crate) is_forwarded: bool,
 }
@@ -63,15 +57,18 @@ enum Route {
 
 impl RelayConnection {
     /// The relay's credit window is what really limits a stream, so these only have to be larger.
-    const STREAM_WINDOW: u32 = 32 << 20;
-    const CONNECTION_WINDOW: u32 = 128 << 20;
+    const STREAM_WINDOW: u64 = 32 << 20;
+    const BUFFER: u64 = 128 << 20;
     const UNSENT_BYTES: u32 = 64 << 10;
     const READ_BYTES: usize = 64 << 10;
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         let transport = Self::dial(contact, source, None).await?;
-        Self::start(transport, contact.into(), Route::Direct, Liveness::HANDSHAKE_TIMEOUT).await
+        let limit = Liveness::HANDSHAKE_TIMEOUT;
+        let connection = Self::start(transport, contact.into(), Route::Direct, limit).await?;
+        connection.udp.handle_way(DirectWay::of(contact, source));
+        Ok(connection)
     }
 
     /// A byte stream to a relay, on which nothing has been said yet. A relay that dials for its
@@ -107,7 +104,7 @@ impl RelayConnection {
         };
         let socket = socket.map_err(|error| unreachable(&error))?;
         let request = socket.request(contact);
-        let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&request).into()).await;
+        let answer = connection?.exchange(Request::Call, codec::encode(&request).into()).await;
         let answer = answer.map_err(|error| unreachable(&error))?;
         let answer: PunchAnswer = codec::decode(&answer, wire::MAX_MESSAGE_BYTES)?;
         let port = answer.port;
@@ -149,7 +146,8 @@ impl RelayConnection {
     ) -> Result<Leg, TunnelError> {
         let dial = || Self::dial(contact, source, None);
         let transport = if contact.via.is_none() { tcp::redial(dial).await } else { dial().await };
-        self.leg(transport?, contact, Route::Direct).await
+        let leg = self.leg(transport?, contact, Route::Direct).await?;
+        Ok(Leg { way: DirectWay::of(contact, source), ..leg })
     }
 
     /// What a channel's key has to sign to be used here.
@@ -162,83 +160,95 @@ impl RelayConnection {
         self.padding
     }
 
-    /// How many bytes have arrived, whether or not they make up a message yet.
-    pub fn heard(&self) -> u64 {
-        self.heard.load(Relaxed)
+    /// The session beneath.
+    pub fn link(&self) -> &Link {
+        &self.link
     }
 
-    /// Begins one of the `POST`s.
-    pub async fn post(
+    /// From now on it has a UDP lane too, while it reaches its relay directly. The session must have a channel.
+    pub fn use_udp(&self) {
+        self.udp.enable();
+    }
+
+    /// Adds a lane beside the others.
+    pub fn add_lane(&self, leg: Leg, role: Role) -> LaneId {
+        self.join(leg, role, false)
+    }
+
+    /// Makes a main lane that takes the place of all the others.
+    pub fn replace_lanes(&self, leg: Leg) -> LaneId {
+        self.join(leg, Role::Main, true)
+    }
+
+    fn join(
         &self,
-        path: &str,
-    ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
-        self.send(Request::post(format!("https://localhost{path}"))).await
+        Leg { connection, way, is_forwarded }: Leg,
+        role: Role,
+        is_replacement: bool,
+    ) -> LaneId {
+        let id = self.next_lane.fetch_add(1, Relaxed);
+        let retires = if is_replacement { id } else { 0 };
+        let join = Some(Join::new(Join::ticket(self.binding), id, retires, role));
+        self.link.add_lane(NewLane {
+            id,
+            role,
+            is_direct: !is_forwarded,
+            connection,
+            join,
+            until: None,
+        });
+        self.link.retire_lanes(retires);
+        if is_replacement {
+            self.udp.handle_way(way);
+        }
+        id
     }
 
-    /// Opens the control stream.
-    pub async fn session(&self) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
-        self.post(wire::SESSION_PATH).await
+    /// Opens the control stream of a client's session.
+    pub fn session(&self) -> RawStream {
+        self.link.open_control(&Request::Session)
     }
 
-    /// Asks for a stream. Data may follow before the answer comes.
-    pub async fn stream(
-        &self,
-        target: &Target,
-    ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
-        let authority = |host: &str, port: u16| {
-            if host.contains(':') && !host.starts_with('[') {
-                return format!("[{host}]:{port}");
-            }
-            format!("{host}:{port}")
-        };
-        let request = Request::builder().method(Method::CONNECT);
-        self.send(match target {
-            Target::Host { host, port } => request.uri(authority(host, *port)),
-            Target::Datagrams { host, port } => {
-                request.uri(authority(host, *port)).header(wire::UDP_HEADER, "1")
-            }
-            Target::Relay(next) => {
-                let contact = hex::encode(codec::encode(next));
-                request.uri(next.address.to_string()).header(wire::CONTACT_HEADER, contact)
-            }
-        })
-        .await
+    /// Makes a request, once there is room for another stream. Data may follow before the answer comes.
+    pub async fn open(&self, request: &Request) -> Result<RawStream, TunnelError> {
+        Ok(poll_fn(|cx| self.link.poll_open(request, cx)).await?)
+    }
+
+    /// Asks for a metered stream.
+    pub async fn stream(&self, target: &Target) -> Result<RawStream, TunnelError> {
+        let stream = self.open(&Request::Connect(target.clone().checked()?)).await?;
+        if matches!(target, Target::Datagrams { .. }) {
+            stream.carry_datagrams();
+        }
+        Ok(stream)
     }
 
     /// Has the relay put one encoded request to the validators. Nothing vouches for the answer.
     pub async fn rpc(&self, request: Bytes) -> Result<Bytes, TunnelError> {
-        self.exchange(wire::LEDGER_PATH, request).await
+        self.exchange(Request::Ledger, request).await
     }
 
-    /// Makes a `POST` that has one short body each way.
-    pub async fn exchange(&self, path: &str, request: Bytes) -> Result<Bytes, TunnelError> {
-        let (response, mut body) = self.post(path).await?;
-        body.send_data(request, true)?;
-        let mut body = Self::granted(response.await?)?;
+    /// Makes a request that has one short body each way.
+    pub async fn exchange(&self, request: Request, body: Bytes) -> Result<Bytes, TunnelError> {
+        let stream = self.open(&request).await?;
+        stream.write(body);
+        stream.finish();
+        stream.granted().await?;
         let mut reply = BytesMut::new();
-        while let Some(chunk) = body.data().await.transpose()? {
+        while let Some(chunk) = stream.data().await? {
             let size = reply.len() + chunk.len();
             let limit = wire::MAX_LEDGER_REPLY_BYTES;
             if size > limit {
                 return Err(DecodeError::Oversized { size, limit }.into());
             }
             reply.extend_from_slice(&chunk);
-            body.flow_control().release_capacity(chunk.len())?;
         }
         Ok(reply.freeze())
     }
 
-    /// The body of an answer, unless the relay said no.
-    pub fn granted(response: Response<RecvStream>) -> Result<RecvStream, TunnelError> {
-        if response.status().is_success() {
-            return Ok(response.into_body());
-        }
-        Err(Denial::from_status(response.status()).map_or(TunnelError::NotARelay, Into::into))
-    }
-
     /// Drops the connection at once, for every clone and stream.
     pub fn abort(&self) {
-        self.task.abort();
+        self.link.abort();
     }
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
@@ -257,12 +267,13 @@ impl RelayConnection {
         contact: &Contact,
         route: Route,
     ) -> Result<Leg, TunnelError> {
-        let heard = self.heard.clone();
-        let (mut leg, _) =
-            Self::handshake(transport, contact.into(), route, heard, Liveness::HANDSHAKE_TIMEOUT)
-                .await?;
-        leg.follow(&self.openings);
-        Ok(Leg { transport: Box::new(leg), is_forwarded: route == Route::ThroughFirstHop })
+        let limit = Liveness::HANDSHAKE_TIMEOUT;
+        let (leg, _) = Self::handshake(transport, contact.into(), route, &self.link, limit).await?;
+        Ok(Leg {
+            connection: Box::new(leg),
+            way: None,
+            is_forwarded: route == Route::ThroughFirstHop,
+        })
     }
 
     async fn start(
@@ -271,62 +282,48 @@ impl RelayConnection {
         route: Route,
         limit: Duration,
     ) -> Result<Self, TunnelError> {
-        let heard = Arc::<AtomicU64>::default();
-        let openings = StreamOpenings::default();
-        let (mut leg, binding) =
-            Self::handshake(transport, server, route, heard.clone(), limit).await?;
-        leg.follow(&openings);
+        let (link, driver) = Link::new(Side::Client);
+        link.set_buffer(Self::BUFFER, Self::STREAM_WINDOW);
+        let (leg, binding) = Self::handshake(transport, server, route, &link, limit).await?;
         let padding = leg.scheme();
-        let (stream, legs) = Resumable::client(leg, Resume::ticket(binding));
-        legs.uploads().is_forwarded = route == Route::ThroughFirstHop;
-        let arrivals = Arc::<Mutex<Arrivals>>::default();
-        let counter = arrivals.clone();
-        let inboxes = Arc::<Mutex<Inboxes>>::default();
-        let joiner = inboxes.clone();
-        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
-            let mut counter = counter.lock();
-            counter.handle_bytes(bytes);
-            joiner.lock().handle_frames(counter.frames());
+        let join = Some(Join::new(Join::ticket(binding), 0, 0, Role::Main));
+        link.add_lane(NewLane {
+            id: 0,
+            role: Role::Main,
+            is_direct: route == Route::Direct,
+            connection: Box::new(leg),
+            join,
+            until: None,
         });
-        let (requests, mut connection) = Self::http2().handshake(stream).await?;
-        // How the connection ended is told to each of its streams.
-        let turns = legs.clone();
-        let task = tokio::spawn(poll_fn(move |cx| {
-            let ended = Pin::new(&mut connection).poll(cx).map(drop);
-            turns.uploads().handle_written();
-            ended
-        }));
-        let task = AbortOnDropHandle::new(task).into();
-        Ok(Self { requests, padding, openings, binding, heard, legs, arrivals, inboxes, task })
-    }
-
-    fn http2() -> h2::client::Builder {
-        let mut builder = h2::client::Builder::new();
-        builder
-            .initial_window_size(Self::STREAM_WINDOW)
-            .initial_connection_window_size(Self::CONNECTION_WINDOW)
-            .max_frame_size(wire::FRAME_BYTES)
-            .max_send_buffer_size(Self::UNSENT_BYTES as usize)
-            .max_header_list_size(16 << 10)
-            .enable_push(false);
-        builder
+        // How the link ended is told to each of its streams.
+        let driver = AbortOnDropHandle::new(tokio::spawn(driver));
+        Ok(Self {
+            udp: Arc::new(UdpDialer::new(link.clone())),
+            link,
+            padding,
+            binding,
+            is_forwarded: route == Route::ThroughFirstHop,
+            next_lane: Arc::new(1.into()),
+            _driver: driver.into(),
+        })
     }
 
     async fn handshake<T: Transport>(
         transport: T,
         server: ServerInfo,
         route: Route,
-        heard: Arc<AtomicU64>,
+        link: &Link,
         limit: Duration,
     ) -> Result<(tls::ClientStream<impl Transport + use<T>>, Binding), TunnelError> {
         // TLS hands nothing over until a whole record is there, which on an overloaded link can take
         // many seconds. Counting beneath it tells a slow relay from one that has gone.
         let is_counted = Arc::new(AtomicBool::new(false));
         let counts = is_counted.clone();
+        let counter = link.clone();
         let transport = InspectReader::new(transport, move |bytes: &[u8]| {
-            // A new leg's handshake says nothing for the leg that is in use.
+            // A new leg's handshake says nothing for the lanes that are in use.
             if counts.load(Relaxed) {
-                heard.fetch_add(bytes.len() as u64, Relaxed);
+                counter.handle_heard(bytes.len());
             }
         });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
@@ -334,20 +331,10 @@ impl RelayConnection {
         let handshake = waking_timeout(limit, tls::connect(transport, server));
         let (mut stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         is_counted.store(true, Relaxed);
+        stream.follow(link.openings());
         if route == Route::Direct {
             stream.start_padding();
         }
         Ok((stream, binding))
-    }
-
-    async fn send(
-        &self,
-        request: http::request::Builder,
-    ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
-        let request = request.body(()).map_err(|_| Denial::BadTarget)?;
-        self.openings.record();
-        let mut requests = self.requests.clone();
-        poll_fn(|cx| requests.poll_ready(cx)).await?;
-        Ok(requests.send_request(request, false)?)
     }
 }

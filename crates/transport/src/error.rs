@@ -3,6 +3,8 @@
 use tollgate_protocol::codec::DecodeError;
 use tollgate_session::{Denial, Ending, Rejection, SessionError};
 
+use crate::link::LinkError;
+
 /// Why a tunnel, or one request on it, failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
@@ -57,9 +59,9 @@ impl From<SessionError> for TunnelError {
     }
 }
 
-impl From<h2::Error> for TunnelError {
-    fn from(error: h2::Error) -> Self {
-        Self::Broken(error.to_string())
+impl From<LinkError> for TunnelError {
+    fn from(error: LinkError) -> Self {
+        if error == LinkError::Evicted { Self::Evicted } else { Self::Broken(error.to_string()) }
     }
 }
 

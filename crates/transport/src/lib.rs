@@ -1,34 +1,35 @@
 //! The connection between a client and a relay, and how its bytes are counted.
 //!
-//! On the wire it is TLS 1.3 and HTTP/2, over TCP or any other byte stream. Each proxied connection
-//! is a `CONNECT` stream. One more stream carries [`wire`] messages: channels and receipts from the
-//! client, acknowledgements from the relay. Ledger requests are `POST`s, and need no channel.
+//! On the wire it is one or more TLS 1.3 connections, over TCP or any other byte stream, with a [`link`]
+//! across them. Each proxied connection is a stream of the link. Its control stream carries [`wire`]
+//! messages: channels and receipts from the client, acknowledgements from the relay.
 //!
 //! What is said, and when, is decided by the state machines of `tollgate-session`. A [`Tunnel`] is a
 //! [`RelayConnection`] that drives the client's; the relay crate drives the relay's.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod arrivals;
+mod brake;
 mod connection;
 mod error;
-mod inbox;
 mod io;
+mod lanes;
+pub mod link;
 mod mask;
 pub mod monitor;
 pub mod padding;
 pub mod punch;
-pub mod resume;
 mod stream;
 pub mod tcp;
 mod timeout;
 pub mod tls;
 mod tunnel;
-mod upload_turns;
+mod udp_dialer;
 
 pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;
-pub use io::{MessageSender, Transport, next_message, poll_drained, poll_read_buffered};
+pub use io::{MessageSender, Transport, next_message, poll_read_buffered};
+pub use link::{Link, LinkError, RawStream};
 pub use stream::Stream;
 pub use timeout::waking_timeout;
 pub use tollgate_session::{ChannelUse, Denial, Ending, Payer, Rejection, Target, wire};

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! As in AnyTLS, the server tells the client the scheme, so an operator can change it without a
-//! release. Padding lies below HTTP/2, so its relay does not meter it. A first hop would meter a second
+//! release. Padding lies below the streams, so its relay does not meter it. A first hop would meter a second
 //! hop's, so a client leaves that off, and a server pads only for a client that does.
 //!
 //! Padding turns a fixed size into a range, and a range that nothing else falls in is still a signature.
@@ -30,7 +30,7 @@ const BROWSER_PREFACE_BYTES: usize = 24 + (9 + 4 * 6) + (9 + 4);
 const LONGEST_PAYLOAD: usize = (1 << 24) - 1;
 /// An opening write is cut up unless it is longer than this, and so is bulk. Two ledger requests fit.
 const LONGEST_CUT_PAYLOAD: usize = 4608;
-/// A record that is too short for an HTTP/2 frame would be a signature of its own. And each costs 22 bytes,
+/// A record that is shorter than a browser's would be a signature of its own. And each costs 22 bytes,
 /// so this also bounds what a relay's scheme can make a client spend on them.
 const SHORTEST_CUT_RECORD: usize = 64;
 

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::client::ResponseFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -18,7 +17,7 @@ use tollgate_protocol::{
     ByteCount, ChannelId, ChannelTerms, Contact, Delivery, Network, PriorityClaim, Proof, Receipt,
     RelayId, SecretKey, Signed, Version,
 };
-use tollgate_session::wire::{self, Attach, Deframer};
+use tollgate_session::wire::{Attach, Deframer};
 use tollgate_session::{
     ChannelUse, ClientSession, Jitter, Offer, Output, Rejection, Responsiveness,
 };
@@ -26,6 +25,8 @@ use tollgate_session::{
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
 use crate::io::{MessageSender, Transport};
+use crate::lanes::{LaneKeeper, Traffic};
+use crate::link::{Link, RawStream};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type ReceiptObserver = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
@@ -37,6 +38,8 @@ pub struct TunnelOptions {
     pub source: Option<IpAddr>,
     /// Where a wallet learns what has been signed.
     pub observer: Option<ReceiptObserver>,
+    /// Whether it asks for a UDP lane.
+    pub uses_udp: bool,
 }
 
 /// A channel, as its owner holds it.
@@ -59,7 +62,7 @@ pub struct TunnelStatus {
     pub remaining: ByteCount,
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
-    /// The end of an upload may not have reached the relay yet.
+    /// The relay has yet to pass on the end of some upload.
     pub unconfirmed_end: bool,
     /// Streams are stuck, or crawl, until another channel is attached or cancelled ones are paid for.
     pub credit_blocked: bool,
@@ -106,20 +109,21 @@ impl Tunnel {
         contact: &Contact,
         options: &TunnelOptions,
     ) -> Result<Self, TunnelError> {
-        let (answer, control) = connection.session().await?;
-        let control = MessageSender::new(control);
+        let stream = connection.session();
+        let control = MessageSender::new(stream.clone());
         let now = Instant::now();
         let jitter = Jitter::new(connection.padding().jitter_percent, tollgate_runtime::random());
         let driver = Arc::new(Driver {
             relay: contact.relay,
+            lanes: LaneKeeper::new(contact, options.source, connection.is_forwarded),
             connection,
             observer: options.observer.clone(),
+            uses_udp: options.uses_udp,
             state: Mutex::new(State {
                 session: ClientSession::new(now).with_jitter(jitter),
                 control,
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
-                tracks: VecDeque::new(),
                 timer: now,
                 version: Version::FIRST,
                 ended: None,
@@ -130,7 +134,7 @@ impl Tunnel {
         // The first ping leaves ahead of any channel, so that it times the network alone.
         driver.handle_timeout()?;
         let unused = CancellationToken::new();
-        tokio::spawn(driver.clone().run(answer, unused.clone()));
+        tokio::spawn(driver.clone().run(stream, unused.clone()));
         Ok(Self { driver, _users: Arc::new(unused.drop_guard()) })
     }
 
@@ -165,7 +169,11 @@ impl Tunnel {
             state.offers.push_back(done);
             state.session.offer(offer, Attach { channel, proof, signature, receipt }, now);
         })?;
-        Ok(answer.await.map_err(|_| self.explain(TunnelError::Closed))??)
+        let total = answer.await.map_err(|_| self.explain(TunnelError::Closed))??;
+        if self.driver.uses_udp {
+            self.driver.connection.use_udp();
+        }
+        Ok(total)
     }
 
     /// Pays what is owed, and has the relay close a channel so that its change is freed.
@@ -187,13 +195,9 @@ impl Tunnel {
 
     /// Asks how much of a stream's upload the relay has passed on. It is `None` once no more will be.
     pub async fn track(&self, stream: u32) -> Option<ByteCount> {
-        let (done, answer) = oneshot::channel();
-        let asked = self.driver.drive(|state, _| {
-            state.tracks.push_back(done);
-            state.session.track(stream);
-        });
-        asked.ok()?;
-        answer.await.ok()?
+        self.link().passed_on(stream)?;
+        self.ping().await.ok()?;
+        self.link().passed_on(stream)
     }
 
     /// Pays for everything, waits a little for the relay to have it, and hangs up.
@@ -203,7 +207,7 @@ impl Tunnel {
 
     /// From now on a broken connection does not end the tunnel, until its idle timeout.
     pub fn await_resumption(&self) {
-        self.driver.connection.legs.wait_for_legs();
+        self.link().wait_for_lanes();
     }
 
     /// See [`RelayConnection::new_leg`].
@@ -224,24 +228,28 @@ impl Tunnel {
         self.driver.connection.dial_leg(contact, source).await
     }
 
-    /// Goes on over a new connection, with every stream. If the relay cannot, the tunnel ends.
+    /// Goes on over a new connection alone, with every stream. If the relay cannot, the tunnel ends.
     pub fn resume(&self, leg: Leg) {
-        let connection = &self.driver.connection;
-        connection.legs.uploads().is_forwarded = leg.is_forwarded;
-        connection.legs.offer(leg.transport, None);
-        self.report(|session, now| session.handle_leg_change(false, now, connection.heard()));
+        self.driver.lanes.handle_first_lane(leg.is_forwarded);
+        self.driver.connection.replace_lanes(leg);
+        self.report(|session, now| session.handle_leg_change(false, now, self.heard()));
+    }
+
+    /// Names the first hop that this tunnel runs through, and then the others that it may use as well.
+    pub fn set_first_hops(&self, hops: Vec<Self>) {
+        if self.driver.state.lock().ended.is_none() {
+            self.driver.lanes.set_first_hops(hops);
+        }
     }
 
     /// The streams whose uploads have all been passed on and whose readers are waiting, and since when.
-    /// It brings a ping, so that the next answer is up to date.
     pub fn half_closed(&self) -> Vec<(Instant, u32)> {
-        self.report(ClientSession::handle_request);
-        self.driver.connection.inboxes.lock().half_closed()
+        self.link().half_closed()
     }
 
     /// Has a stream's reader fail, so that its owner gives it up.
     pub fn evict(&self, stream: u32) {
-        self.driver.connection.inboxes.lock().evict(stream);
+        self.link().evict(stream);
     }
 
     /// Hangs up at once, and signs nothing more.
@@ -254,23 +262,25 @@ impl Tunnel {
         self.driver.relay
     }
 
-    /// See [`RelayConnection::heard`].
+    /// See [`Link::heard`].
     pub fn heard(&self) -> u64 {
-        self.driver.connection.heard()
+        self.link().heard()
     }
 
     /// How things stand.
     pub fn status(&self) -> TunnelStatus {
         let State { session, version, ended, .. } = &*self.driver.state.lock();
+        // The relay's total is prompt, but for ever lacks what reset streams have left.
+        let backlog = session.payer().backlog();
         TunnelStatus {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
-            backlog: session.payer().backlog(),
-            unconfirmed_end: session.has_unconfirmed_end(),
+            backlog: if backlog.0 > 0 { backlog.min(self.link().backlog()) } else { backlog },
+            unconfirmed_end: self.link().has_unconfirmed_end(),
             credit_blocked: session.is_credit_blocked(),
             draining: session.is_draining(),
             overloaded: session.is_overloaded(),
-            broken: self.driver.connection.legs.is_broken(),
+            broken: self.link().is_broken(),
             responsiveness: session.responsiveness(),
             version: *version,
             ended: ended.clone(),
@@ -312,6 +322,15 @@ impl Tunnel {
         let _ = self.driver.drive(|state, now| event(&mut state.session, now));
     }
 
+    /// The session beneath.
+    pub fn link(&self) -> &Link {
+        self.driver.connection.link()
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.driver.state.lock().session.is_overloaded()
+    }
+
     pub(crate) fn connection(&self) -> &RelayConnection {
         &self.driver.connection
     }
@@ -331,7 +350,9 @@ impl std::fmt::Debug for Tunnel {
 struct Driver {
     relay: RelayId,
     connection: RelayConnection,
+    lanes: LaneKeeper,
     observer: Option<ReceiptObserver>,
+    uses_udp: bool,
     state: Mutex<State>,
     timer_moved: Notify,
     changes: watch::Sender<()>,
@@ -342,7 +363,6 @@ struct State {
     control: MessageSender,
     offers: VecDeque<oneshot::Sender<Result<ByteCount, Rejection>>>,
     pings: VecDeque<oneshot::Sender<Duration>>,
-    tracks: VecDeque<oneshot::Sender<Option<ByteCount>>>,
     /// When the timer will next fire.
     timer: Instant,
     /// No message of a later version may be sent.
@@ -351,24 +371,41 @@ struct State {
 }
 
 impl Driver {
-    async fn run(self: Arc<Self>, answer: ResponseFuture, unused: CancellationToken) {
+    async fn run(self: Arc<Self>, control: RawStream, unused: CancellationToken) {
         let reason = tokio::select! {
             biased;
-            Err(error) = self.listen(answer) => error,
+            Err(error) = self.listen(control) => error,
             Err(error) = self.run_timer() => error,
-            Err(error) = self.watch_legs() => error,
+            Err(error) = self.watch_link() => error,
+            () = self.keep_lanes() => TunnelError::Closed,
             () = async { unused.cancelled().await; self.close().await } => TunnelError::Closed,
         };
         self.end(reason);
+        self.lanes.set_first_hops(Vec::new());
     }
 
-    async fn listen(&self, answer: ResponseFuture) -> Result<(), TunnelError> {
-        let answer = answer.await?;
-        self.state.lock().version = wire::common_version(&answer, Version::NEWEST);
-        let mut body = RelayConnection::granted(answer)?;
+    async fn keep_lanes(&self) {
+        let traffic = || {
+            let session = &self.state.lock().session;
+            let is_silent = session.responsiveness().missed > 0;
+            Traffic {
+                total: session.payer().counted(),
+                is_silent,
+                is_overloaded: session.is_overloaded(),
+            }
+        };
+        let changed = || {
+            let mut changes = self.changes.subscribe();
+            async move { changes.changed().await }
+        };
+        self.lanes.run(&self.connection, traffic, changed).await;
+    }
+
+    async fn listen(&self, control: RawStream) -> Result<(), TunnelError> {
+        let version = control.granted().await?;
+        self.state.lock().version = version.clamp(Version::FIRST, Version::NEWEST);
         let mut messages = Deframer::default();
-        while let Some(chunk) = body.data().await.transpose()? {
-            body.flow_control().release_capacity(chunk.len())?;
+        while let Some(chunk) = control.data().await? {
             messages.push(&chunk);
             while let Some(message) = messages.pop()? {
                 self.drive(|state, now| state.session.handle_message(message, now))??;
@@ -384,22 +421,23 @@ impl Driver {
         }
     }
 
-    async fn watch_legs(&self) -> Result<(), TunnelError> {
+    async fn watch_link(&self) -> Result<(), TunnelError> {
+        let link = self.connection.link();
+        let mut was_broken = false;
         loop {
-            self.connection.legs.changed().await;
-            if self.connection.legs.is_broken() {
-                self.drive(|state, now| {
-                    state.session.handle_leg_change(true, now, self.connection.heard())
-                })?;
+            let changed = link.changed();
+            if !std::mem::replace(&mut was_broken, link.is_broken()) && was_broken {
+                self.drive(|state, now| state.session.handle_leg_change(true, now, link.heard()))?;
             }
             self.changes.send_replace(());
+            changed.await;
         }
     }
 
     /// Returns when to call it again.
     fn handle_timeout(&self) -> Result<Instant, TunnelError> {
         self.drive(|state, now| {
-            state.session.handle_timeout(now, self.connection.heard())?;
+            state.session.handle_timeout(now, self.connection.link().heard())?;
             state.timer = state.session.poll_timeout();
             Ok(state.timer)
         })?
@@ -412,7 +450,7 @@ impl Driver {
         if let Some(error) = &state.ended {
             return Err(error.clone());
         }
-        state.session.handle_discarded(self.connection.arrivals.lock().take_discarded());
+        state.session.handle_discarded(self.connection.link().take_discarded());
         let outcome = event(state, Instant::now());
         while let Some(output) = state.session.poll_output() {
             if let Err(error) = self.perform(state, output) {
@@ -446,15 +484,6 @@ impl Driver {
                     let _ = waiter.send(round_trip);
                 }
             }
-            Output::Tracked(passed) => {
-                if let Some(waiter) = state.tracks.pop_front() {
-                    let _ = waiter.send(passed);
-                }
-            }
-            Output::Gone(stream) => self.connection.inboxes.lock().handle_gone(stream),
-            Output::UploadEnded(stream) => {
-                self.connection.inboxes.lock().handle_upload_end(stream);
-            }
             Output::Changed => self.changes.send_replace(()),
         }
         Ok(())
@@ -464,7 +493,7 @@ impl Driver {
         let (done, answer) = oneshot::channel();
         self.drive(|state, now| {
             state.pings.push_back(done);
-            state.session.ping(now, self.connection.heard());
+            state.session.ping(now, self.connection.link().heard());
         })?;
         answer.await.map_err(|_| self.state.lock().ended.clone().unwrap_or(TunnelError::Closed))
     }
@@ -487,10 +516,10 @@ impl Driver {
     }
 
     async fn close(&self) {
-        if self.connection.legs.is_broken() {
+        if self.connection.link().is_broken() {
             return self.end(TunnelError::Closed);
         }
-        self.connection.legs.finish();
+        self.connection.link().say_last();
         // The first round trip brings the last acknowledgement of uploads, and the second
         // delivers the receipt for them.
         let goodbye = async {
@@ -512,9 +541,7 @@ impl Driver {
         state.ended.get_or_insert(reason);
         state.offers.clear();
         state.pings.clear();
-        state.tracks.clear();
         self.connection.abort();
-        self.connection.inboxes.lock().handle_end();
         self.changes.send_replace(());
     }
 }

@@ -44,7 +44,7 @@ use crate::store::Store;
 /// let channel = wallet.open_channel(contact.relay, ChannelSize::FIRST).await?;
 ///
 /// // The observer tells the wallet of each total that the tunnel signs.
-/// let options = TunnelOptions { observer: Some(wallet.observer(None)), source: None };
+/// let options = TunnelOptions { observer: Some(wallet.observer(None)), ..TunnelOptions::default() };
 /// let tunnel = Tunnel::connect(&contact, &options).await?;
 /// tunnel.attach(wallet.network(), channel).await?;
 /// let stream = tunnel.open(&Target::Host { host: "example.org".into(), port: 443 }).await?;

@@ -81,6 +81,7 @@ impl Supervisor {
         while let Some(action) = state.pool.poll_action() {
             departures.extend(self.perform(action, &mut state.hops));
         }
+        state.share_first_hops();
         self.update_roster(&state, saved);
         let need = state.pool.discovery();
         self.paths.discovery.send_if_modified(|old| std::mem::replace(old, need) != need);
@@ -457,6 +458,15 @@ impl SessionTask {
 }
 
 impl State {
+    /// Tells each tunnel which first hops it may use.
+    fn share_first_hops(&self) {
+        let tunnel = |id| Some(self.hops.get(&id)?.session.as_ref()?.tunnel());
+        for &id in self.hops.keys() {
+            let first_hops = self.pool.first_hops(id).into_iter().filter_map(tunnel).cloned();
+            tunnel(id).inspect(|exit| exit.set_first_hops(first_hops.collect()));
+        }
+    }
+
     /// Tells the pool how each session stands. A fall in what remains of its channels wakes nobody.
     pub(super) fn update_statuses(&mut self, now: Instant) {
         for (&id, hop) in &self.hops {

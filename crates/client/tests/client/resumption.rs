@@ -26,6 +26,9 @@ async fn download_through(
     havoc(world, world.relays.iter().position(|member| member.id() == before[0]).unwrap());
     connection.read_to_end(&mut received).await.unwrap();
     assert!(received == content(SIZE as u64));
+    // Another lane can finish the download before the session has been moved.
+    let has_moved = until("another first hop", || connection.relays() != before);
+    let _ = tokio::time::timeout(std::time::Duration::from_secs(10), has_moved).await;
     let after = connection.relays();
     client.stop().await.unwrap();
     assert_eq!(signed(client, before.last().copied()) - paid_before, 8 + SIZE as u64);

@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use anyhow::bail;
 use bytes::Bytes;
-use h2::{RecvStream, SendStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tollgate_protocol::{Contact, NetworkId, Receipt};
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
-use tollgate_transport::{Rejection, RelayConnection};
+use tollgate_transport::{RawStream, Rejection, RelayConnection};
 
 use super::attacker::Channel;
 use crate::live::origin::Transfer;
@@ -23,8 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) struct RawSession {
     link: RelayConnection,
-    control: SendStream<Bytes>,
-    answers: RecvStream,
+    control: RawStream,
     messages: Deframer<FromRelay>,
     downloads: JoinSet<()>,
     taken: Arc<AtomicU64>,
@@ -36,12 +34,12 @@ impl RawSession {
         source: Option<std::net::IpAddr>,
     ) -> anyhow::Result<Self> {
         let link = RelayConnection::connect(contact, source).await?;
-        let (answer, control) = link.session().await?;
-        let answers = RelayConnection::granted(timeout(TIMEOUT, answer).await??)?;
+        let control = link.session();
+        timeout(TIMEOUT, control.granted()).await??;
         let messages = Default::default();
         let downloads = Default::default();
         let taken = Default::default();
-        Ok(Self { link, control, answers, messages, downloads, taken })
+        Ok(Self { link, control, messages, downloads, taken })
     }
 
     /// Offers a channel, admitting to no earlier receipt.
@@ -75,17 +73,14 @@ impl RawSession {
 
     /// Asks the origin for more than any window allows, and counts what comes.
     pub async fn download(&mut self, origin: SocketAddr) -> anyhow::Result<()> {
-        let (answer, mut request) = self.link.stream(&origin.into()).await?;
+        let stream = self.link.stream(&origin.into()).await?;
         let transfer = Transfer { seed: rand::random(), up: 0, down: u32::MAX, route: None };
-        request.send_data(transfer.header().into(), false)?;
+        stream.write(transfer.header().into());
         let taken = self.taken.clone();
         self.downloads.spawn(async move {
-            let Ok(Ok(mut body)) = answer.await.map(RelayConnection::granted) else { return };
-            while let Some(Ok(chunk)) = body.data().await {
+            while let Ok(Some(chunk)) = stream.data().await {
                 taken.fetch_add(chunk.len() as u64, Relaxed);
-                body.flow_control().release_capacity(chunk.len()).ok();
             }
-            drop(request);
         });
         Ok(())
     }
@@ -105,7 +100,7 @@ impl RawSession {
 
     pub fn send(&mut self, bytes: Bytes) {
         // A broken connection shows when it next listens.
-        self.control.send_data(bytes, false).ok();
+        self.control.write(bytes);
     }
 
     /// Whether the relay is still there after all that was said.
@@ -125,10 +120,9 @@ impl RawSession {
             if let Some(message) = self.messages.pop()? {
                 return Ok(message);
             }
-            let Some(chunk) = timeout(TIMEOUT, self.answers.data()).await?.transpose()? else {
+            let Some(chunk) = timeout(TIMEOUT, self.control.data()).await?? else {
                 bail!("the relay hung up");
             };
-            self.answers.flow_control().release_capacity(chunk.len())?;
             self.messages.push(&chunk);
         }
     }

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use h2::RecvStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::census::{
@@ -15,7 +14,7 @@ use tollgate_protocol::census::{
 use tollgate_protocol::{
     ByteCount, Contact, Epoch, Network, NetworkId, Proof, Rate, RelayId, SecretKey, Signed,
 };
-use tollgate_transport::{MessageSender, RelayConnection, TunnelError, wire};
+use tollgate_transport::{MessageSender, RawStream, RelayConnection, TunnelError, wire};
 
 use crate::probe::fills;
 
@@ -145,7 +144,7 @@ struct Sink {
 
 struct Stream {
     messages: MessageSender,
-    bytes: RecvStream,
+    bytes: RawStream,
     _connection: RelayConnection,
 }
 
@@ -173,15 +172,15 @@ impl Sink {
         timeout_at(closes, self.count(target, &mut stream, count)).await.ok();
         stream.messages.send(&self.tally(target, count)).ok()?;
         stream.messages.send(&FromSink::Close).ok()?;
-        timeout(PAUSE, async { while let Some(Ok(_)) = stream.bytes.data().await {} }).await.ok()
+        timeout(PAUSE, async { while let Ok(Some(_)) = stream.bytes.data().await {} }).await.ok()
     }
 
     async fn connect(&self, target: &SinkTarget) -> Result<Stream, TunnelError> {
         let connection = RelayConnection::connect(&target.contact, self.source).await?;
-        let (answer, messages) = connection.post(wire::CENSUS_PATH).await?;
-        let mut messages = MessageSender::new(messages);
+        let bytes = connection.open(&wire::Request::Census).await?;
+        let mut messages = MessageSender::new(bytes.clone());
         messages.send(&self.job.credentials.hello(target.contact.relay, target.expected))?;
-        let bytes = RelayConnection::granted(answer.await?)?;
+        bytes.granted().await?;
         Ok(Stream { messages, bytes, _connection: connection })
     }
 
@@ -206,8 +205,7 @@ impl Sink {
                     due.as_mut().reset(Instant::now() + period);
                 }
                 chunk = stream.bytes.data() => {
-                    let chunk = chunk?.ok().filter(|chunk| repeats(&nonce, counted, chunk))?;
-                    stream.bytes.flow_control().release_capacity(chunk.len()).ok()?;
+                    let chunk = chunk.ok()?.filter(|chunk| repeats(&nonce, counted, chunk))?;
                     counted += chunk.len() as u64;
                     count.store(counted.min(most.0), Relaxed);
                 }

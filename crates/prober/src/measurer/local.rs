@@ -85,7 +85,7 @@ impl Measurer for Local {
             download: None,
             claim: Some(claim),
             first_hop: first_hop.map(Hop::from),
-            options: TunnelOptions { source, observer: self.observer.clone() },
+            options: TunnelOptions { source, observer: self.observer.clone(), uses_udp: false },
             origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
         }))
     }

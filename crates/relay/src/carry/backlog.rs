@@ -1,18 +1,18 @@
-//! Bounds the uploads that wait in a relay's memory, on all connections together.
+//! Bounds the uploads that wait in a relay's memory, on all sessions together.
 //!
-//! HTTP/2's windows bound each connection. But most windows stay empty, so their sum is far more than
-//! a relay could hold. So it counts what is really there, and drops the connections that have the most.
+//! Each session's buffer has a limit. But most stay empty, so the sum of those is far more than a relay
+//! could hold. So it counts what is really there, and drops the sessions that have the most.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use h2::{FlowControl, RecvStream};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::Rate;
 use tollgate_session::relay::SessionId;
+use tollgate_transport::Link;
 
 use super::server::Peer;
 
@@ -21,37 +21,34 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const SECONDS_OF_LINK: u64 = 4;
 const LEAST_BYTES: u64 = 128 << 20;
 
-/// Every stream that is open.
+/// Every session that is open.
 pub(crate) struct Backlog {
     most_bytes: u64,
-    streams: Mutex<BTreeMap<(SessionId, u32), (FlowControl, CancellationToken)>>,
+    sessions: Mutex<BTreeMap<SessionId, (Link, CancellationToken)>>,
 }
 
-/// Counts a stream until it is dropped.
-pub(super) struct Counted<'a>(&'a Backlog, (SessionId, u32));
+/// Counts a session until it is dropped.
+pub(super) struct Counted<'a>(&'a Backlog, SessionId);
 
 impl Backlog {
     pub fn new(limit: Rate) -> Self {
         let most_bytes = limit.over_ms(1000 * SECONDS_OF_LINK).0.max(LEAST_BYTES);
-        Self { most_bytes, streams: Mutex::default() }
+        Self { most_bytes, sessions: Mutex::default() }
     }
 
-    pub(super) fn count(&self, peer: &Peer, body: &mut RecvStream) -> Counted<'_> {
-        let key = (peer.meter.id(), body.stream_id().as_u32());
-        self.streams.lock().insert(key, (body.flow_control().clone(), peer.slot.evicted.clone()));
-        Counted(self, key)
+    pub(super) fn count(&self, peer: &Peer) -> Counted<'_> {
+        let id = peer.meter.id();
+        self.sessions.lock().insert(id, (peer.link.clone(), peer.slot.evicted.clone()));
+        Counted(self, id)
     }
 
     /// Keeps to the bound, for ever.
     pub async fn enforce(self: Arc<Self>) {
         loop {
             sleep(CHECK_EVERY).await;
-            let mut sessions = BTreeMap::new();
-            for ((id, _), (flow, evicted)) in &*self.streams.lock() {
-                let (bytes, _) = sessions.entry(*id).or_insert_with(|| (0, evicted.clone()));
-                *bytes += flow.used_capacity() as u64;
-            }
-            let mut sessions: Vec<_> = sessions.into_values().collect();
+            let size =
+                |(link, evicted): &(Link, CancellationToken)| (link.buffered(), evicted.clone());
+            let mut sessions: Vec<_> = self.sessions.lock().values().map(size).collect();
             sessions.sort_by_key(|(bytes, _)| *bytes);
             let mut total = 0;
             for (bytes, evicted) in sessions {
@@ -66,7 +63,7 @@ impl Backlog {
 
 impl Drop for Counted<'_> {
     fn drop(&mut self) {
-        let Self(backlog, key) = self;
-        backlog.streams.lock().remove(key);
+        let Self(backlog, id) = self;
+        backlog.sessions.lock().remove(id);
     }
 }

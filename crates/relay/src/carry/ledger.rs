@@ -5,13 +5,12 @@
 //! public facts, are sealed: the relay sees only their padded size. Validators decide what may be
 //! asked that way, and a demand for proof of work goes back to the user.
 
-use h2::RecvStream;
 use tokio::time::Instant;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{IpPrefix, NetworkFile};
-use tollgate_transport::Denial;
 use tollgate_transport::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
+use tollgate_transport::{Denial, RawStream};
 use tollgate_uplink::{CallError, Uplink};
 
 use super::server::{Peer, read_body};
@@ -38,7 +37,7 @@ impl LedgerProxy {
         Self { uplink, unpaid: limit(), clients: limit(), started: Instant::now() }
     }
 
-    pub(super) async fn forward(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    pub(super) async fn forward(&self, peer: &Peer, body: RawStream) -> Result<Vec<u8>, Denial> {
         let _permit = peer.open_requests.try_acquire().map_err(|_| Denial::Busy)?;
         if !self.admit(peer) {
             return Err(Denial::Busy);

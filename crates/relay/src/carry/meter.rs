@@ -1,5 +1,4 @@
-//! What a connection's streams must ask before they carry a byte: its credit, any first hop's
-//! window, and the scheduler.
+//! What a connection's streams must ask before they carry a byte: its credit, and the scheduler.
 
 use std::net::IpAddr;
 use std::ops::Range;
@@ -10,11 +9,16 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
 use tollgate_session::relay::{Direction, SessionId, Sessions};
-use tollgate_session::{Flight, FlightWindow, FrameSize};
 
 use super::overhead::OverheadAccount;
 use crate::schedule::Flow;
 use crate::sessions::{SessionTable, SessionWakers};
+
+/// A chunk of up to this much is *short*. It need not wait for its session's next quantum, which a download
+/// beside it may have put off for half a second.
+pub(super) const SHORT_CHUNK: usize = 2048;
+/// Short chunks may take this much of the next quanta in advance.
+const OVERDRAFT: isize = 8 << 10;
 
 /// A connection that has attached a payment channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,17 +45,13 @@ pub(super) struct Meter {
     streams_waker: Waker,
     /// From its first channel on.
     scheduled: Mutex<Option<Scheduled>>,
-    /// While it comes through a first hop: the leg's number, and its window.
-    forwarded: Mutex<Option<(u32, FlightWindow)>>,
 }
 
 struct Scheduled {
     client: PayingClient,
     flow: Flow,
-    /// What is left of the flow's last quantum.
-    quantum: usize,
-    /// The link may be fast and the way beyond it slow, so a quantum is no measure of a frame.
-    frame_size: FrameSize,
+    /// What is left of the flow's last quantum. Short chunks and whole datagrams may overdraw it.
+    quantum: isize,
 }
 
 impl Meter {
@@ -69,7 +69,6 @@ impl Meter {
             overhead,
             streams_waker,
             scheduled: Mutex::new(None),
-            forwarded: Mutex::new(None),
         }
     }
 
@@ -91,12 +90,7 @@ impl Meter {
     /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
         self.overhead.handle_attached(client.channel);
-        self.scheduled.lock().get_or_insert_with(|| Scheduled {
-            client,
-            flow: join(),
-            quantum: 0,
-            frame_size: FrameSize::new(Instant::now()),
-        });
+        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });
     }
 
     /// Who is paying, once a channel has been attached.
@@ -112,24 +106,6 @@ impl Meter {
         self.with(|sessions, id| sessions.handle_probe(id));
     }
 
-    /// Takes the leg's number and counts, if it comes through a first hop.
-    pub fn handle_flight(&self, leg: Option<(u32, Flight)>) {
-        let has_more_room = match (&mut *self.forwarded.lock(), leg) {
-            (None, None) => false,
-            (Some((old, window)), Some((new, flight))) if *old == new => {
-                window.handle_flight(flight, Instant::now())
-            }
-            (forwarded, _) => {
-                *forwarded =
-                    leg.map(|(new, flight)| (new, FlightWindow::new(flight, Instant::now())));
-                true
-            }
-        };
-        if has_more_room {
-            self.streams_waker.wake_by_ref();
-        }
-    }
-
     /// Waits until there is a channel with money left.
     pub fn poll_client(&self, cx: &mut Context<'_>) -> Poll<PayingClient> {
         let client = self.client();
@@ -141,32 +117,31 @@ impl Meter {
 
     /// Waits until some bytes may be carried, and says how many. The caller uses the answer at once,
     /// or asks again.
-    pub fn poll_room(&self, direction: Direction, cx: &mut Context<'_>) -> Poll<usize> {
+    pub fn poll_room(
+        &self,
+        direction: Direction,
+        is_short: bool,
+        cx: &mut Context<'_>,
+    ) -> Poll<usize> {
         let credit = ready!(self.with(|sessions, id| match sessions.room(id, direction) {
             ByteCount::ZERO => self.wakers.streams.add(cx.waker()),
             credit => Poll::Ready(credit),
         }));
-        let credit = match (direction, &*self.forwarded.lock()) {
-            (Direction::Down(_), Some((_, window))) => credit.min(window.room()),
-            _ => credit,
-        };
         let mut scheduled = self.scheduled.lock();
-        let Some(scheduled) = scheduled.as_mut().filter(|_| credit > ByteCount::ZERO) else {
+        let Some(scheduled) = scheduled.as_mut() else {
             return self.wakers.streams.add(cx.waker());
         };
-        if scheduled.quantum == 0 {
+        while scheduled.quantum <= 0 {
             // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
-            let quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
-            scheduled.quantum = self.overhead.trim(quantum);
+            let Poll::Ready(quantum) = scheduled.flow.poll_quantum(&self.streams_waker) else {
+                let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT;
+                let room = credit.0.min(SHORT_CHUNK as u64) as usize;
+                return if may_overdraw { Poll::Ready(room) } else { Poll::Pending };
+            };
+            scheduled.quantum += self.overhead.trim(quantum).cast_signed();
         }
-        let most = match direction {
-            Direction::Down(_) => {
-                credit.min(scheduled.frame_size.among(scheduled.flow.senders, Instant::now()))
-            }
-            Direction::Up => credit,
-        };
-        Poll::Ready(scheduled.quantum.min(usize::try_from(most.0).unwrap_or(usize::MAX)))
+        Poll::Ready(credit.0.min(scheduled.quantum as u64) as usize)
     }
 
     /// Counts a chunk, and sends its stream to the back of the queue. Left where it was listed on
@@ -176,15 +151,10 @@ impl Meter {
         cx.waker().wake_by_ref();
         self.overhead.handle_carried(direction, bytes);
         if let Some(scheduled) = &mut *self.scheduled.lock() {
-            scheduled.quantum = scheduled.quantum.saturating_sub(bytes);
+            scheduled.quantum -= bytes.cast_signed();
             if direction == Direction::Up {
                 scheduled.flow.handle_uploaded(bytes);
-            } else {
-                scheduled.frame_size.handle_forwarded(ByteCount(bytes as u64), Instant::now());
             }
-        }
-        if let (Direction::Down(_), Some((_, window))) = (direction, &mut *self.forwarded.lock()) {
-            window.handle_carried(ByteCount(bytes as u64));
         }
         self.with(|sessions, id| sessions.handle_carried(id, direction, ByteCount(bytes as u64)));
     }

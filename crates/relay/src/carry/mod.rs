@@ -1,15 +1,15 @@
 //! Carrying bytes: from an accepted connection to its destinations.
 //!
-//! One task serves a connection and all its streams, so a byte never crosses between threads.
+//! One task serves a session, with all its connections and streams, so a byte never crosses between threads.
 
 mod admission;
 mod backlog;
-mod blocked_uploads;
 mod control;
 mod cover;
 mod datagram;
 mod dial_limits;
 mod egress;
+mod lanes;
 mod ledger;
 mod meter;
 mod overhead;
@@ -17,15 +17,12 @@ mod own_network;
 mod pipe;
 mod priority;
 mod rendezvous;
-mod replay;
 mod resolver;
-mod resume;
 mod server;
 mod sink;
 mod site;
-mod small_frames;
 mod source_address;
-mod write_through;
+mod udp;
 
 pub(crate) use admission::Admission;
 pub(crate) use backlog::Backlog;
@@ -33,6 +30,7 @@ pub(crate) use control::{Control, Lookups};
 pub(crate) use cover::Cover;
 pub use cover::check_cover;
 pub use egress::{Dial, Internet};
+pub(crate) use lanes::Tickets;
 pub(crate) use ledger::LedgerProxy;
 pub use ledger::forward_request;
 pub use meter::PayingClient;
@@ -40,6 +38,6 @@ pub(crate) use overhead::Overhead;
 pub(crate) use own_network::{AddressGuard, record_public_address, recorded_public_address};
 pub(crate) use pipe::Pipes;
 pub(crate) use priority::Priority;
-pub(crate) use rendezvous::{RendezvousService, reflect};
-pub(crate) use resume::Tickets;
+pub(crate) use rendezvous::RendezvousService;
 pub(crate) use server::{Server, Services};
+pub(crate) use udp::UdpService;

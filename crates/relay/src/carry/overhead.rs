@@ -32,7 +32,7 @@ const BYTES_PER_WRITE: usize = 200;
 /// Payload brings this part of its size for framing and acknowledgements, of which so much can be saved up.
 const FRAMING_DIVISOR: usize = 8;
 const MOST_SAVED_BYTES: usize = 64 << 10;
-/// Enough to start HTTP/2 and attach a channel. In a flood, the handshake alone can overdraw an address.
+/// Enough to start a session and attach a channel. In a flood, the handshake alone can overdraw an address.
 const FIRST_ANSWER_BYTES: usize = 8 * BYTES_PER_WRITE;
 /// While bytes are dear, they are sent in pieces, so that one long write cannot bring a long silence.
 const PIECE_BYTES: usize = 1024;
@@ -180,7 +180,7 @@ impl OverheadAccount {
     }
 
     /// How much of a write may go now.
-    fn room(&self, wanted: usize) -> usize {
+    pub fn room(&self, wanted: usize) -> usize {
         let State { source, payload, framing } = *self.state.lock();
         let covered = payload + framing;
         if wanted <= covered || !self.overhead.is_open(source) {
@@ -192,7 +192,8 @@ impl OverheadAccount {
         }
     }
 
-    fn handle_written(&self, bytes: usize) {
+    /// So many bytes have been written at once.
+    pub fn handle_written(&self, bytes: usize) {
         let State { source, payload, framing } = &mut *self.state.lock();
         let mut owed = bytes;
         for (cover, extra) in [(payload, 0), (framing, BYTES_PER_WRITE)] {

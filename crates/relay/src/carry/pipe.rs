@@ -1,6 +1,5 @@
-//! One `CONNECT` stream, copied both ways under the meter.
+//! One metered stream, copied both ways under the meter.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -9,33 +8,29 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
-use h2::server::SendResponse;
-use h2::{Reason, RecvStream, SendStream};
-use http::{Request, Response};
-use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
 use tollgate_limit::connections::{ConnectionCap, Permit};
-use tollgate_protocol::{ByteCount, ChannelId};
+use tollgate_protocol::ChannelId;
 use tollgate_session::relay::Direction;
-use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
+use tollgate_transport::{Denial, RawStream, Target, Transport, wire};
 
 use super::Dial;
-use super::blocked_uploads::BlockedUploads;
 use super::dial_limits::Attempt;
-use super::meter::Meter;
-use super::server::{Peer, STREAM_QUEUE_BYTES, deny};
-use super::small_frames::UploadQueue;
+use super::meter::{Meter, SHORT_CHUNK};
+use super::server::Peer;
 use crate::budget::Budget;
 use crate::status::Status;
 use crate::timers;
 
-/// Larger reads save no more system calls worth having, and fall out of the cache.
-const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
+/// What fits in one packet. Larger reads save no more system calls worth having, and fall out of the cache.
+const LARGEST_READ: usize = (254 << 10) - 64;
+/// A datagram and its length.
+const LARGEST_DATAGRAM: usize = 2 + wire::MAX_DATAGRAM_BYTES;
 
-/// Serves `CONNECT` streams.
+/// Serves metered streams.
 pub(crate) struct Pipes {
     dial: Arc<dyn Dial>,
     status: watch::Receiver<Status>,
@@ -68,30 +63,21 @@ impl Pipes {
         self.streams.present() + self.punched_streams.present()
     }
 
-    pub(super) async fn serve(
-        &self,
-        peer: &Peer,
-        request: Request<RecvStream>,
-        mut respond: SendResponse<Bytes>,
-    ) {
-        let target = Target::of(&request);
-        let is_udp = matches!(target, Ok(Target::Datagrams { .. }));
-        let mut receive = request.into_body();
-        let mut queue = UploadQueue::default();
-        let reset = poll_fn(|cx| {
-            queue.fill(&mut receive, cx);
-            respond.poll_reset(cx)
-        });
+    pub(super) async fn serve(&self, peer: &Peer, target: Target, stream: RawStream) {
+        let is_udp = matches!(target, Target::Datagrams { .. });
+        if matches!(target, Target::Relay(_)) {
+            peer.meter.with(|sessions, id| sessions.handle_next_hop(id));
+        }
         let dialled = tokio::select! {
             biased;
+            () = poll_fn(|cx| stream.poll_cancelled(cx)) => return,
             dialled = self.dial(peer, target) => dialled,
-            _ = reset => return,
         };
         let (onward, permit, attempt) = match dialled {
             Ok(dialled) => dialled,
             Err(denial) => {
                 tracing::debug!(%denial, "denied");
-                return deny(&mut respond, denial);
+                return stream.deny(denial);
             }
         };
         // UDP has no handshake to fail, so a scan shows only as flows that nobody answered.
@@ -99,47 +85,43 @@ impl Pipes {
         if let Some(attempt) = unproven.take_if(|_| !is_udp) {
             attempt.succeed();
         }
-        let Ok(send) = respond.send_response(Response::new(()), false) else { return };
-        let stream = send.stream_id().as_u32();
+        stream.grant();
+        if is_udp {
+            stream.carry_datagrams();
+        }
+        let id = stream.id();
         let evicted = permit.evicted.clone();
-        peer.uploads.lock().insert(stream, ByteCount::ZERO);
         let mut pipe = Pipe {
             meter: &peer.meter,
-            blocked: &peer.blocked_uploads,
-            uploads: &peer.uploads,
             carried: &self.carried,
-            id: stream,
+            stream,
             onward,
             permit: Some(permit),
+            is_udp,
+            is_upload_short: true,
+            is_download_short: true,
             is_shutting_down: false,
-            send,
-            receive,
             upload: Bytes::new(),
-            queue,
             reading: true,
             writing: true,
-            is_blocked: false,
             is_answered: false,
             failure: None,
-            order: [Direction::Up, Direction::Down(stream)],
+            order: [Direction::Up, Direction::Down(id)],
         };
         peer.meter.handle_streams_changed();
         tracing::debug!("connected");
         let outcome = evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
         let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
-        peer.blocked_uploads.remove(stream);
-        peer.uploads.lock().remove(&stream);
         if outcome.is_err() {
-            pipe.send.send_reset(Reason::CONNECT_ERROR);
-            pipe.report_gone();
+            pipe.stream.fail();
         }
         match unproven {
             Some(attempt) if pipe.is_answered => attempt.succeed(),
             Some(attempt) => attempt.note_failure(),
             None => {}
         }
-        peer.meter.with(|sessions, id| sessions.handle_stream_end(id, stream));
+        peer.meter.with(|sessions, session| sessions.handle_stream_end(session, id));
         peer.meter.handle_streams_changed();
     }
 
@@ -147,9 +129,9 @@ impl Pipes {
     async fn dial<'a>(
         &self,
         peer: &'a Peer,
-        target: Result<Target, Denial>,
+        target: Target,
     ) -> Result<(Box<dyn Transport>, Permit<ChannelId>, Attempt<'a>), Denial> {
-        let target = target?;
+        let target = target.checked()?;
         if self.status.borrow().drain_reason.is_some() {
             return Err(Denial::Resting);
         }
@@ -171,23 +153,20 @@ impl Pipes {
 
 struct Pipe<'a> {
     meter: &'a Meter,
-    blocked: &'a BlockedUploads,
-    uploads: &'a Mutex<BTreeMap<u32, ByteCount>>,
     carried: &'a AtomicU64,
-    id: u32,
+    stream: RawStream,
+    is_udp: bool,
+    /// The last chunk of each direction was short, so the next probably is.
+    is_upload_short: bool,
+    is_download_short: bool,
     onward: Box<dyn Transport>,
     permit: Option<Permit<ChannelId>>,
     /// The whole upload has been written, and its end is waiting to leave.
     is_shutting_down: bool,
-    send: SendStream<Bytes>,
-    receive: RecvStream,
     /// From the client, and not yet passed on.
     upload: Bytes,
-    queue: UploadQueue,
     reading: bool,
     writing: bool,
-    /// The destination has refused a write, and has not caught up since.
-    is_blocked: bool,
     /// The destination has sent something.
     is_answered: bool,
     /// How the connection to the destination broke, if it has.
@@ -217,10 +196,9 @@ impl Pipe<'_> {
     /// Carries one chunk at most. Asking for more in the other direction would put the stream back in
     /// the queue ahead of those that have not been served.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.send.poll_reset(cx).is_ready() {
+        if self.stream.poll_cancelled(cx).is_ready() {
             return Poll::Ready(Ok(()));
         }
-        self.queue.fill(&mut self.receive, cx);
         let [first, second] = self.order;
         for (direction, other) in [(first, second), (second, first)] {
             let carried = match direction {
@@ -232,10 +210,7 @@ impl Pipe<'_> {
             };
             match (carried, direction) {
                 (Poll::Pending, _) => {}
-                (Poll::Ready(0), Direction::Up) => {
-                    self.writing = false;
-                    self.uploads.lock().remove(&self.id);
-                }
+                (Poll::Ready(0), Direction::Up) => self.writing = false,
                 (Poll::Ready(0), Direction::Down(_)) => self.reading = false,
                 (Poll::Ready(bytes), _) => {
                     self.meter.handle_carried(direction, bytes, cx);
@@ -247,7 +222,7 @@ impl Pipe<'_> {
         }
         match self.failure {
             _ if self.reading => Poll::Pending,
-            Some(failure) => self.poll_sent(cx).map(|()| Err(failure.into())),
+            Some(failure) => Poll::Ready(Err(failure.into())),
             None if self.writing => Poll::Pending,
             None => Poll::Ready(Ok(())),
         }
@@ -262,24 +237,10 @@ impl Pipe<'_> {
         if self.reading && !matches!(error.kind(), BrokenPipe | NotConnected) {
             self.failure = Some(error.kind());
         }
-        // The stream lives on for its download, and whatever else is uploaded stays in its queue.
-        self.blocked.insert(self.id, self.receive.flow_control().clone());
-        self.report_gone();
+        // The stream lives on for its download. An application that is blocked in a write reads
+        // nothing, and would not learn of this otherwise.
+        self.stream.stop();
         0
-    }
-
-    /// An application that is blocked in a write reads nothing, and would not learn of it otherwise.
-    fn report_gone(&self) {
-        self.meter.with(|sessions, id| sessions.handle_gone(id, self.id));
-    }
-
-    /// Waits until the last byte has left, since a reset discards what is queued.
-    fn poll_sent(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        self.send.reserve_capacity(STREAM_QUEUE_BYTES);
-        while self.send.capacity() < STREAM_QUEUE_BYTES {
-            let Some(Ok(_)) = ready!(self.send.poll_capacity(cx)) else { break };
-        }
-        Poll::Ready(())
     }
 
     /// Passes a chunk on, and returns its size, or 0 at the end.
@@ -287,45 +248,45 @@ impl Pipe<'_> {
         let mut onward = Pin::new(&mut self.onward);
         while self.upload.is_empty() {
             ready!(onward.as_mut().poll_flush(cx))?;
-            match ready!(self.queue.pop())? {
-                Some(chunk) => self.upload = chunk,
+            match ready!(self.stream.poll_chunk(cx)).map_err(io::Error::other)? {
+                Some(chunk) => {
+                    self.is_upload_short = chunk.len() < SHORT_CHUNK;
+                    self.upload = chunk;
+                }
                 None => {
                     let shut = onward.poll_shutdown(cx);
                     self.is_shutting_down = shut.is_pending();
                     ready!(shut)?;
-                    self.meter.with(|sessions, id| sessions.handle_upload_end(id, self.id));
+                    self.stream.take_end();
                     return Poll::Ready(Ok(0));
                 }
             }
         }
-        let Poll::Ready(room) = self.meter.poll_room(Direction::Up, cx) else {
+        let Poll::Ready(room) = self.meter.poll_room(Direction::Up, self.is_upload_short, cx)
+        else {
             // Credit may be long in coming, and a flush watches the destination meanwhile.
             ready!(onward.poll_flush(cx))?;
             return Poll::Pending;
         };
-        let written = onward.poll_write(cx, &self.upload[..room.min(self.upload.len())]);
-        if written.is_pending() && !std::mem::replace(&mut self.is_blocked, true) {
-            self.blocked.insert(self.id, self.receive.flow_control().clone());
-        }
-        let bytes = ready!(written)?;
+        let bytes = ready!(onward.poll_write(cx, &self.upload[..room.min(self.upload.len())]))?;
         if bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }
         self.upload.advance(bytes);
-        *self.uploads.lock().entry(self.id).or_default() += ByteCount(bytes as u64);
-        // It fails only for a stream that has been reset, and the bytes have been carried anyway.
-        let _ = self.receive.flow_control().release_capacity(bytes);
-        if self.is_blocked && self.receive.flow_control().used_capacity() == 0 {
-            self.is_blocked = false;
-            self.blocked.remove(self.id);
-        }
+        self.stream.take(bytes);
         Poll::Ready(Ok(bytes))
     }
 
     /// Likewise, towards the client.
     fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        ready!(poll_drained(&mut self.send, cx)).map_err(io::Error::other)?;
-        let room = ready!(self.meter.poll_room(Direction::Down(self.id), cx)).min(LARGEST_READ);
+        let room = ready!(self.stream.poll_room(cx)).map_err(io::Error::other)?;
+        let room = room.min(ready!(self.meter.poll_room(
+            Direction::Down(self.stream.id()),
+            self.is_download_short,
+            cx
+        )));
+        // Part of a datagram could not be sent, and so would never be paid for.
+        let room = if self.is_udp { LARGEST_DATAGRAM } else { room.min(LARGEST_READ) };
         // The buffer lives only while there is data in it, so an idle stream costs no memory.
         let mut chunk = Vec::with_capacity(room);
         let onward = Pin::new(&mut self.onward);
@@ -334,9 +295,13 @@ impl Pipe<'_> {
         if bytes == 0 && self.failure.is_some() {
             return Poll::Ready(Ok(0));
         }
+        self.is_download_short = bytes < room.min(SHORT_CHUNK);
         chunk.shrink_to_fit();
         self.is_answered |= bytes > 0;
-        self.send.send_data(chunk.into(), bytes == 0).map_err(io::Error::other)?;
+        self.stream.write(chunk.into());
+        if bytes == 0 {
+            self.stream.finish();
+        }
         Poll::Ready(Ok(bytes))
     }
 }

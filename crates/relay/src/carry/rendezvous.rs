@@ -8,28 +8,23 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
-use h2::RecvStream;
-use h2::server::SendResponse;
-use http::Response;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{RelayId, Role, codec};
-use tollgate_runtime::net::{self, TcpStream};
+use tollgate_runtime::net::TcpStream;
 use tollgate_transport::punch::{
-    Callback, FromRendezvous, PunchAnswer, PunchRequest, Registration, ToRendezvous, stun,
+    Callback, FromRendezvous, PunchAnswer, PunchRequest, Registration, ToRendezvous,
 };
 use tollgate_transport::wire::{self, Deframer};
-use tollgate_transport::{Denial, poll_drained, tls};
+use tollgate_transport::{Denial, RawStream, tls};
 use tollgate_uplink::Uplink;
 
 use super::server::{Peer, read_body};
 use super::{AddressGuard, LedgerProxy};
 use crate::Config;
 use crate::budget::Budget;
-use crate::identity::RotatingIdentity;
 use crate::status::Status;
 use crate::timers;
 
@@ -48,25 +43,6 @@ type Offer = (PunchRequest, IpAddr, oneshot::Sender<PunchAnswer>);
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
 struct StandbyTable(Mutex<HashMap<RelayId, (mpsc::Sender<Offer>, ConnectionCap)>>);
-
-/// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
-pub(crate) async fn reflect(identity: Arc<RotatingIdentity>, address: SocketAddr) {
-    let Ok(socket) = net::bind_udp(address).await else {
-        return tracing::warn!(
-            "UDP port {} is taken, so this relay is a poor rendezvous",
-            address.port()
-        );
-    };
-    let mut datagram = [0; stun::LONGEST_MESSAGE];
-    loop {
-        if let Ok((size, from)) = socket.recv_from(&mut datagram).await
-            && let Some(answer) =
-                stun::answer_masked(&mut datagram[..size], from, identity.info().bridge_secret)
-        {
-            let _ = socket.send_to(&answer, from).await;
-        }
-    }
-}
 
 /// Serves relays behind NAT, and their callers.
 pub(crate) struct RendezvousService {
@@ -92,7 +68,7 @@ impl RendezvousService {
     }
 
     /// Passes a caller's offer to a relay, and returns that relay's answer.
-    pub(super) async fn call(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    pub(super) async fn call(&self, peer: &Peer, body: RawStream) -> Result<Vec<u8>, Denial> {
         let call: PunchRequest = admit(peer, body).await?;
         let standby = self.standbys.0.lock().get(&call.relay).cloned();
         let (answer, answered) = oneshot::channel();
@@ -108,7 +84,7 @@ impl RendezvousService {
     }
 
     /// Tries the asker's own port, and no other.
-    pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    pub(super) async fn call_back(&self, peer: &Peer, body: RawStream) -> Result<Vec<u8>, Denial> {
         let (port, server): Callback = admit(peer, body).await?;
         let address = SocketAddr::new(peer.address.to_canonical(), port);
         self.guard.check(address.ip()).await?;
@@ -126,16 +102,11 @@ impl RendezvousService {
     }
 
     /// Keeps a relay on call, for as long as its stream lasts.
-    pub(super) async fn stand_by(
-        &self,
-        peer: &Peer,
-        mut receive: RecvStream,
-        mut respond: SendResponse<Bytes>,
-    ) -> Option<()> {
+    pub(super) async fn stand_by(&self, peer: &Peer, stream: RawStream) -> Option<()> {
         let mut messages = Deframer::default();
-        let mut send = respond.send_response(Response::new(()), false).ok()?;
+        stream.grant();
         let mut next_message =
-            async || tollgate_transport::next_message(&mut messages, &mut receive).await.ok();
+            async || tollgate_transport::next_message(&mut messages, &stream).await.ok();
         let ToRendezvous::Register(id, signature) =
             timeout(timers::RENDEZVOUS_STEP, next_message()).await.ok()??
         else {
@@ -155,11 +126,11 @@ impl RendezvousService {
         let mut status = self.status.clone();
         loop {
             if let Some(outgoing) = outgoing {
-                timeout(timers::RENDEZVOUS_STEP, poll_fn(|cx| poll_drained(&mut send, cx)))
+                timeout(timers::RENDEZVOUS_STEP, poll_fn(|cx| stream.poll_room(cx)))
                     .await
                     .ok()?
                     .ok()?;
-                send.send_data(wire::frame(&outgoing), false).ok()?;
+                stream.write(wire::frame(&outgoing));
             }
             outgoing = tokio::select! {
                 message = timeout(timers::SILENT_STANDBY, next_message()) => match message.ok()?? {
@@ -215,7 +186,7 @@ impl StandbyTable {
     }
 }
 
-async fn admit<T: BorshDeserialize>(peer: &Peer, body: RecvStream) -> Result<T, Denial> {
+async fn admit<T: BorshDeserialize>(peer: &Peer, body: RawStream) -> Result<T, Denial> {
     if !peer.requests.lock().is_open(peer.age()) {
         return Err(Denial::Busy);
     }

@@ -2,46 +2,39 @@
 //!
 //! Until a connection has shown a channel, its CPU time counts against its IP prefix's rate limit.
 
-use std::collections::BTreeMap;
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use h2::RecvStream;
-use h2::server::{Connection, SendResponse};
-use http::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
-use tollgate_protocol::ByteCount;
-use tollgate_protocol::{IpPrefix, Version};
+use tollgate_protocol::IpPrefix;
 use tollgate_runtime::net::TcpListener;
+use tollgate_transport::link::Driver;
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::WindowPool;
-use tollgate_transport::wire::{self, Binding};
-use tollgate_transport::{Denial, Ending, Transport};
+use tollgate_transport::wire::{Binding, Request};
+use tollgate_transport::{Denial, Ending, Link, RawStream};
 use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
-use super::blocked_uploads::BlockedUploads;
 use super::dial_limits::DialLimits;
+use super::lanes::CarriedLane;
 use super::meter::Meter;
-use super::overhead::{Charged, OverheadAccount};
-use super::resume::{CarriedSession, ResumeEntry};
-use super::small_frames::Yielding;
+use super::overhead::OverheadAccount;
 use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
-    RendezvousService, Tickets,
+    RendezvousService, Tickets, UdpService,
 };
 use crate::census::Census;
 use crate::identity::{AddressProofs, RotatingIdentity};
@@ -50,13 +43,8 @@ use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
 use crate::timers;
 
-/// A stream takes no quantum while this much of its last is unwritten. What queues here is out of the
-/// scheduler's hands, and hides from it that the network is taking less than it grants.
-pub(super) const STREAM_QUEUE_BYTES: usize = 1024;
-/// Streams that a client may open and reset before the relay has looked at any, as when it moves a
-/// page's connections elsewhere during a silence. Beyond this, h2 ends the session as an attack
-/// (CVE-2023-44487). It is as many connections as a client's proxy takes.
-const MAX_RESET_STREAMS: usize = 16 * wire::MAX_STREAMS as usize;
+/// The most that a session's uploads may hold, however much credit it has.
+const LARGEST_BUFFER: u64 = 16 << 20;
 /// A `ServerHello` with a post-quantum key share, and TCP's own handshake.
 const HELLO_BYTES: usize = 1500;
 
@@ -88,9 +76,10 @@ pub(crate) struct Services {
     pub ledger: Arc<LedgerProxy>,
     pub rendezvous: RendezvousService,
     pub census: Arc<Census>,
+    pub udp: Arc<UdpService>,
 }
 
-/// The other end of one connection, as its requests see it.
+/// The other end of one session, as its requests see it.
 pub(super) struct Peer {
     pub address: IpAddr,
     pub binding: Binding,
@@ -100,11 +89,8 @@ pub(super) struct Peer {
     pub dials: DialLimits,
     /// The rate limit on ledger requests. It runs on [`Self::age`].
     pub requests: Mutex<Bucket>,
-    pub blocked_uploads: BlockedUploads,
-    /// How much each unfinished upload has passed on, by stream.
-    pub uploads: Mutex<BTreeMap<u32, ByteCount>>,
     pub open_requests: Semaphore,
-    pub ticket: ResumeEntry,
+    pub link: Link,
     pub overhead: Arc<OverheadAccount>,
     connected: Instant,
     has_control: AtomicBool,
@@ -116,55 +102,21 @@ impl Peer {
     }
 
     /// Any byte shows that the client is there. Its receipts and pings would not do, since on a slow
-    /// way they wait behind its own upload.
-    fn note_arrivals(&self) {
-        if self.ticket.take_heard() {
-            self.meter.with(|sessions, id| sessions.handle_heard(id, Instant::now()));
-        }
-        self.meter.handle_flight(self.ticket.forwarded_flight());
-    }
-
-    /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs
-    /// money. One stream can take only half of it.
-    fn size_upload_windows<T: Transport>(
-        &self,
-        connection: &mut Connection<T, Bytes>,
-        windows: &mut UploadWindows,
-    ) {
-        const WIDEST: u64 = 8 << 20;
-        let (credit, tuned) = self
-            .meter
-            .with(|sessions, id| (sessions.window(id), sessions.upload_window(id, Instant::now())));
-        self.ticket.handle_credit(credit);
-        let allowed = credit.0.saturating_mul(2).min(WIDEST) as u32;
-        if allowed > 0 && allowed / 2 >= windows.widest_stream {
-            windows.widest_stream = allowed;
-        }
-        let wanted = 2 * windows.widest_stream;
-        let held = self.blocked_uploads.held();
-        let mut stream = windows.widest_stream.min(tuned.0 as u32);
-        if BlockedUploads::is_too_much(held, wanted) {
-            stream = stream.min(BlockedUploads::CUT_WINDOW);
-        }
-        if stream != windows.stream && connection.set_initial_window_size(stream).is_ok() {
-            windows.stream = stream;
-        }
-        // The client learns of a cut before it learns of the room that goes with it.
-        let is_cut = windows.stream <= BlockedUploads::CUT_WINDOW;
-        let whole = BlockedUploads::connection_window(held, wanted, is_cut);
-        if std::mem::replace(&mut windows.whole, whole) != whole {
-            connection.set_target_window_size(whole);
+    /// way they may be late.
+    ///
+    /// Uploads may queue here in step with the credit, so that filling the relay's memory costs money.
+    fn handle_arrivals(&self) {
+        let now = Instant::now();
+        let (credit, stream_window) = self.meter.with(|sessions, id| {
+            sessions.handle_heard(id, now);
+            (sessions.window(id), sessions.upload_window(id, now))
+        });
+        if credit.0 > 0 {
+            self.link.wait_for_lanes();
+            let buffer = credit.0.saturating_mul(4).min(LARGEST_BUFFER);
+            self.link.set_buffer(buffer, stream_window.0.min(buffer / 2));
         }
     }
-}
-
-/// The HTTP/2 windows of one connection. Zero leaves HTTP/2's default.
-#[derive(Default)]
-struct UploadWindows {
-    stream: u32,
-    /// Half of the connection's window, while no upload is blocked.
-    widest_stream: u32,
-    whole: u32,
 }
 
 impl Server {
@@ -185,10 +137,10 @@ impl Server {
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
         let Some(cpu) = self.cpu_limit.enter(IpPrefix::of(address)) else { return };
         let slot = Arc::new(self.admission.enter(address));
-        // A connection that has resumed a session gives its slot up.
+        // A connection that has joined a session gives its slot up.
         let weak_slot = Arc::downgrade(&slot);
         let is_paying = move || weak_slot.upgrade().is_none_or(|slot| !slot.is_unpaid());
-        let carried = CarriedSession::default();
+        let carried = CarriedLane::default();
         let watched = carried.clone();
         let transport = self.scheduler.monitor(socket, is_paying, move || watched.unacknowledged());
         let server = self.clone();
@@ -202,7 +154,7 @@ impl Server {
     async fn serve(
         &self,
         mut transport: Monitored<impl Socket>,
-        carried: CarriedSession,
+        carried: CarriedLane,
         address: IpAddr,
         slot: Arc<Slot>,
         cpu: CpuAccount,
@@ -222,19 +174,12 @@ impl Server {
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
-        let preamble = Box::pin(self.tickets.receive(stream, binding, carried, &self.scheduler));
-        let (stream, ticket) = timeout(timers::HANDSHAKE, preamble).await.ok()??;
-        let handshake = h2::server::Builder::new()
-            .max_concurrent_streams(wire::MAX_STREAMS)
-            .max_pending_accept_reset_streams(MAX_RESET_STREAMS)
-            .max_header_list_size(16 << 10)
-            .max_send_buffer_size(STREAM_QUEUE_BYTES)
-            .handshake(Yielding::new(Charged::new(stream, overhead.clone())));
-        let connection = timeout(timers::HANDSHAKE, Box::pin(handshake)).await.ok()?.ok()?;
+        let joined = Box::pin(self.tickets.receive(stream, binding, carried, overhead.clone()));
+        let (link, driver, _ticket) = timeout(timers::HANDSHAKE, joined).await.ok()??;
         let peer = Peer {
             meter: Meter::open(&self.sessions, overhead.clone()),
             overhead,
-            ticket,
+            link,
             connected: Instant::now(),
             address,
             binding,
@@ -242,17 +187,16 @@ impl Server {
             cpu,
             dials: DialLimits::new(),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
-            blocked_uploads: BlockedUploads::default(),
-            uploads: Mutex::default(),
             open_requests: Semaphore::new(32),
             has_control: AtomicBool::new(false),
         };
         let span = debug_span!("session", id = ?peer.meter.id());
-        self.run(&peer, connection).instrument(span).await;
+        self.run(&peer, driver).instrument(span).await;
         Some(())
     }
 
-    async fn run<T: Transport>(&self, peer: &Peer, mut connection: Connection<T, Bytes>) {
+    async fn run(&self, peer: &Peer, mut driver: Driver) {
+        let _counted = self.backlog.count(peer);
         // Each task yields whether the session is over.
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
         tasks
@@ -265,33 +209,25 @@ impl Server {
             true
         };
         tasks.push(ended.boxed());
-        let mut upload_windows = UploadWindows::default();
+        let mut heard = 0;
         poll_fn(|cx| {
-            // The connection is polled before the streams, so that they see what has just come,
+            // The link is polled before the streams, so that they see what has just come,
             // and after them, so that what they have to say leaves at once.
-            let mut have_streams_run = false;
+            driver.receive(cx);
             loop {
-                match connection.poll_accept(cx) {
-                    Poll::Ready(Some(Ok((mut request, respond)))) => {
-                        let counted = self.backlog.count(peer, request.body_mut());
-                        let task = self.route(peer, request, respond);
-                        tasks.extend(task.map(|task| task.inspect(|_| drop(counted)).boxed()));
-                        have_streams_run = false;
-                    }
-                    Poll::Ready(Some(Err(_)) | None) => return Poll::Ready(()),
-                    Poll::Pending if have_streams_run => return Poll::Pending,
-                    Poll::Pending => {
-                        peer.note_arrivals();
-                        while let Poll::Ready(Some(is_over)) = tasks.poll_next_unpin(cx) {
-                            if is_over {
-                                return Poll::Ready(());
-                            }
-                        }
-                        peer.size_upload_windows(&mut connection, &mut upload_windows);
-                        have_streams_run = true;
-                    }
+                while let Some((stream, request)) = peer.link.accept() {
+                    tasks.extend(self.route(peer, stream, request));
+                }
+                match tasks.poll_next_unpin(cx) {
+                    Poll::Ready(Some(true)) => return Poll::Ready(()),
+                    Poll::Ready(Some(false)) => {}
+                    Poll::Ready(None) | Poll::Pending => break,
                 }
             }
+            if std::mem::replace(&mut heard, peer.link.heard()) != heard {
+                peer.handle_arrivals();
+            }
+            driver.poll_send(cx).map(|error| tracing::debug!(%error, "the link is over"))
         })
         .await;
         // A client that hangs up right after paying leaves its last receipts unread.
@@ -299,97 +235,85 @@ impl Server {
         drop(tasks);
         peer.meter.with(|sessions, id| sessions.end(id, Ending::Stopped));
         peer.slot.mark_closing();
-        connection.graceful_shutdown();
-        let _ = timeout(timers::LAST_FRAMES, poll_fn(|cx| connection.poll_closed(cx))).await;
+        peer.link.say_last();
+        let last_frames = async {
+            poll_fn(|cx| match driver.poll_unpin(cx) {
+                Poll::Pending if !peer.link.is_flushed() => Poll::Pending,
+                _ => Poll::Ready(()),
+            })
+            .await;
+            poll_fn(|cx| driver.poll_shutdown(cx)).await;
+        };
+        let _ = timeout(timers::LAST_FRAMES, last_frames).await;
     }
 
     fn route<'a>(
         &'a self,
         peer: &'a Peer,
-        request: Request<RecvStream>,
-        mut respond: SendResponse<Bytes>,
+        stream: RawStream,
+        request: Option<Request>,
     ) -> Option<BoxFuture<'a, bool>> {
-        let Services { control, pipes, ledger, rendezvous, census } = &self.services;
-        peer.ticket.openings.record();
-        match (request.method(), request.uri().path()) {
-            (&Method::CONNECT, _) => {
-                let span = debug_span!("stream", id = respond.stream_id().as_u32());
-                Some(pipes.serve(peer, request, respond).instrument(span).map(|()| false).boxed())
+        let Services { control, pipes, ledger, rendezvous, census, udp } = &self.services;
+        let is_control = stream.id() == RawStream::CONTROL;
+        let is_first = || !peer.has_control.swap(true, Relaxed);
+        Some(match (request, is_control) {
+            (Some(Request::Connect(target)), false) => {
+                let span = debug_span!("stream", id = stream.id());
+                pipes.serve(peer, target, stream).instrument(span).map(|()| false).boxed()
             }
-            (&Method::POST, wire::LEDGER_PATH) => {
+            (Some(Request::Ledger), false) => {
                 // On a busy connection, the request's own opening is over before its answer comes.
-                let answer = ledger.forward(peer, request.into_body());
-                Some(reply(respond, answer.inspect(|_| peer.ticket.openings.record())).boxed())
+                let answer = ledger.forward(peer, stream.clone());
+                reply(stream, answer.inspect(|_| peer.link.openings().record())).boxed()
             }
-            (&Method::POST, wire::CALL_PATH) => {
-                Some(reply(respond, rendezvous.call(peer, request.into_body())).boxed())
+            (Some(Request::Call), false) => {
+                reply(stream.clone(), rendezvous.call(peer, stream)).boxed()
             }
-            (&Method::POST, wire::CALLBACK_PATH) => {
-                Some(reply(respond, rendezvous.call_back(peer, request.into_body())).boxed())
+            (Some(Request::Callback), false) => {
+                reply(stream.clone(), rendezvous.call_back(peer, stream)).boxed()
             }
-            (&Method::POST, wire::STANDBY_PATH) if !peer.has_control.swap(true, Relaxed) => {
-                Some(rendezvous.stand_by(peer, request.into_body(), respond).map(|_| true).boxed())
+            (Some(Request::Udp), false) => reply(stream, ready(udp.offer(peer))).boxed(),
+            (Some(Request::Census), false) if is_first() => {
+                super::sink::serve(census, peer, stream).map(|_| true).boxed()
             }
-            (&Method::POST, wire::CENSUS_PATH) if !peer.has_control.swap(true, Relaxed) => Some(
-                super::sink::serve(census, peer, request.into_body(), respond)
-                    .map(|_| true)
-                    .boxed(),
-            ),
-            (&Method::POST, wire::SESSION_PATH) if !peer.has_control.swap(true, Relaxed) => {
-                let send = respond.send_response(wire::session_answer(Version::NEWEST), false).ok();
-                let serve = async move {
-                    if let Some(send) = send {
-                        control.serve(peer, request.into_body(), send).await;
-                    }
-                };
-                Some(serve.map(|()| true).boxed())
+            (Some(Request::Standby), true) if is_first() => {
+                rendezvous.stand_by(peer, stream).map(|_| true).boxed()
+            }
+            (Some(Request::Session), true) if is_first() => {
+                control.serve(peer, stream).map(|()| true).boxed()
             }
             _ => {
-                let mut response = Response::new(());
-                *response.status_mut() = StatusCode::NOT_FOUND;
-                let _ = respond.send_response(response, true);
-                None
+                stream.deny(Denial::BadTarget);
+                return None;
             }
-        }
+        })
     }
 }
 
-/// Turns a request down.
-pub(super) fn deny(respond: &mut SendResponse<Bytes>, denial: Denial) {
-    let mut response = Response::new(());
-    *response.status_mut() = denial.status();
-    let _ = respond.send_response(response, true);
-}
-
 /// Answers a short request, which never ends the session.
-async fn reply(
-    mut respond: SendResponse<Bytes>,
-    answer: impl Future<Output = Result<Vec<u8>, Denial>>,
-) -> bool {
+async fn reply(stream: RawStream, answer: impl Future<Output = Result<Vec<u8>, Denial>>) -> bool {
     match answer.await {
         Ok(body) => {
-            if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
-                let _ = stream.send_data(body.into(), true);
-                // HTTP/2 does not say when a last frame has left. If it has, the reset sends nothing.
-                let _ = timeout(timers::REPLY, poll_fn(|cx| stream.poll_reset(cx))).await;
-                stream.send_reset(h2::Reason::CANCEL);
-            }
+            stream.grant();
+            stream.write(body.into());
+            stream.finish();
+            let _ = timeout(timers::REPLY, poll_fn(|cx| stream.poll_delivered(cx))).await;
+            stream.reset();
         }
-        Err(denial) => deny(&mut respond, denial),
+        Err(denial) => stream.deny(denial),
     }
     false
 }
 
 /// Reads a short request's body.
-pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<u8>, Denial> {
+pub(super) async fn read_body(stream: RawStream, limit: usize) -> Result<Vec<u8>, Denial> {
     let read = async {
         let mut whole = Vec::new();
-        while let Some(chunk) = body.data().await.transpose().map_err(|_| Denial::TimedOut)? {
+        while let Some(chunk) = stream.data().await.map_err(|_| Denial::TimedOut)? {
             if whole.len() + chunk.len() > limit {
                 return Err(Denial::Oversized);
             }
             whole.extend_from_slice(&chunk);
-            let _ = body.flow_control().release_capacity(chunk.len());
         }
         Ok(whole)
     };
@@ -398,23 +322,33 @@ pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<
 
 #[cfg(test)]
 mod tests {
+    use tollgate_transport::LinkError;
+    use tollgate_transport::link::{NewLane, Role, Side};
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn a_reply_that_is_never_taken_is_thrown_away() {
         let (near, far) = tokio::io::duplex(1 << 16);
-        tokio::spawn(async {
-            let mut connection = h2::server::handshake(far).await.unwrap();
-            while let Some(Ok((_, respond))) = connection.accept().await {
-                tokio::spawn(reply(respond, async { Ok(vec![0; 1 << 20]) }));
-            }
+        let [client, relay] = [(Side::Client, near), (Side::Relay, far)].map(|(side, end)| {
+            let (link, driver) = Link::new(side);
+            link.add_lane(NewLane {
+                id: 0,
+                role: Role::Main,
+                is_direct: true,
+                connection: Box::new(end),
+                join: None,
+                until: None,
+            });
+            tokio::spawn(driver);
+            link
         });
-        let deaf = h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(near);
-        let (mut requests, connection) = deaf.await.unwrap();
-        tokio::spawn(connection);
-        let request = Request::post("https://localhost/").body(()).unwrap();
-        let answer = requests.send_request(request, true).unwrap().0.await.unwrap();
-        let ending = timeout(2 * timers::REPLY, answer.into_body().data()).await.unwrap();
-        assert!(ending.unwrap().unwrap_err().is_reset());
+        let asked = poll_fn(|cx| client.poll_open(&Request::Ledger, cx)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let (stream, _) = relay.accept().unwrap();
+        timeout(2 * timers::REPLY, reply(stream, async { Ok(vec![0; 1 << 20]) })).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(asked.data().await, Err(LinkError::Reset));
+        assert!(relay.is_flushed());
     }
 }

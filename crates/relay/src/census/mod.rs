@@ -17,7 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::census::{
     CensusReport, Findings, PLACES, ProberTally, SinkHello, Tally, TallyKey, Timing,
 };
-use tollgate_protocol::{ByteCount, Epoch, ProberId, Rate, SecretKey, Signed};
+use tollgate_protocol::{Epoch, ProberId, Rate, SecretKey, Signed};
 use tollgate_transport::Denial;
 use tollgate_uplink::Uplink;
 
@@ -200,13 +200,12 @@ impl Run {
 
 impl SinkHandle {
     /// Asks for a chunk, once the sink has opened its window. Returns how much it may have in flight.
-    pub fn ask(&self) -> ByteCount {
+    pub fn ask(&self) {
         let mut feed = self.run.feed.lock();
         feed.handle_waiting(self.key.signer());
         if feed.has_opened() {
             self.run.opened.notify_one();
         }
-        feed.credit(self.key.signer())
     }
 
     /// Takes a tally, and returns whether it was good.

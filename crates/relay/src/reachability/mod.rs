@@ -379,7 +379,7 @@ async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool
     let callback: Callback = (port, relay.server.identity.info());
     let ask = async |helper| {
         let link = RelayConnection::meet(helper, relay.config.source).await?;
-        link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await
+        link.exchange(wire::Request::Callback, codec::encode(&callback).into()).await
     };
     let mut answers: FuturesUnordered<_> =
         helpers.iter().map(|helper| timeout(timers::RENDEZVOUS_STEP, ask(*helper))).collect();

@@ -2,7 +2,6 @@
 
 use std::net::IpAddr;
 
-use h2::RecvStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
@@ -12,7 +11,7 @@ use tollgate_transport::punch::{
     Acceptance, FromRendezvous, PunchAnswer, PunchRequest, PunchSocket, Registration, ToRendezvous,
 };
 use tollgate_transport::wire::{self, Deframer};
-use tollgate_transport::{MessageSender, RelayConnection, TunnelError};
+use tollgate_transport::{MessageSender, RawStream, RelayConnection, TunnelError};
 
 use super::Host;
 use crate::budget::Budget;
@@ -45,11 +44,11 @@ pub(super) async fn start(
     rendezvous: Rendezvous,
 ) -> Result<impl Future<Output = ()>, TunnelError> {
     let link = RelayConnection::meet(rendezvous, relay.config.source).await?;
-    let (answer, send) = link.post(wire::STANDBY_PATH).await?;
+    let receive = link.link().open_control(&wire::Request::Standby);
     let signature = relay.key.sign(relay.uplink.network().id(), &Registration(link.binding()));
     let handshake = async {
-        let receive = RelayConnection::granted(answer.await?)?;
-        let send = MessageSender::new(send);
+        receive.granted().await?;
+        let send = MessageSender::new(receive.clone());
         let mut standby = Standby { send, receive, messages: Deframer::default(), _link: link };
         standby.send(ToRendezvous::Register(relay.key.id(), signature))?;
         standby.receive().await.map(|_| standby)
@@ -64,7 +63,7 @@ pub(super) async fn start(
 
 struct Standby {
     send: MessageSender,
-    receive: RecvStream,
+    receive: RawStream,
     messages: Deframer<FromRendezvous>,
     _link: RelayConnection,
 }
@@ -110,7 +109,7 @@ impl Standby {
     }
 
     async fn receive(&mut self) -> Result<FromRendezvous, TunnelError> {
-        tollgate_transport::next_message(&mut self.messages, &mut self.receive).await
+        tollgate_transport::next_message(&mut self.messages, &self.receive).await
     }
 }
 

@@ -586,31 +586,3 @@ async fn sessions_that_are_behind_do_not_raise_what_held_sockets_send_in_all() {
         assert!((0.9..1.1).contains(&(total / usual)), "{total} against {usual}");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_replay_gets_several_shares_of_a_crawling_link_and_the_limit_holds() {
-    let scheduler = Scheduler::new(Rate(300_000));
-    tokio::spawn(scheduler.clone().run());
-    let mut flows = vec![scheduler.join_replay()];
-    flows.extend((0..15).map(|_| scheduler.join(false)));
-    let end = Instant::now() + Duration::from_secs(60);
-    let carried = join_all(flows.iter_mut().map(async |flow| {
-        let mut bytes = 0;
-        while Instant::now() < end {
-            bytes += poll_fn(|cx| flow.poll_quantum(cx.waker())).await;
-        }
-        bytes
-    }))
-    .await;
-    assert!((5 * carried[1]..7 * carried[1]).contains(&carried[0]), "{carried:?}");
-    assert!(carried.iter().sum::<usize>() < 62 * 300_000 / 8, "{carried:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn frames_are_sized_for_the_whole_crowd_before_its_sockets_are_busy() {
-    let scheduler = Scheduler::new(Rate::mbps(30));
-    tokio::spawn(scheduler.clone().run());
-    let mut flows = [(); 8].map(|()| scheduler.join(false));
-    poll_fn(|cx| flows[0].poll_quantum(cx.waker())).await;
-    assert_eq!(flows[0].senders, 8.0);
-}

@@ -37,23 +37,6 @@ async fn both_ends_count_the_same_bytes_in_both_directions() {
     assert_eq!([signed(&tunnel), statement.carried_bytes.0, statement.signed_bytes.0], [moved; 3]);
 }
 
-/// The way beyond the relay may be too slow to bring a large frame in many seconds.
-#[simulated]
-async fn a_download_begins_with_small_frames() {
-    let world = World::new().await;
-    let relay = world.relay().await;
-    let (tunnel, _) = world.user(&relay, 64 * MB).await;
-    let mut stream = tunnel.open(&world.target()).await.unwrap();
-    stream.write_u64(MB).await.unwrap();
-    let mut received = 0;
-    while received < 100_000 {
-        let frame = stream.fill_buf().await.unwrap().len();
-        assert!((1..=(received / 8).max(2048)).contains(&frame), "{frame} after {received}");
-        stream.consume(frame);
-        received += frame;
-    }
-}
-
 #[simulated]
 async fn a_download_crosses_two_successors_unbroken() {
     let world = World::new().await;

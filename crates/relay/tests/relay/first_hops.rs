@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::Contact;
 use tollgate_relay::Relay;
@@ -80,6 +80,23 @@ async fn a_connection_does_not_wait_behind_anothers_download_in_a_slow_first_hop
     let mut download = download(&world, &tunnel).await;
     tokio::spawn(async move { tokio::io::copy(&mut download, &mut tokio::io::sink()).await });
     assert_answered_soon(&world, &tunnel, &passed).await;
+}
+
+/// The way beyond the relay may be too slow to bring a large packet in many seconds.
+#[simulated]
+async fn a_download_begins_with_small_packets() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let (tunnel, _) = behind_a_slow_hop(&world, &exit).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(MB).await.unwrap();
+    let mut received = 0;
+    while received < 100_000 {
+        // Each packet is read before the next can have come.
+        let packet = stream.read(&mut [0; 100_000]).await.unwrap();
+        assert!((1..=(received / 8).max(2800)).contains(&packet), "{packet} after {received}");
+        received += packet;
+    }
 }
 
 #[simulated]
@@ -164,7 +181,7 @@ async fn assert_answered_on_a_fallen_uplink(resumptions: usize) {
     let exit_address = exit.contact().address;
     let passed = Arc::<AtomicU64>::default();
     let count = passed.clone();
-    let carry = move |client: TcpStream, count: Arc<AtomicU64>| async move {
+    let carry = move |client: TcpStream, count: Arc<AtomicU64>, turn: Arc<Mutex<()>>| async move {
         let (mut from_client, mut to_client) = client.into_split();
         let (mut from_exit, mut to_exit) = TcpStream::connect(exit_address).await?.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut from_exit, &mut to_client).await });
@@ -172,18 +189,19 @@ async fn assert_answered_on_a_fallen_uplink(resumptions: usize) {
         while let length @ 1.. = from_client.read(&mut piece).await? {
             to_exit.write_all(&piece[..length]).await?;
             if count.fetch_add(length as u64, Relaxed) > FAST_BYTES {
+                // All of the session's connections share the one uplink.
+                let _turn = turn.lock().await;
                 sleep(Duration::from_micros(5 * length as u64)).await;
             }
         }
         std::io::Result::Ok(())
     };
+    let connections = Arc::new(Mutex::new(tokio::task::JoinSet::new()));
+    let carried = connections.clone();
     tokio::spawn(async move {
-        let mut last: Option<tokio::task::JoinHandle<_>> = None;
+        let turn = Arc::<Mutex<()>>::default();
         while let Ok((client, _)) = uplink.accept().await {
-            // A new leg is the end of the one before.
-            if let Some(old) = last.replace(tokio::spawn(carry(client, count.clone()))) {
-                old.abort();
-            }
+            carried.lock().await.spawn(carry(client, count.clone(), turn.clone()));
         }
     });
     let tunnel = Tunnel::connect(&contact, &TunnelOptions::default()).await.unwrap();
@@ -203,6 +221,7 @@ async fn assert_answered_on_a_fallen_uplink(resumptions: usize) {
     for _ in 0..resumptions.max(1) {
         if resumptions > 0 {
             tunnel.await_resumption();
+            connections.lock().await.abort_all();
             tunnel.resume(tunnel.dial_leg(&contact, None).await.unwrap());
             let caught_up = passed.load(Relaxed) + MB / 2;
             until("the new leg to carry", || (passed.load(Relaxed) > caught_up).then_some(()))

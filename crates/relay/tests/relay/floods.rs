@@ -68,7 +68,7 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
             let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().bridge_secret, nonce));
             let ticket = if knows_the_secret { ticket } else { Digest::ZERO };
             let call = PunchRequest { relay: relay.id(), port: 9, nonce, proof: ticket };
-            link.exchange(wire::CALL_PATH, codec::encode(&call).into()).await
+            link.exchange(wire::Request::Call, codec::encode(&call).into()).await
         };
         let mut calls = Box::pin(join_all(flooder.iter().cycle().take(360).map(call)));
         let _ = tokio::time::timeout(std::time::Duration::from_secs(1), &mut calls).await;

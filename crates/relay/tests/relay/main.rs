@@ -14,5 +14,6 @@ mod restoring;
 mod returning;
 mod settling;
 mod sharing;
+mod udp_lanes;
 mod unauthenticated;
 mod world;

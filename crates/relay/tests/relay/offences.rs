@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::{RecvStream, SendStream};
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::testing::Authority;
@@ -12,23 +11,22 @@ use tollgate_relay::Relay;
 use tollgate_testkit::loopback::listen;
 use tollgate_testkit::simulated;
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
-use tollgate_transport::{Ending, Funding, Rejection, RelayConnection};
+use tollgate_transport::{Ending, Funding, RawStream, Rejection, RelayConnection};
 
 use crate::world::*;
 
 struct Cheater {
     link: RelayConnection,
-    send: SendStream<Bytes>,
-    receive: RecvStream,
+    control: RawStream,
     messages: Deframer<FromRelay>,
 }
 
 impl Cheater {
     async fn connect(relay: &Relay) -> Self {
         let link = RelayConnection::connect(&relay.contact(), None).await.unwrap();
-        let (answer, send) = link.session().await.unwrap();
-        let receive = RelayConnection::granted(answer.await.unwrap()).unwrap();
-        Self { link, send, receive, messages: Deframer::default() }
+        let control = link.session();
+        control.granted().await.unwrap();
+        Self { link, control, messages: Deframer::default() }
     }
 
     fn offer(&self, world: &World, Funding { key, proof, .. }: &Funding) -> Attach {
@@ -45,7 +43,7 @@ impl Cheater {
     }
 
     fn say(&mut self, bytes: Bytes) {
-        self.send.send_data(bytes, false).unwrap();
+        self.control.write(bytes);
     }
 
     async fn hear(&mut self) -> FromRelay {
@@ -53,7 +51,7 @@ impl Cheater {
             match self.messages.pop().unwrap() {
                 Some(FromRelay::Forwarded(_)) => {}
                 Some(message) => return message,
-                None => self.messages.push(&self.receive.data().await.unwrap().unwrap()),
+                None => self.messages.push(&self.control.data().await.unwrap().unwrap()),
             }
         }
     }
@@ -62,9 +60,9 @@ impl Cheater {
     async fn grab(&mut self, world: &World) {
         let mut streams = Vec::new();
         for _ in 0..10 {
-            let (answer, mut send) = self.link.stream(&world.target()).await.unwrap();
-            send.send_data((2 * MB).to_be_bytes().to_vec().into(), false).unwrap();
-            streams.push((answer, send));
+            let stream = self.link.stream(&world.target()).await.unwrap();
+            stream.write((2 * MB).to_be_bytes().to_vec().into());
+            streams.push(stream);
         }
         assert_eq!(self.hear().await, FromRelay::CreditBlocked(true));
     }
@@ -78,10 +76,10 @@ async fn an_upload_goes_on_while_its_bytes_arrive_though_no_receipt_does() {
     let mut user = Cheater::connect(&relay).await;
     user.attach(user.offer(&world, &world.channel(relay.id(), 3 * MB))).await.unwrap();
     let sink = listen();
-    let (_answer, mut upload) = user.link.stream(&sink.local_addr().unwrap().into()).await.unwrap();
+    let upload = user.link.stream(&sink.local_addr().unwrap().into()).await.unwrap();
     let (mut arriving, _) = sink.accept().await.unwrap();
     for _ in 0..3 {
-        upload.send_data(pattern(1000).into(), false).unwrap();
+        upload.write(pattern(1000).into());
         let forwarded = timeout(Duration::from_secs(10), arriving.read_exact(&mut [0; 1000])).await;
         forwarded.expect("the upload is paused").unwrap();
         sleep(Duration::from_millis(800)).await;

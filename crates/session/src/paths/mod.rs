@@ -591,6 +591,21 @@ impl Pool {
         direct.map(|(&id, _)| id).filter(|&id| self.is_responsive(id))
     }
 
+    /// A session's first hop, and then the others that its downloads may be striped over.
+    pub fn first_hops(&self, id: SessionId) -> Vec<SessionId> {
+        let session = self.sessions.get(&id).filter(|session| !session.has_lost_first_hop);
+        let Some(own) = session.and_then(|session| session.via) else { return Vec::new() };
+        // One that is only silent keeps its lane, which takes nothing until it answers again.
+        let is_other = |(&first, session): (&SessionId, &Session)| {
+            let is_usable = session.via.is_none()
+                && session.status.remaining.0 > 0
+                && !session.status.is_draining
+                && !self.is_exit(first);
+            (first != own && is_usable).then_some(first)
+        };
+        [own].into_iter().chain(self.sessions.iter().filter_map(is_other)).collect()
+    }
+
     fn show_address(&mut self, relay: RelayId, now: Instant) {
         let is_first_dial = self.relays.get(&relay).is_some_and(|it| !it.history.is_dialled);
         if is_first_dial {

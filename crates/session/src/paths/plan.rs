@@ -55,8 +55,8 @@ struct Tally {
     committed: usize,
     /// Whether no path works, and a user is waiting.
     is_urgent: bool,
-    /// Whether a path has two hops, and there is no second first hop to resume it by.
-    has_sole_first_hop: bool,
+    /// Whether a path has two hops, and too few other first hops to resume it by or to stripe it over.
+    lacks_first_hop: bool,
 }
 
 /// The next step towards a path, and its weight in the draw.
@@ -164,7 +164,7 @@ impl Pool {
             }
         }
         tally.is_urgent = is_wanted && tally.working == 0;
-        tally.has_sole_first_hop = goal.to.is_none() && self.has_sole_first_hop(without);
+        tally.lacks_first_hop = goal.to.is_none() && self.lacks_first_hop(without, clock);
         // A client that is cut off may have dialled several first hops to reach the ledger. Those that
         // are still asking for a channel must not keep one that has money from being given an exit.
         let is_bare =
@@ -229,7 +229,7 @@ impl Pool {
             return 0;
         }
         let fee = self.params.open_fee.buys().0 as f64;
-        let may_add_spare = tally.has_sole_first_hop
+        let may_add_spare = tally.lacks_first_hop
             && self.recent_bytes(clock.now) >= FEES_WORTH_A_SPARE * fee
             && self.funds.spare_allowance > self.granted_openings();
         allowance.max(usize::from(may_add_spare))
@@ -486,20 +486,23 @@ impl Pool {
         self.sessions.iter().filter(is_coming).count()
     }
 
-    /// Whether a busy client's connections all hang on one first hop, with no other to resume by.
+    /// Whether a busy client's connections hang on too few first hops.
     fn wants_spare_first_hop(&self, besides: Option<SessionId>, search: Search) -> bool {
-        search.tally.has_sole_first_hop
+        search.tally.lacks_first_hop
             && self.is_busy(search.clock)
-            && self.first_hops_coming(besides, search) == 0
+            // Those that are paid for have been counted.
+            && (besides.is_some() || self.first_hops_coming(None, search) == 0)
     }
 
-    fn has_sole_first_hop(&self, besides: Option<SessionId>) -> bool {
+    fn lacks_first_hop(&self, besides: Option<SessionId>, clock: &Clock) -> bool {
+        let fees = self.recent_bytes(clock.now) / self.params.open_fee.buys().0 as f64;
+        let wanted = (1 + (fees / FEES_WORTH_A_SPARE) as usize).min(self.settings.paths).max(2);
         let is_paid_for = |&id: &SessionId| {
             Some(id) != besides
                 && (self.is_open(id) || self.sessions[&id].opening == Opening::Granted)
         };
         self.paths().any(|path| self.is_open(path) && self.sessions[&path].via.is_some())
-            && self.direct_sessions().filter(is_paid_for).count() < 2
+            && self.direct_sessions().filter(is_paid_for).count() < wanted
     }
 
     /// Relays to connect to directly.

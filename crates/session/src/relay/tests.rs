@@ -98,7 +98,7 @@ impl Pair {
         for receipt in payment.receipts {
             self.relay.handle_receipt(self.id, &receipt.verify(NETWORK).unwrap(), TIME).unwrap();
         }
-        self.relay.handle_taken(self.id, &payment.taken, self.now);
+        self.relay.handle_taken(self.id, &payment.taken);
     }
 
     /// What one round trip moves.
@@ -112,33 +112,6 @@ impl Pair {
     fn signed(&self) -> u64 {
         self.payer.channels().map(|channel| channel.signed.0).sum()
     }
-}
-
-#[test]
-fn a_slow_path_is_given_seconds_of_a_download_and_not_a_credit_window_until_it_speeds_up() {
-    let mut pair = Pair::new();
-    pair.attach(1 << 30);
-    let mut queue = VecDeque::new();
-    // Four streams share a queue that drains at 40 kB/s.
-    for _ in 0..600 {
-        for stream in 0..4 {
-            let sent = pair.send(stream, 4000);
-            queue.extend((sent > 0).then_some((stream, sent)));
-        }
-        let mut drained = 0;
-        while let Some((stream, bytes)) = queue.pop_front_if(|_| drained < 4000) {
-            pair.take(stream, bytes);
-            drained += bytes;
-        }
-        pair.wait(100);
-    }
-    let queued: u64 = queue.iter().map(|(_, bytes)| bytes).sum();
-    assert!((40_000..160_000).contains(&queued), "{queued} bytes are queued");
-    for (stream, bytes) in queue {
-        pair.take(stream, bytes);
-    }
-    let rounds = [(); 12].map(|()| pair.round(0));
-    assert!(rounds[11] > FIRST_WINDOW / 2, "{rounds:?}");
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
-use std::io::IoSlice;
 use std::{env, fs};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +9,8 @@ use serde_json::{Value, json};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::*;
 use tollgate_session::wire::{self, FromClient, FromRelay, Highest, Payment, Revoke};
-use tollgate_session::{Ending, Rejection, Resume, Sequence};
+use tollgate_session::{Ending, Rejection};
+use tollgate_transport::link::{self, Join, Offer};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::{Acceptance, PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
@@ -43,9 +43,6 @@ fn the_test_vectors_are_what_the_code_makes() {
 fn derived(examples: &Examples) -> Value {
     let request = rpc::encode(&Request::Tip);
     let work = CHALLENGE.search(0..).unwrap();
-    let mut sequence = Sequence::new(Sequence::LEAST_CAPACITY);
-    sequence.finish();
-    sequence.write(&[IoSlice::new(b"hello")]);
     json!({
         "genesis": encoded(examples.authority.network().genesis()),
         "genesis_hash": examples.network(),
@@ -62,7 +59,7 @@ fn derived(examples: &Examples) -> Value {
         "channel_id": examples.channel().public(),
         "channel_receipt": encoded(&examples.receipt()),
         "binding": encoded(&BINDING),
-        "binding_resume_ticket": Resume::ticket(BINDING),
+        "binding_join_ticket": Join::ticket(BINDING),
         "prefix": encoded(&examples.prefix()),
         "prefix_tag": examples.prefix().tag(),
         "first_era": encoded(&first_era(examples)),
@@ -75,7 +72,6 @@ fn derived(examples: &Examples) -> Value {
         "rpc_tip_request_with_least_nonce": hex::encode(rpc::with_proof(&request, work)),
         "rpc_busy_reply": hex::encode(rpc::encode(&Reply::Err(RpcError::Busy))),
         "frame_ping": hex::encode(wire::frame(&FromClient::Ping)),
-        "frame_last_hello": hex::encode(sequence.unsent()),
         "frame_datagram_hello": hex::encode(wire::datagram(b"hello")),
     })
 }
@@ -103,7 +99,13 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         bonds: vec![bond],
         memo: Some(Memo([5; 64])),
     };
-    let resume = Resume { ticket: Resume::ticket(BINDING), leg: 1, received: 2, resends_from: 3 };
+    let join = Join::new(Join::ticket(BINDING), 2, 1, link::Role::Spare);
+    let host = || "example.org".to_owned();
+    let targets = [
+        wire::Target::Host { host: host(), port: 443 },
+        wire::Target::Datagrams { host: host(), port: 53 },
+        wire::Target::Relay(examples.contact()),
+    ];
     let call =
         PunchRequest { relay: examples.relay.id(), port: 4, nonce: 5, proof: Digest([6; 32]) };
     let proof = Box::new(examples.channel_proof());
@@ -117,6 +119,9 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Response", &responses(examples)),
         all_variants("FromClient", &from_client(examples)),
         all_variants("FromRelay", &from_relay(examples)),
+        all_variants("StreamRequest", &zeroed_variants::<wire::Request>()),
+        targets.iter().map(|target| vector("Target", target)).collect(),
+        all_variants("Denial", &zeroed_variants::<wire::Denial>()),
         all_variants("Highest", &highest),
         all_variants("Action", &zeroed_variants::<Action>()),
         all_variants("Role", &zeroed_variants::<Role>()),
@@ -159,7 +164,9 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             vector("ProofOfWork", &CHALLENGE.search(0..).unwrap()),
             vector("Invitation", &Invitation { gift: None, ..examples.invitation() }),
             vector("Padding", &Padding::default()),
-            vector("Resume", &resume),
+            vector("Join", &join),
+            vector("StreamAnswer", &wire::Answer::Ok(Version::FIRST)),
+            vector("UdpOffer", &Offer { mask: [1; 32], route: 2, secret: [3; 32] }),
             vector("PunchRequest", &call),
             vector(
                 "PunchAnswer",
@@ -410,7 +417,6 @@ fn from_client(examples: &Examples) -> Vec<FromClient> {
         FromClient::Priority(
             examples.sign(&examples.prober, PriorityClaim { epoch: EPOCH, channel }),
         ),
-        FromClient::Track(5),
     ]
 }
 
@@ -427,9 +433,6 @@ fn from_relay(examples: &Examples) -> Vec<FromRelay> {
         FromRelay::Returned(channel, Err(Rejection::Closed)),
         FromRelay::Overloaded(false),
         FromRelay::Delivered(examples.delivery()),
-        FromRelay::Gone(5),
-        FromRelay::UploadEnded(5),
-        FromRelay::Tracked(Some(ByteCount(14))),
     ]
 }
 

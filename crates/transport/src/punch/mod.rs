@@ -43,7 +43,7 @@ use crate::io::Transport;
 use crate::monitor::Socket;
 use crate::tls::{ServerInfo, TlsIdentity};
 
-/// The body of a `POST` to [`CALL_PATH`](tollgate_session::wire::CALL_PATH). It gets a [`PunchAnswer`].
+/// The body of a [`Call`](tollgate_session::wire::Request::Call). It gets a [`PunchAnswer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PunchRequest {
     /// Who is wanted.
@@ -118,7 +118,7 @@ impl Forwarder<'_> {
     }
 }
 
-/// What a relay says on its stream to [`STANDBY_PATH`](tollgate_session::wire::STANDBY_PATH).
+/// What a relay says on its [`Standby`](tollgate_session::wire::Request::Standby) stream.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToRendezvous {
     /// First, who it is, with its signature over [`Registration`].
@@ -146,7 +146,7 @@ impl Statement for Registration {
     const DOMAIN: &'static str = "tollgate/standby/1";
 }
 
-/// The body of a `POST` to [`CALLBACK_PATH`](tollgate_session::wire::CALLBACK_PATH): connect to this port of mine, and find this relay.
+/// The body of a [`Callback`](tollgate_session::wire::Request::Callback): connect to this port of mine, and find this relay.
 pub type Callback = (u16, ServerInfo);
 
 /// A UDP socket that is ready for one call.

@@ -105,7 +105,7 @@ impl World {
             for receipt in payment.receipts {
                 relay.handle_receipt(id, &receipt.verify(NETWORK).unwrap(), TIME).unwrap();
             }
-            relay.handle_taken(id, &payment.taken, *now);
+            relay.handle_taken(id, &payment.taken);
         }
     }
 

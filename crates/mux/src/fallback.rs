@@ -1,0 +1,118 @@
+//! Moves a session from UDP to TLS when a firewall cuts or throttles only UDP.
+//!
+//! Both cross the same links. So UDP is suspected when it stalls, queues or loses much while a ping
+//! by TLS meets no queue. A stall ends its use at once. Otherwise both carry bulk for a trial, and
+//! UDP is set aside if TLS is twice as fast.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::lane::{Carrier, Lane, Role};
+use crate::{LaneId, Time};
+
+/// How often a busy UDP lane is looked at, and how long after a look that cost a ping.
+const LOOK: Duration = Duration::from_secs(2);
+const LOOK_AFTER_PING: Duration = Duration::from_secs(10);
+/// TLS is pinged after this long, or a NAT would forget it while UDP carries everything.
+const KEEPALIVE: Duration = Duration::from_secs(20);
+/// How long a trial's verdict stands.
+const VERDICT: Duration = Duration::from_secs(60);
+/// Long enough for TCP's slow start.
+const TRIAL_RTTS: u32 = 16;
+/// More than the worst random loss that is designed for.
+const SUSPECT_LOSS: f64 = 0.08;
+const SUSPECT_QUEUE: Duration = Duration::from_millis(30);
+/// A faster lane has such a queue only for moments, and is not worth a trial. In bytes a second.
+const SUSPECT_RATE: f64 = 500_000.0;
+
+/// Which carrier has the bulk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Preference {
+    #[default]
+    Udp,
+    Both,
+    Tls,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Fallback {
+    verdict: Preference,
+    /// When the verdict is next reviewed.
+    until: Time,
+    /// Whether it was at the last look. One look may fall in a lane's startup.
+    is_suspect: bool,
+    /// When TLS was pinged, if that has not been answered.
+    asked_at: Option<Time>,
+    /// The stall of UDP for which it was, and whether TLS then proved free.
+    stall: Option<(Time, bool)>,
+}
+
+impl Fallback {
+    pub fn preference(&self) -> Preference {
+        if matches!(self.stall, Some((_, true))) { Preference::Tls } else { self.verdict }
+    }
+
+    pub fn update(&mut self, lanes: &mut BTreeMap<LaneId, Lane>, now: Time) {
+        let (mut udp, mut tls) = (None, None::<&mut Lane>);
+        for lane in lanes.values_mut() {
+            match lane.carrier {
+                Carrier::Datagram => udp = Some(&*lane),
+                Carrier::Ordered if lane.role != Role::Main => {}
+                Carrier::Ordered if !lane.is_stalled() || tls.is_none() => tls = Some(lane),
+                Carrier::Ordered => {}
+            }
+        }
+        let (Some(udp), Some(tls)) = (udp, tls) else {
+            *self = Self::default();
+            return;
+        };
+        tls.wants_ping |= now > tls.heard_at + KEEPALIVE && tls.packets_in_flight() == 0;
+        let collapsed_at = udp.collapsed_since();
+        if self.stall.map(|(since, _)| since) != collapsed_at {
+            self.stall = collapsed_at.map(|since| (since, false));
+            if collapsed_at.is_some() {
+                self.ask(tls, now);
+            }
+        }
+        if self.asked_at.take_if(|at| tls.newest_acked_at >= *at).is_some() {
+            let queue = tls.rtt.latest.saturating_sub(tls.rtt.min());
+            if let Some((_, is_free)) = &mut self.stall {
+                *is_free = queue < SUSPECT_QUEUE.max(tls.rtt.min() / 2);
+            } else if self.verdict == Preference::Udp && 3 * queue < udp.rtt.queue() {
+                self.begin_trial(tls, now);
+            }
+        }
+        if now < self.until {
+            return;
+        }
+        self.until = now + LOOK;
+        let is_shaped = udp.rtt.queue() > SUSPECT_QUEUE && udp.stats().bandwidth < SUSPECT_RATE;
+        let is_suspect = udp.is_busy() && (is_shaped || udp.loss > SUSPECT_LOSS);
+        let was_suspect = std::mem::replace(&mut self.is_suspect, is_suspect);
+        match self.verdict {
+            Preference::Udp if !was_suspect || !is_suspect => {}
+            Preference::Udp if udp.rtt.queue() > SUSPECT_QUEUE => {
+                self.until = now + LOOK_AFTER_PING;
+                self.ask(tls, now);
+            }
+            Preference::Udp => self.begin_trial(tls, now),
+            Preference::Both => {
+                let is_throttled = tls.stats().bandwidth > 2.0 * udp.stats().bandwidth
+                    || udp.loss > 2.0 * SUSPECT_LOSS;
+                self.verdict = if is_throttled { Preference::Tls } else { Preference::Udp };
+                self.until = now + VERDICT;
+            }
+            Preference::Tls => self.begin_trial(tls, now),
+        }
+    }
+
+    fn ask(&mut self, tls: &mut Lane, now: Time) {
+        tls.wants_ping = true;
+        self.asked_at = Some(now);
+    }
+
+    fn begin_trial(&mut self, tls: &Lane, now: Time) {
+        self.verdict = Preference::Both;
+        self.until = now + LOOK.max(TRIAL_RTTS * tls.rtt.min());
+    }
+}

@@ -1,0 +1,81 @@
+//! A set of numbers, kept as sorted ranges that do not touch.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+#[derive(Debug, Default)]
+pub(crate) struct Ranges(VecDeque<Range<u64>>);
+
+impl Ranges {
+    pub fn insert(&mut self, new: Range<u64>) {
+        if new.is_empty() {
+            return;
+        }
+        let first = self.0.partition_point(|range| range.end < new.start);
+        let after = self.0.partition_point(|range| range.start <= new.end);
+        if first == after {
+            return self.0.insert(first, new);
+        }
+        self.0[first] = new.start.min(self.0[first].start)..new.end.max(self.0[after - 1].end);
+        self.0.drain(first + 1..after);
+    }
+
+    pub fn remove(&mut self, old: Range<u64>) {
+        let first = self.0.partition_point(|range| range.end <= old.start);
+        let after = self.0.partition_point(|range| range.start < old.end);
+        if first >= after {
+            return;
+        }
+        let kept = [self.0[first].start..old.start, old.end..self.0[after - 1].end];
+        self.0.drain(first..after);
+        for range in kept {
+            self.insert(range);
+        }
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        let at = self.0.partition_point(|range| range.end <= number);
+        self.0.get(at).is_some_and(|range| range.start <= number)
+    }
+
+    /// The first part of `within` that is not in the set.
+    pub fn first_gap(&self, within: Range<u64>) -> Option<Range<u64>> {
+        let at = self.0.partition_point(|range| range.end <= within.start);
+        let mut later = self.0.range(at..).peekable();
+        let covering = later.next_if(|range| range.start <= within.start);
+        let start = covering.map_or(within.start, |range| range.end);
+        let end = later.next().map_or(within.end, |range| range.start.min(within.end));
+        (start < end).then_some(start..end)
+    }
+
+    /// Adds `number`, and says whether it is new. To stay within `most` ranges, it forgets the
+    /// oldest, and treats all that is older than the rest as seen.
+    pub fn admit(&mut self, number: u64, most: usize) -> bool {
+        let is_forgotten = self.0.len() >= most && number < self.0[0].start;
+        if is_forgotten || self.contains(number) {
+            return false;
+        }
+        self.insert(number..number + 1);
+        if self.0.len() > most {
+            self.0.pop_front();
+        }
+        true
+    }
+
+    pub fn first(&self) -> Option<Range<u64>> {
+        self.0.front().cloned()
+    }
+
+    /// One more than the highest number.
+    pub fn end(&self) -> u64 {
+        self.0.back().map_or(0, |range| range.end)
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = Range<u64>> + Clone {
+        self.0.iter().rev().cloned()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}

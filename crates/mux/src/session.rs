@@ -1,0 +1,473 @@
+//! Puts the streams' frames on lanes, and hands what arrives back to the streams.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::duty::Rank;
+use crate::echo::Echoes;
+use crate::fallback::Fallback;
+use crate::frame::{Frame, StreamFrame};
+use crate::header::{Header, PADDING};
+use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role};
+use crate::streams::{Item, Streams};
+use crate::{CONTROL, LaneId, Time, Violation};
+
+/// Urgent packets are sent twice on a lane that loses more than this,
+const ECHO_LOSS: f64 = 0.002;
+/// and so are the last repairs of a stream on one that loses more than this.
+const ECHO_REPAIR_LOSS: f64 = 0.02;
+/// A loss holds up all that follows it on an ordered lane, so there this calls for a third copy.
+const SECOND_ECHO_LOSS: f64 = 0.012;
+/// On a shorter round trip, a repair is soon enough.
+const PARITY_RTT: Duration = Duration::from_millis(60);
+/// A client whose download pauses for longer than its usual gaps pings within these bounds.
+const MIN_NUDGE: Duration = Duration::from_millis(100);
+const MAX_NUDGE: Duration = Duration::from_secs(2);
+/// A stream's turn lasts about this many seconds.
+const TURN: f64 = 0.05;
+/// A lane that is added so soon after a crawling one has gone takes its place.
+const SUCCESSION: Duration = Duration::from_secs(10);
+const FIRST_RTT: Duration = Duration::from_millis(333);
+
+/// Which end of a session this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// It opens streams and lanes.
+    Client,
+    /// It accepts them.
+    Relay,
+}
+
+/// One end of a session.
+///
+/// After any call, the host calls [`poll_packet`](Self::poll_packet) for each lane that can take
+/// a packet, until none has one, and then waits for input or [`next_timer`](Self::next_timer).
+#[derive(Debug)]
+pub struct Session {
+    /// Its streams.
+    pub streams: Streams,
+    side: Side,
+    lanes: BTreeMap<LaneId, Lane>,
+    echoes: Echoes,
+    fallback: Fallback,
+    heard_at: Time,
+    unanswered_since: Option<Time>,
+    payload_at: Time,
+    payload_gap: Duration,
+    nudge_at: Option<Time>,
+    is_nudging: bool,
+    crawled_at: Option<Time>,
+}
+
+impl Session {
+    /// A session with no lanes.
+    pub fn new(side: Side, now: Time) -> Self {
+        Self {
+            streams: Streams::new(side),
+            side,
+            lanes: BTreeMap::new(),
+            echoes: Echoes::default(),
+            fallback: Fallback::default(),
+            heard_at: now,
+            unanswered_since: None,
+            payload_at: now,
+            payload_gap: Duration::ZERO,
+            nudge_at: None,
+            is_nudging: false,
+            crawled_at: None,
+        }
+    }
+
+    /// Adds a lane. A UDP lane carries only pings until one has been answered.
+    pub fn add_lane(&mut self, id: LaneId, carrier: Carrier, role: Role, now: Time) {
+        let rtt = self.min_rtt().unwrap_or(FIRST_RTT);
+        let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(carrier, role, rtt, now));
+        if self.crawled_at.is_some_and(|at| now < at + SUCCESSION) {
+            lane.start_gently();
+        }
+        // Only a direct session has a UDP lane.
+        if carrier == Carrier::Datagram {
+            self.lanes.values_mut().for_each(Lane::handle_direct);
+        }
+    }
+
+    /// Says that an ordered lane runs through no first hop, which would queue whatever it is sent.
+    pub fn handle_direct(&mut self, id: LaneId) {
+        self.lanes.get_mut(&id).map(Lane::handle_direct);
+    }
+
+    /// Changes what this end uses a lane for.
+    pub fn set_role(&mut self, id: LaneId, role: Role) {
+        if let Some(lane) = self.lanes.get_mut(&id) {
+            lane.role = role;
+        }
+    }
+
+    /// Removes a lane. Others send what it held.
+    pub fn remove_lane(&mut self, id: LaneId) {
+        if let Some(mut lane) = self.lanes.remove(&id) {
+            if lane.is_crawling(self.heard_at) {
+                self.crawled_at = Some(self.heard_at);
+                self.lanes.values_mut().for_each(Lane::start_gently);
+            }
+            lane.give_up_all(&mut self.streams);
+        }
+    }
+
+    /// Says that a UDP lane's peer has a new address, or its first. The lane carries no payload
+    /// until the peer has sent back `token`, which must be unpredictable.
+    pub fn handle_peer_moved(&mut self, id: LaneId, token: u64) {
+        if let Some(lane) = self.lanes.get_mut(&id) {
+            lane.handle_peer_moved(token, &mut self.streams);
+        }
+    }
+
+    /// What is known of a lane.
+    pub fn lane(&self, id: LaneId) -> Option<LaneStats> {
+        self.lanes.get(&id).map(Lane::stats)
+    }
+
+    /// One more than the highest packet number that has arrived on a lane.
+    pub fn expected(&self, id: LaneId) -> u64 {
+        self.lanes.get(&id).map_or(0, |lane| lane.inbound.expected())
+    }
+
+    /// The least round trip of any lane.
+    pub fn min_rtt(&self) -> Option<Duration> {
+        self.lanes.values().filter(|lane| lane.rtt.is_measured()).map(|lane| lane.rtt.min()).min()
+    }
+
+    /// Whether this lane is a UDP lane that works, and has not been set aside for TLS.
+    pub fn prefers(&self, id: LaneId, now: Time) -> bool {
+        self.lanes.get(&id).is_some_and(|lane| self.rank(lane, true, now) <= Rank::StalledUdp)
+    }
+
+    /// Whether bulk is waiting for a lane.
+    pub fn is_backlogged(&self) -> bool {
+        self.streams.has_bulk()
+    }
+
+    /// When a packet last arrived.
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
+    }
+
+    /// When the oldest packet was sent since which nothing has arrived.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.unanswered_since
+    }
+
+    /// Asks for a sign of life on every lane.
+    pub fn ping(&mut self) {
+        self.lanes.values_mut().for_each(|lane| lane.wants_ping = true);
+    }
+
+    /// Takes a packet, and says whether it is new. An ordered lane's are numbered from 0.
+    pub fn handle_packet(
+        &mut self,
+        id: LaneId,
+        number: u64,
+        mut packet: Bytes,
+        now: Time,
+    ) -> Result<bool, Violation> {
+        self.streams.check()?;
+        let Some(lane) = self.lanes.get_mut(&id) else { return Ok(false) };
+        let expected = lane.inbound.expected();
+        if !lane.inbound.admit(number) {
+            return Ok(false);
+        }
+        self.heard_at = now;
+        lane.heard_at = now;
+        self.unanswered_since = None;
+        let whole = packet.clone();
+        let header = Header::decode(&mut packet)?;
+        let mut rebuilt = Vec::new();
+        if lane.carrier == Carrier::Datagram {
+            lane.wants_ping |= lane.path.handle_packet(header.challenge, header.response);
+            lane.wants_ping |= lane.path.challenge.is_some();
+        }
+        match (header.shard, self.side, lane.carrier) {
+            (None, Side::Client, Carrier::Datagram) => lane.rebuilder.handle_packet(number, whole),
+            (None, ..) => {}
+            (Some(shard), Side::Client, Carrier::Datagram) => {
+                rebuilt = lane.rebuilder.handle_shard(number, shard, std::mem::take(&mut packet));
+            }
+            (Some(_), ..) => return Err(Violation::Malformed),
+        }
+        let mut wants_ack = header.is_ping || header.shard.is_some();
+        let mut has_payload = false;
+        let size = packet.len();
+        while let Some(frame) = next_frame(&mut packet)? {
+            if let Frame::Ack { delay, ranges } = frame {
+                lane.handle_ack(delay, header.clock, &ranges, &mut self.streams, now)?;
+            } else {
+                has_payload |= deliver(frame, size, &mut self.streams)?;
+                wants_ack = true;
+            }
+        }
+        for mut packet in rebuilt {
+            Header::decode(&mut packet)?;
+            let size = packet.len();
+            while let Some(frame) = next_frame(&mut packet)? {
+                deliver(frame, size, &mut self.streams)?;
+            }
+        }
+        if wants_ack {
+            let is_urgent = header.is_ping || number != expected;
+            let delay = if is_urgent { Duration::ZERO } else { lane.ack_delay() };
+            lane.inbound.owe_ack(number >= expected, delay, now);
+        }
+        if has_payload && self.side == Side::Client {
+            let gap = (now - self.payload_at).min(MAX_NUDGE);
+            self.payload_gap = (7 * self.payload_gap + gap) / 8;
+            self.payload_at = now;
+            self.nudge_at = Some(now + (4 * self.payload_gap).clamp(MIN_NUDGE, MAX_NUDGE));
+        }
+        Ok(true)
+    }
+
+    fn rank(&self, lane: &Lane, is_express: bool, now: Time) -> Rank {
+        Rank::of(lane, is_express, self.fallback.preference(), now)
+    }
+
+    fn has_duty(&self, lane: &Lane, is_express: bool, now: Time) -> bool {
+        let rank = self.rank(lane, is_express, now);
+        let is_oldest = || {
+            let oldest = self.lanes.values().find(|other| other.role == Role::Spare);
+            oldest.is_some_and(|oldest| std::ptr::eq(oldest, lane))
+        };
+        // The client will make the oldest spare lane its main one, and the rest must stay empty.
+        rank != Rank::Unproven
+            && (rank != Rank::SpareForBulk || is_oldest())
+            && self.lanes.values().all(|other| self.rank(other, is_express, now) >= rank)
+    }
+
+    /// Whether every ordered lane meets a full queue, to which copies and pings would only add.
+    fn is_congested(&self) -> bool {
+        let mut measured = self.lanes.values().filter(|lane| lane.rtt.is_measured()).peekable();
+        measured.peek().is_some()
+            && measured.all(|lane| lane.carrier == Carrier::Ordered && lane.is_congested())
+    }
+
+    /// The rate of the lanes that have bulk in flight, or else of the fastest.
+    fn rate(&self) -> f64 {
+        let busy: f64 = self.lanes.values().filter(|lane| lane.is_busy()).map(Lane::rate).sum();
+        if busy > 0.0 { busy } else { self.lanes.values().map(Lane::rate).fold(0.0, f64::max) }
+    }
+
+    /// Appends the lane's next packet to `out`, and returns its number.
+    pub fn poll_packet(&mut self, id: LaneId, out: &mut Vec<u8>, now: Time) -> Option<u64> {
+        if let Some(number) = self.lanes.get_mut(&id)?.poll_parity(out, now) {
+            return Some(number);
+        }
+        let start = out.len();
+        let number = self.build_packet(id, out, now)?;
+        let lane = self.lanes.get_mut(&id)?;
+        let is_worth_parity = lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT;
+        if self.side == Side::Relay
+            && lane.carrier == Carrier::Datagram
+            && lane.path.is_proven()
+            && is_worth_parity
+        {
+            lane.protector.handle_sent(number, &out[start..], !self.streams.has_bulk(), now);
+        }
+        Some(number)
+    }
+
+    fn build_packet(&mut self, id: LaneId, out: &mut Vec<u8>, now: Time) -> Option<u64> {
+        let lane = self.lanes.get(&id).filter(|lane| lane.path.may_send())?;
+        let is_udp = lane.carrier == Carrier::Datagram;
+        let start = out.len();
+        let end = start + lane.packet_size();
+        let has_ack = lane.inbound.ack_at.is_some();
+        let clock =
+            (is_udp && has_ack).then_some(now.saturating_sub(lane.began).as_micros() as u32);
+        let (challenge, response) = (lane.path.challenge, lane.path.response);
+        Header { is_ping: false, clock, challenge, response, shard: None }.encode(out);
+        if has_ack {
+            lane.inbound.ack(now).encode(out);
+        }
+        let frames = out.len();
+        let mut items = Vec::new();
+        self.fill_express(id, out, end, &mut items, now);
+        let is_express = out.len() > frames;
+        if !is_express {
+            self.fill_bulk(id, out, end, &mut items, now);
+        }
+        let has_frames = out.len() > frames;
+        let is_dry = !self.streams.has_bulk();
+        let lane = self.lanes.get_mut(&id)?;
+        if !has_frames && !lane.wants_ping && lane.inbound.ack_at.is_none_or(|at| now < at) {
+            out.truncate(start);
+            return None;
+        }
+        if has_ack {
+            lane.inbound.handle_ack_sent();
+        }
+        lane.path.handle_sent();
+        if !has_frames && !lane.wants_ping {
+            return Some(lane.take_number());
+        }
+        if is_udp && lane.path.is_probing() {
+            out.resize(start + lane.path.packet_size(), PADDING);
+        }
+        let bytes = (out.len() - start) as u64;
+        let is_ping = lane.should_ping(bytes);
+        if is_ping {
+            Header::mark_ping(&mut out[start..]);
+        }
+        self.unanswered_since.get_or_insert(now);
+        let number = lane.handle_sent(bytes, items, is_express, is_ping, now);
+        // A ping behind a burst shows a loss at its end in one round trip, without a timeout.
+        let is_last = is_dry && lane.loss > ECHO_LOSS || lane.is_stalled();
+        lane.wants_ping |= has_frames && !is_express && is_udp && is_last;
+        Some(number)
+    }
+
+    fn fill_express(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+        now: Time,
+    ) {
+        let is_held = |lane: &Lane| lane.carrier == Carrier::Ordered && lane.is_stalled();
+        let has_work = self.streams.has_express()
+            || !self.echoes.is_empty()
+            || self.lanes.values().any(is_held);
+        let lane = &self.lanes[&id];
+        if !has_work || lane.ready_at(true).is_none() {
+            return;
+        }
+        let frames = out.len();
+        let is_udp = lane.carrier == Carrier::Datagram;
+        if !self.has_duty(lane, true, now) {
+            return;
+        }
+        // TCP's window counts packets, and a lane with a hole holds more of them. So the emptiest goes first.
+        let preference = self.fallback.preference();
+        let rank = self.rank(lane, true, now);
+        let is_emptiest = |except: &[LaneId]| {
+            is_udp
+                || self.lanes.iter().all(|(other_id, other)| {
+                    other.packets_in_flight() >= lane.packets_in_flight()
+                        || except.contains(other_id)
+                        || Rank::of(other, true, preference, now) != rank
+                        || other.ready_at(true).is_none()
+                })
+        };
+        if let Some(echoed) = self.echoes.emit(id, is_udp, is_emptiest, out, end, now) {
+            *items = echoed;
+            return;
+        }
+        if !is_emptiest(&[]) {
+            return;
+        }
+        let alike = self
+            .lanes
+            .values()
+            .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured());
+        let loss = alike.map(|other| other.loss).fold(0.0, f64::max);
+        while self.rescue(id, true) {}
+        self.streams.fill_express(out, end, items);
+        if out.len() > frames
+            && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS)
+            && !self.is_congested()
+        {
+            let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
+            self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
+        }
+    }
+
+    fn fill_bulk(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+        now: Time,
+    ) {
+        let lane = &self.lanes[&id];
+        let has_duty = self.has_duty(lane, false, now);
+        if has_duty && lane.ready_at(false).is_some_and(|at| at <= now) {
+            let is_lossy = lane.carrier == Carrier::Datagram && lane.loss > ECHO_REPAIR_LOSS;
+            let rate = lane.rate();
+            self.streams.quantum = ((rate * TURN) as u64).clamp(8 << 10, MAX_ORDERED_PACKET as u64);
+            let frames = out.len();
+            while !self.streams.has_repairs() && self.rescue(id, false) {}
+            if self.streams.fill_bulk(out, end, items) && is_lossy {
+                self.echoes.offer(&out[frames..], items, id, 1, rate, now);
+            }
+        }
+        if items.is_empty()
+            && !(has_duty && self.streams.has_bulk())
+            && let Some(lane) = self.lanes.get_mut(&id)
+        {
+            lane.handle_no_data(now);
+        }
+    }
+
+    /// Lets a working lane take over a packet that a stalled ordered lane holds.
+    fn rescue(&mut self, id: LaneId, is_express: bool) -> bool {
+        !self.lanes[&id].is_stalled()
+            && (self.lanes.values_mut())
+                .filter(|other| other.carrier == Carrier::Ordered && other.is_stalled())
+                .any(|other| other.rescue(is_express, &mut self.streams))
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) and `poll_packet` should next be called.
+    pub fn next_timer(&self, now: Time) -> Option<Time> {
+        let has_bulk = self.streams.has_bulk();
+        let of_lanes = self.lanes.values().flat_map(|lane| {
+            let paced = lane.ready_at(false).filter(|_| has_bulk || lane.protector.has_shards());
+            let sends = [paced, lane.inbound.ack_at, lane.dead_at()];
+            // A send that is already due waits for its carrier, and not for a timer.
+            sends.into_iter().flatten().filter(|&at| at > now).chain(lane.next_timer())
+        });
+        of_lanes.chain(self.nudge_at).chain(self.echoes.next_timer(now)).min()
+    }
+
+    /// Does whatever is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        for lane in self.lanes.values_mut() {
+            lane.handle_timeout(&mut self.streams, now);
+        }
+        self.fallback.update(&mut self.lanes, now);
+        self.echoes.handle_timeout(now);
+        if self.nudge_at.take_if(|at| *at <= now).is_some()
+            && self.streams.count() > 0
+            && !self.is_congested()
+        {
+            // The lane in use may have died with its last acknowledgements, so another repeats this.
+            self.streams.report_taken();
+            self.is_nudging = true;
+            let preference = self.fallback.preference();
+            let rank = |lane: &Lane| Rank::of(lane, true, preference, now);
+            let best = self.lanes.values().map(rank).min();
+            for lane in self.lanes.values_mut() {
+                lane.wants_ping |= Some(rank(lane)) == best;
+            }
+        }
+    }
+}
+
+fn next_frame(packet: &mut Bytes) -> Result<Option<Frame>, Violation> {
+    packet.first().is_some_and(|&kind| kind != PADDING).then(|| Frame::decode(packet)).transpose()
+}
+
+/// Hands the streams a frame from a packet of this size, and says whether it was payload.
+fn deliver(frame: Frame, size: usize, streams: &mut Streams) -> Result<bool, Violation> {
+    match frame {
+        Frame::Ack { .. } => {}
+        Frame::Limit(limit) => streams.handle_limit(limit),
+        Frame::Stream(stream, frame) => {
+            let is_payload = stream != CONTROL && matches!(frame, StreamFrame::Data { .. });
+            streams.handle_frame(stream, frame, size)?;
+            return Ok(is_payload);
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,209 @@
+//! The order in which streams' frames leave.
+//!
+//! *Express* frames are notes, the control stream, and the bytes of thin streams. *Bulk* is the rest:
+//! repairs first, and then fresh bytes by round-robin.
+
+use std::ops::Range;
+
+use super::{CONTROL, CONTROL_WINDOW, Item, Note, Stream, StreamId, Streams, THIN_BYTES};
+use crate::frame::{Frame, MAX_HEADER, StreamFrame, begin_data};
+use crate::send::SendState;
+
+/// A stream of short writes is thin with up to this much outstanding, which is 2 s of a voice call. It
+/// may carry datagrams, keystrokes, or another session's spare lane.
+const TRICKLE_BYTES: u64 = 32 << 10;
+const SHORT_WRITE_BYTES: u64 = 1024;
+
+/// A packet that is being filled.
+struct Packet<'a> {
+    out: &'a mut Vec<u8>,
+    /// Where `out` must stop.
+    end: usize,
+    items: &'a mut Vec<Item>,
+}
+
+impl Packet<'_> {
+    fn has_room(&self) -> bool {
+        self.out.len() + MAX_HEADER < self.end
+    }
+}
+
+impl Stream {
+    fn is_thin(&self, id: StreamId) -> bool {
+        let trickle = TRICKLE_BYTES.min(SHORT_WRITE_BYTES * self.send.outstanding_writes());
+        id == CONTROL || self.send.outstanding() <= THIN_BYTES.max(trickle)
+    }
+
+    /// The bytes that have never been sent, and may be.
+    fn fresh(&self, id: StreamId) -> Range<u64> {
+        let limit = if id == CONTROL { self.send.taken + CONTROL_WINDOW } else { u64::MAX };
+        self.send.sent..self.send.written.min(limit)
+    }
+}
+
+impl Streams {
+    /// Puts a stream in the queues for what it has to send.
+    pub(super) fn schedule(&mut self, id: StreamId) {
+        let Some(stream) = self.all.get_mut(&id) else { return };
+        let has_lost = stream.send.first_lost().is_some();
+        let has_fresh = !stream.fresh(id).is_empty();
+        if stream.is_thin(id) {
+            if has_lost || has_fresh {
+                self.thin.insert(id);
+            }
+            return;
+        }
+        if has_lost {
+            self.repairs.insert(id);
+        }
+        if has_fresh && !std::mem::replace(&mut stream.is_in_turns, true) {
+            self.turns.push_back(id);
+        }
+    }
+
+    pub(crate) fn has_express(&self) -> bool {
+        self.buffer.is_limit_due() || !self.notes.is_empty() || !self.thin.is_empty()
+    }
+
+    pub(crate) fn has_repairs(&self) -> bool {
+        !self.repairs.is_empty()
+    }
+
+    pub(crate) fn has_bulk(&self) -> bool {
+        self.has_repairs() || !self.turns.is_empty() && self.allowed.to_send() > 0
+    }
+
+    /// Appends urgent frames to a packet that must stop at `end`.
+    pub(crate) fn fill_express(&mut self, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>) {
+        let packet = &mut Packet { out, end, items };
+        if let Some(limit) = self.buffer.poll_limit() {
+            Frame::Limit(limit).encode(packet.out);
+            packet.items.push(Item::Limit);
+            // A writer's share of the new room depends on what it knows to have been taken.
+            self.report_taken();
+        }
+        self.fill_notes(packet);
+        let mut next = Some(CONTROL);
+        while let Some(&id) = next.and_then(|next| self.thin.range(next..).next())
+            && packet.has_room()
+        {
+            let is_thin = self.all.get(&id).is_some_and(|stream| stream.is_thin(id));
+            if is_thin && (self.emit_lost(id, packet) || self.emit_fresh(id, packet) > 0) {
+                continue;
+            }
+            self.thin.remove(&id);
+            self.schedule(id);
+            next = id.checked_add(1);
+        }
+        self.fill_notes(packet);
+    }
+
+    fn fill_notes(&mut self, packet: &mut Packet) {
+        while let Some(&(id, note)) = self.notes.first() {
+            if let Some(stream) = self.all.get_mut(&id) {
+                let (send, recv) = (&stream.send, &stream.recv);
+                let size = send.sent;
+                let frame = match (note, send.state) {
+                    (Note::Head, _) => {
+                        StreamFrame::Head(stream.own_head.clone().unwrap_or_default())
+                    }
+                    (Note::End | Note::Reset, SendState::Reset(code)) => {
+                        StreamFrame::Reset { size, code }
+                    }
+                    (Note::End | Note::Reset, SendState::Finished(code)) => {
+                        StreamFrame::End { size, code }
+                    }
+                    (Note::End | Note::Reset, _) => {
+                        // The reader has confirmed the end, so it needs no more news of it.
+                        let stale = Item::Note(id, note);
+                        self.notes.pop_first();
+                        self.handle_ack(&stale);
+                        continue;
+                    }
+                    (Note::Taken | Note::EndTaken, _) => {
+                        stream.reported_taken = recv.taken;
+                        StreamFrame::Taken { offset: recv.taken, is_end: recv.is_end_taken }
+                    }
+                    (Note::Stop, _) => StreamFrame::Stop { code: recv.abandoned.unwrap_or(0) },
+                };
+                if packet.out.len() + MAX_HEADER + frame.payload().len() > packet.end {
+                    return;
+                }
+                frame.encode(id, packet.out);
+                packet.items.push(Item::Note(id, note));
+            }
+            self.notes.pop_first();
+        }
+    }
+
+    /// Appends repairs, and then fresh bulk. Returns whether it repaired a stream that has nothing
+    /// else to send, whose reader is therefore waiting for just this packet.
+    pub(crate) fn fill_bulk(
+        &mut self,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+    ) -> bool {
+        let packet = &mut Packet { out, end, items };
+        let mut is_last_repair = false;
+        while let Some(&id) = self.repairs.first()
+            && packet.has_room()
+        {
+            let is_repaired = self.emit_lost(id, packet);
+            let send = self.all.get(&id).map(|stream| &stream.send);
+            is_last_repair |= is_repaired && send.is_some_and(|send| send.unsent() == 0);
+            if send.is_none_or(|send| send.first_lost().is_none()) {
+                self.repairs.remove(&id);
+            }
+        }
+        while let Some(&id) = self.turns.front()
+            && packet.has_room()
+            && self.allowed.to_send() > 0
+        {
+            self.turn_bytes += self.emit_fresh(id, packet);
+            let stream = self.all.get_mut(&id);
+            let has_more = stream.as_ref().is_some_and(|stream| !stream.fresh(id).is_empty());
+            if !has_more || self.turn_bytes >= self.quantum {
+                self.turns.pop_front();
+                self.turn_bytes = 0;
+                if let Some(stream) = stream {
+                    stream.is_in_turns = has_more;
+                }
+                self.turns.extend(has_more.then_some(id));
+            }
+        }
+        is_last_repair
+    }
+
+    fn emit_lost(&mut self, id: StreamId, packet: &mut Packet) -> bool {
+        let lost = self.all.get(&id).and_then(|stream| stream.send.first_lost());
+        lost.is_some_and(|lost| self.emit(id, lost, packet) > 0)
+    }
+
+    fn emit_fresh(&mut self, id: StreamId, packet: &mut Packet) -> u64 {
+        let Some(mut wanted) = self.all.get(&id).map(|stream| stream.fresh(id)) else { return 0 };
+        if id != CONTROL {
+            wanted.end = wanted.end.min(wanted.start + self.allowed.to_send());
+        }
+        let bytes = self.emit(id, wanted, packet);
+        self.allowed.sent += if id == CONTROL { 0 } else { bytes };
+        self.offer_room(id);
+        let send = &self.all[&id].send;
+        if bytes > 0 && send.unsent() == 0 && matches!(send.state, SendState::Finished(_)) {
+            self.note(id, Note::End);
+        }
+        bytes
+    }
+
+    /// Appends as much of `wanted` as fits, and returns how much that is.
+    fn emit(&mut self, id: StreamId, wanted: Range<u64>, packet: &mut Packet) -> u64 {
+        let stream = self.all.get_mut(&id).filter(|_| !wanted.is_empty());
+        let Some(Stream { send, .. }) = stream else { return 0 };
+        let datagram = send.is_unordered.then(|| send.write_around(wanted.start));
+        let range = begin_data(id, wanted, datagram, packet.out, packet.end);
+        send.emit(range.clone(), packet.out);
+        let bytes = range.end - range.start;
+        packet.items.push(Item::Data(id, range));
+        bytes
+    }
+}

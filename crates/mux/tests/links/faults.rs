@@ -1,0 +1,203 @@
+//! Lanes that die, and peers that lie.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tollgate_mux::{Carrier, Role, Session, Side, Time};
+
+use crate::wire::Conditions;
+use crate::world::{ENDLESS, World};
+
+const TLS_AND_UDP: [(Carrier, Role, usize); 2] =
+    [(Carrier::Ordered, Role::Main, 0), (Carrier::Datagram, Role::Main, 1)];
+
+#[test]
+fn a_download_goes_on_by_tls_when_udp_is_cut() {
+    for seed in 0..5 {
+        let mut world = World::new(seed, &[Conditions::new(10.0, 100, 0.0); 2]);
+        world.add_user(&TLS_AND_UDP);
+        world.run(1.0);
+        let id = world.open(0, 0, ENDLESS);
+        world.run(5.0);
+        assert!(world.links[1][1].offered_bytes > 10 * world.links[0][1].offered_bytes);
+        world.change(1, |link| link.loss = 1.0);
+        world.run(3.0);
+        let (rate, gap) = (world.mbps(Side::Client, 5.0)[0], world.download(0, id).longest_gap);
+        assert!(rate > 9.0 && gap < Duration::from_millis(500), "{rate} {gap:?}");
+    }
+}
+
+#[test]
+fn udp_that_is_throttled_does_not_slow_a_download() {
+    let open = Conditions::new(10.0, 100, 0.0);
+    let policed = Conditions { mbps: 0.5, is_policed: true, ..open };
+    for throttled in [policed, Conditions { mbps: 0.5, ..open }, Conditions { loss: 0.4, ..open }] {
+        let mut world = World::new(0, &[open, throttled]);
+        world.add_user(&TLS_AND_UDP);
+        world.run(1.0);
+        world.open(0, 0, ENDLESS);
+        world.run(10.0);
+        let rate = world.mbps(Side::Client, 30.0)[0];
+        assert!(rate > 8.0, "{rate} with {throttled:?}");
+    }
+}
+
+#[test]
+fn a_path_that_drops_full_packets_carries_shorter_ones() {
+    let mut world = World::new(
+        0,
+        &[Conditions { longest_packet: Some(1280), ..Conditions::new(10.0, 100, 0.0) }],
+    );
+    world.add_user(&[(Carrier::Datagram, Role::Main, 0)]);
+    world.open(0, 0, ENDLESS);
+    world.run(5.0);
+    let rate = world.mbps(Side::Client, 5.0)[0];
+    assert!(rate > 9.0, "{rate}");
+}
+
+#[test]
+fn a_new_address_gets_no_more_than_a_short_reply_until_it_has_answered() {
+    let mut world = World::on_udp(0, Conditions::new(10.0, 100, 0.0));
+    let id = world.open(0, 0, ENDLESS);
+    world.run(3.0);
+    world.links[0][1].conditions.loss = 1.0;
+    world.users[0].ends[1].session.handle_peer_moved(0, 12345);
+    let before = world.links[0][1].offered_bytes;
+    world.run(5.0);
+    let sent = world.links[0][1].offered_bytes - before;
+    assert!(sent < 1400, "{sent}");
+    world.links[0][1].conditions.loss = 0.0;
+    world.client(0).session.ping();
+    world.run(0.3);
+    assert!(world.now - world.download(0, id).read_at < Duration::from_millis(150));
+}
+
+fn any_link(rng: &mut StdRng) -> Conditions {
+    let mut sometimes =
+        |most: f64| if rng.random_bool(0.5) { rng.random_range(0.0..most) } else { 0.0 };
+    Conditions {
+        burst: 1.0 + sometimes(6.0),
+        jitter_ms: sometimes(50.0) as u64,
+        reordered: sometimes(0.3),
+        duplicated: sometimes(0.1),
+        ..Conditions::new(1.0 + sometimes(30.0), 2 + sometimes(400.0) as u64, sometimes(0.15))
+    }
+}
+
+/// `MUX_SEEDS` runs more of them.
+#[test]
+fn every_stream_arrives_whole_and_is_forgotten_whatever_its_lanes_do() {
+    for seed in 0..std::env::var("MUX_SEEDS").map_or(100, |count| count.parse().expect("a number"))
+    {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut world = World::new(seed, &[any_link(rng), any_link(rng)]);
+        let mut lanes = vec![(Carrier::Ordered, Role::Main, 0)];
+        for _ in 0..rng.random_range(0..4) {
+            let role = [Role::Main, Role::Standby, Role::Spare][rng.random_range(0..3)];
+            lanes.push(if rng.random() {
+                (Carrier::Datagram, role, 1)
+            } else {
+                (Carrier::Ordered, role, 0)
+            });
+        }
+        world.add_user(&lanes);
+        let mut expected = Vec::new();
+        for _ in 0..30 {
+            let mut size = || rng.random_range(0..4) << rng.random_range(0..17);
+            let (up, down) = (size(), size());
+            expected.push((world.open(0, up, down), up, down));
+            world.run(rng.random_range(0.0..0.3));
+            match rng.random_range(0..12) {
+                0 => world.change(1, |link| link.loss = 1.0),
+                1 => {
+                    let new = any_link(rng);
+                    world.change(1, |link| *link = new);
+                }
+                2 => {
+                    world.users[0].ends[rng.random_range(0..2)].paused_until =
+                        world.now + Duration::from_secs(1)
+                }
+                3 if lanes.len() > 1 => {
+                    let lane = rng.random_range(1..lanes.len() as u32);
+                    world.users[0].ends.iter_mut().for_each(|end| end.session.remove_lane(lane));
+                    world.wake();
+                }
+                4 => {
+                    let (id, ..) = expected.swap_remove(rng.random_range(0..expected.len()));
+                    world.client(0).session.streams.release(id, 1);
+                }
+                _ => {}
+            }
+        }
+        let is_idle =
+            |world: &World| world.users[0].ends.iter().all(|end| end.session.streams.count() == 0);
+        while !is_idle(&world) {
+            assert!(world.now < Duration::from_secs(200), "seed {seed} hangs");
+            world.run(0.5);
+        }
+        let [client, relay] = &world.users[0].ends;
+        for (id, up, down) in expected {
+            assert_eq!(
+                (relay.transfers[&id].read, client.transfers[&id].read),
+                (up, down),
+                "seed {seed}"
+            );
+        }
+        assert_eq!(
+            [relay, client].map(|end| end.session.streams.buffered()),
+            [0, 0],
+            "seed {seed}"
+        );
+    }
+}
+
+/// Frames of every kind, with numbers that are either plausible or extreme.
+fn garbage(rng: &mut StdRng) -> Bytes {
+    let mut packet =
+        vec![if rng.random_bool(0.8) { rng.random_range(0..2) } else { rng.random_range(0..32) }];
+    for _ in 0..rng.random_range(0..3) {
+        packet.push(rng.random_range(0..11));
+        for _ in 0..rng.random_range(1..7) {
+            match rng.random_range(0..10) {
+                0 => packet.extend((u64::MAX - rng.random_range(0..3)).to_be_bytes()),
+                1 => packet.extend((0x4000 | rng.random::<u16>() >> 2).to_be_bytes()),
+                _ => packet.push(rng.random_range(0..4)),
+            }
+        }
+    }
+    packet.into()
+}
+
+#[test]
+fn no_packet_makes_a_session_panic() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let mut accepted = 0;
+    for round in 0..8000 {
+        let side = if round % 2 == 0 { Side::Client } else { Side::Relay };
+        let mut now = Time::ZERO;
+        let mut session = Session::new(side, now);
+        session.add_lane(0, Carrier::Ordered, Role::Main, now);
+        session.add_lane(1, Carrier::Datagram, Role::Main, now);
+        if side == Side::Client {
+            session.streams.open(Bytes::new());
+        }
+        // A real host would stop at the first violation. Going on reaches more states.
+        for _ in 0..50 {
+            now += Duration::from_millis(rng.random_range(0..3) << rng.random_range(0..12));
+            let (lane, stream) = (rng.random_range(0..2), rng.random_range(0..4));
+            let number = session.expected(lane)
+                + u64::from(lane) * (rng.random_range(0..2) << rng.random_range(0..31));
+            accepted += u32::from(session.handle_packet(lane, number, garbage(rng), now).is_ok());
+            session.streams.write(stream, vec![0; rng.random_range(0..3000)].into());
+            if let tollgate_mux::Read::Data(bytes) = session.streams.read(stream) {
+                session.streams.take(stream, bytes.len() as u64);
+            }
+            session.handle_timeout(now);
+            while session.poll_packet(lane, &mut Vec::new(), now).is_some() {}
+            session.next_timer(now);
+        }
+    }
+    assert!(accepted > 50_000, "{accepted}");
+}

@@ -1,0 +1,6 @@
+//! Whole sessions on simulated links.
+
+mod faults;
+mod speed;
+mod wire;
+mod world;

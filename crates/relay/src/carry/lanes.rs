@@ -1,0 +1,113 @@
+//! Adds a client's further connections to its session.
+//!
+//! A session that has paid outlives its connections, and waits for its client for as long as a silent one would.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::io::AsyncBufRead;
+use tollgate_limit::connections::ConnectionCap;
+use tollgate_protocol::{ByteCount, Digest};
+use tollgate_transport::link::{Driver, Join, LaneId, NewLane, Role, Side};
+use tollgate_transport::padding::{Padded, RecordWrite};
+use tollgate_transport::wire::Binding;
+use tollgate_transport::{Link, Transport};
+
+use super::overhead::{Charged, OverheadAccount};
+use crate::budget::Budget;
+
+/// The sessions that can be joined, by ticket. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Tickets {
+    sessions: Arc<Mutex<HashMap<Digest, Session>>>,
+    /// A session's first connection is counted with the session, and the others here.
+    joined: Arc<ConnectionCap<Digest>>,
+}
+
+#[derive(Clone)]
+struct Session {
+    link: Link,
+    overhead: Arc<OverheadAccount>,
+}
+
+/// One session's entry, until it is dropped.
+pub(super) struct Ticket {
+    tickets: Tickets,
+    name: Digest,
+}
+
+/// The lane that a connection is, once its client has said which. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CarriedLane(Arc<OnceLock<(Link, LaneId)>>);
+
+impl CarriedLane {
+    /// How much of what it was given the client has yet to acknowledge.
+    pub fn unacknowledged(&self) -> ByteCount {
+        let stats = self.0.get().and_then(|(link, id)| link.lane(*id));
+        ByteCount(stats.map_or(0, |stats| stats.in_flight))
+    }
+}
+
+impl Tickets {
+    pub fn new(budget: &Budget) -> Self {
+        Self { sessions: Arc::default(), joined: Arc::new(ConnectionCap::new(budget.lanes)) }
+    }
+
+    /// Reads what a new connection is for. It returns a new session, and nothing if the connection
+    /// belongs to an older one.
+    pub(super) async fn receive<T: Transport + AsyncBufRead + RecordWrite>(
+        &self,
+        mut stream: Padded<T>,
+        binding: Binding,
+        carried: CarriedLane,
+        overhead: Arc<OverheadAccount>,
+    ) -> Option<(Link, Driver, Ticket)> {
+        let (join, role) = Join::read(&mut stream).await?;
+        if join.lane == 0 {
+            let (link, driver) = Link::new(Side::Relay);
+            let session = Session { link: link.clone(), overhead };
+            link.add_lane(session.lane(stream, 0, role, &carried));
+            let name = Join::ticket(binding);
+            self.sessions.lock().insert(name, session);
+            return Some((link, driver, Ticket { tickets: self.clone(), name }));
+        }
+        let Some(session) = self.sessions.lock().get(&join.ticket).cloned() else {
+            return Join::refuse(stream).await.ok().and(None);
+        };
+        let permit = self.joined.try_enter(join.ticket)?;
+        let until = Some(
+            async move {
+                permit.evicted.clone().cancelled().await;
+                drop(permit)
+            }
+            .boxed(),
+        );
+        session.link.add_lane(NewLane { until, ..session.lane(stream, join.lane, role, &carried) });
+        session.link.retire_lanes(join.retires.min(join.lane));
+        None
+    }
+}
+
+impl Session {
+    fn lane<T: Transport + AsyncBufRead + RecordWrite>(
+        &self,
+        mut stream: Padded<T>,
+        id: LaneId,
+        role: Role,
+        carried: &CarriedLane,
+    ) -> NewLane {
+        stream.follow(self.link.openings());
+        carried.0.get_or_init(|| (self.link.clone(), id));
+        let is_direct = stream.has_peer_padded();
+        let connection = Box::new(Charged::new(stream, self.overhead.clone()));
+        NewLane { id, role, is_direct, connection, join: None, until: None }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.tickets.sessions.lock().remove(&self.name);
+    }
+}

@@ -1,0 +1,117 @@
+//! Caps a TCP socket's pacing rate while it keeps a queue standing, as BBR otherwise does.
+//!
+//! That queue is usually at the user's own link, where it would delay her calls and requests on
+//! the session's other connections. A link that is overrun is left to the relay's estimator.
+
+use std::time::Duration;
+
+use crate::monitor::SocketTotals;
+
+/// The queue to aim for is a fifth of the round trip, within these seconds.
+const TARGET: std::ops::RangeInclusive<f64> = 0.015..=0.04;
+/// In bytes a second. A slower socket's round trips show delayed acknowledgements, and not a queue.
+const LEAST_RATE: f64 = 64_000.0;
+/// The most that one round cuts the cap to, and what it raises it by with some queue and with none.
+const DEEPEST_CUT: f64 = 0.85;
+const SLOW_GROWTH: f64 = 1.06;
+const FAST_GROWTH: f64 = 1.5;
+/// A queue that stands though the rate has fallen to this part is another sender's,
+const FUTILE: f64 = 0.5;
+/// and the socket is then left alone for this long.
+const REST: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub(crate) struct Brake {
+    cap: Option<f64>,
+    /// The rate when the queue last began to stand.
+    rate_before: Option<f64>,
+    rests_until: Duration,
+    round_began: (Duration, u64),
+    /// How many of the round's samples found the socket backlogged, less how many did not.
+    backlog_votes: i32,
+}
+
+impl Brake {
+    /// Takes the totals at `now`, and returns the cap in bytes a second.
+    pub fn handle_totals(&mut self, totals: SocketTotals, now: Duration) -> Option<u32> {
+        self.backlog_votes += if totals.is_backlogged { 1 } else { -2 };
+        let (began, delivered) = self.round_began;
+        if now > began + totals.min_rtt {
+            let span = (now - began).as_secs_f64();
+            let rate = totals.delivered.saturating_sub(delivered) as f64 / span;
+            let is_backlogged = std::mem::take(&mut self.backlog_votes) > 0;
+            self.round_began = (now, totals.delivered);
+            self.judge(totals, rate, is_backlogged, span, now);
+        }
+        self.cap.map(|cap| cap as u32)
+    }
+
+    fn judge(
+        &mut self,
+        totals: SocketTotals,
+        rate: f64,
+        is_backlogged: bool,
+        span: f64,
+        now: Duration,
+    ) {
+        let min_rtt = totals.min_rtt.as_secs_f64();
+        let queue = totals.queueing_delay.as_secs_f64();
+        let target = (min_rtt / 5.0).clamp(*TARGET.start(), *TARGET.end());
+        if queue <= target {
+            let growth = if queue < target / 3.0 { FAST_GROWTH } else { SLOW_GROWTH };
+            self.cap = self.cap.map(|cap| cap * growth).filter(|&cap| cap < 4.0 * rate);
+            self.rate_before = None;
+        } else if is_backlogged && now >= self.rests_until {
+            let gain = (1.0 - (queue - target) / (4.0 * span + min_rtt)).max(DEEPEST_CUT);
+            let cap = (gain * rate).max(DEEPEST_CUT * self.cap.unwrap_or(0.0));
+            let is_futile = cap < FUTILE * *self.rate_before.get_or_insert(rate);
+            self.cap = Some(cap).filter(|&cap| cap >= LEAST_RATE && !is_futile);
+            if is_futile {
+                self.rests_until = now + REST;
+                self.rate_before = None;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: f64 = 2_500_000.0;
+
+    /// A sender that keeps 100 ms queued unless it is capped, beside a queue of `foreign` seconds.
+    /// Returns its mean share of the link and its mean queue.
+    fn run(foreign: f64) -> (f64, f64) {
+        const STEP: f64 = 0.0625;
+        let mut brake = Brake::default();
+        let mut totals = SocketTotals {
+            min_rtt: Duration::from_millis(100),
+            is_backlogged: true,
+            ..SocketTotals::default()
+        };
+        let (mut cap, mut queued, mut queue_sum) = (None::<u32>, 0.0, 0.0);
+        for step in 1..=960 {
+            let offered = queued + cap.map_or(1.25 * LINK, f64::from).min(1.25 * LINK) * STEP;
+            let delivered = offered.min(LINK * STEP);
+            queued = (offered - delivered).min(0.1 * LINK);
+            queue_sum += queued / LINK;
+            totals.delivered += delivered as u64;
+            totals.queueing_delay = Duration::from_secs_f64(foreign + queued / LINK);
+            cap = brake.handle_totals(totals, Duration::from_secs_f64(f64::from(step) * STEP));
+        }
+        (totals.delivered as f64 / (60.0 * LINK), queue_sum / 960.0)
+    }
+
+    #[test]
+    fn a_standing_queue_is_cut_to_a_third_at_no_cost_in_speed() {
+        let (share, queue) = run(0.0);
+        assert!(share > 0.98 && queue < 0.033, "{share} {queue}");
+    }
+
+    #[test]
+    fn another_senders_queue_does_not_starve_the_socket() {
+        let (share, _) = run(0.08);
+        assert!(share > 0.95, "{share}");
+    }
+}

@@ -1,0 +1,189 @@
+//! Moves a link's packets to and from its connections, and keeps its timer.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::time::{Sleep, sleep_until};
+use tollgate_mux::{Carrier, Role};
+
+use super::ordered::{LaneEnd, OrderedLane};
+use super::udp::{UDP_LANE, UdpLane};
+use super::{Command, Link, LinkError};
+
+/// The owner of a link's connections. Dropping it ends the link.
+///
+/// As a future it runs until the link is over. An owner that also runs the streams calls
+/// [`Self::receive`] before them and [`Self::poll_send`] after, and is then not woken by their writes.
+pub struct Driver {
+    link: Link,
+    lanes: Vec<OrderedLane>,
+    udp: Option<Box<UdpLane>>,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Driver {
+    pub(super) fn new(link: Link) -> Self {
+        Self { timer: Box::pin(sleep_until(link.0.origin)), link, lanes: Vec::new(), udp: None }
+    }
+
+    /// Takes all that has arrived, and wakes the streams that it concerns.
+    pub fn receive(&mut self, cx: &mut Context<'_>) {
+        self.link.0.state.lock().driver = None;
+        self.obey();
+        self.for_each_lane(|lane, link| lane.receive(link, cx));
+        if let Some(Err(violation)) = self.udp.as_mut().map(|udp| udp.receive(&self.link, cx)) {
+            self.link.0.state.lock().end(violation.into());
+        }
+        self.wake_streams();
+    }
+
+    /// Sends all that the lanes can take. It is ready once the link is over.
+    pub fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<LinkError> {
+        // A lane that is new has not been read yet.
+        if self.obey() {
+            cx.waker().wake_by_ref();
+        }
+        let now = self.link.now();
+        if self.udp.as_ref().is_some_and(|udp| udp.is_blocked(now)) {
+            self.set_udp(None);
+        }
+        {
+            let state = &mut *self.link.0.state.lock();
+            state.driver = Some(cx.waker().clone());
+            if !state.commands.is_empty() {
+                cx.waker().wake_by_ref();
+            }
+            state.mux.handle_timeout(now);
+        }
+        let mut has_changed = true;
+        while std::mem::take(&mut has_changed) {
+            has_changed |= self.udp.as_mut().is_some_and(|udp| udp.send(&self.link, now));
+            // Lanes take turns, since what one sends can give another something to send.
+            has_changed |= self.for_each_lane(|lane, link| {
+                has_changed |= lane.send(link, cx, now)?;
+                Ok(())
+            });
+        }
+        if let Some(udp) = &mut self.udp {
+            udp.sample(&self.link, now);
+        }
+        self.wake_streams();
+        let state = &mut *self.link.0.state.lock();
+        if state.lanes.is_empty() && (state.is_ending || !state.waits_for_lanes) {
+            state.end(LinkError::HungUp);
+        }
+        if let Some(error) = state.ended {
+            return Poll::Ready(error);
+        }
+        if let Some(at) = state
+            .mux
+            .next_timer(now)
+            .into_iter()
+            .chain(self.udp.as_ref().and_then(|udp| udp.next_timer(now)))
+            .min()
+            .map(|at| self.link.0.origin + at.saturating_sub(self.link.0.start))
+        {
+            // A timer that fires early costs less than one that is moved for every packet.
+            if at < self.timer.deadline() || self.timer.is_elapsed() {
+                self.timer.as_mut().reset(at);
+            }
+            if self.timer.as_mut().poll(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Ends each connection after what has been written to it.
+    pub fn poll_shutdown(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.lanes.retain_mut(|lane| lane.poll_shutdown(cx).is_pending());
+        if self.lanes.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Carries out the link's commands, and returns whether a lane was added.
+    fn obey(&mut self) -> bool {
+        let commands = std::mem::take(&mut self.link.0.state.lock().commands);
+        let mut has_added = false;
+        for command in commands {
+            match command {
+                Command::Add(lane) => {
+                    self.lanes.push(OrderedLane::new(lane));
+                    has_added = true;
+                }
+                Command::Announce(id, role) => {
+                    self.lanes
+                        .iter_mut()
+                        .filter(|lane| lane.id == id)
+                        .for_each(|lane| lane.announce(role));
+                }
+                Command::Close(id) => {
+                    self.lanes.retain(|lane| lane.id != id);
+                    self.link.0.changed.notify_waiters();
+                }
+                Command::SetUdp(lane) => {
+                    has_added |= lane.is_some();
+                    self.set_udp(lane);
+                }
+                Command::SayLast => self.lanes.iter_mut().for_each(OrderedLane::say_last),
+            }
+        }
+        has_added
+    }
+
+    /// The lane's packet numbers begin again together with its keys, so no nonce is used twice.
+    fn set_udp(&mut self, lane: Option<Box<UdpLane>>) {
+        let had_lane = std::mem::replace(&mut self.udp, lane).is_some();
+        let mux = &mut self.link.0.state.lock().mux;
+        mux.remove_lane(UDP_LANE);
+        if self.udp.is_some() {
+            mux.add_lane(UDP_LANE, Carrier::Datagram, Role::Main, self.link.now());
+        } else if had_lane {
+            self.link.0.changed.notify_waiters();
+        }
+    }
+
+    /// Drops the lanes for which `act` fails, and returns whether there were any.
+    fn for_each_lane(
+        &mut self,
+        mut act: impl FnMut(&mut OrderedLane, &Link) -> Result<(), LaneEnd>,
+    ) -> bool {
+        let before = self.lanes.len();
+        self.lanes.retain_mut(|lane| {
+            let Err(end) = act(lane, &self.link) else { return true };
+            let state = &mut *self.link.0.state.lock();
+            state.lanes.remove(&lane.id);
+            state.mux.remove_lane(lane.id);
+            if let LaneEnd::Fatal(error) = end {
+                state.end(error);
+            }
+            self.link.0.changed.notify_waiters();
+            false
+        });
+        self.lanes.len() < before
+    }
+
+    fn wake_streams(&self) {
+        if self.link.0.state.lock().wake_streams() {
+            self.link.0.changed.notify_waiters();
+        }
+    }
+}
+
+impl Future for Driver {
+    type Output = LinkError;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<LinkError> {
+        self.receive(cx);
+        self.poll_send(cx)
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let commands = self.link.with(|state| {
+            state.end(LinkError::Closed);
+            std::mem::take(&mut state.commands)
+        });
+        drop(commands);
+    }
+}

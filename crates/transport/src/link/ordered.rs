@@ -1,0 +1,238 @@
+//! A lane on a reliable byte stream.
+//!
+//! The client begins with a [`Join`]. After that each direction is a series of records:
+//!
+//! ```text
+//! kind: 1 byte ‖ length: 3 bytes, big-endian ‖ body
+//! ```
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{Buf, BufMut, BytesMut};
+use futures::future::BoxFuture;
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_util::io::poll_read_buf;
+use tollgate_mux::{LaneId, MAX_ORDERED_PACKET, Role, Time, Violation};
+use tollgate_protocol::{Digest, codec};
+use tollgate_session::wire::Binding;
+
+use super::{Link, LinkError};
+use crate::io::Transport;
+
+const HEADER_BYTES: usize = 4;
+/// Its body is a packet. The other kinds have none.
+const PACKET: u8 = 0;
+/// The sender will make or take no more lanes.
+const LAST: u8 = 1;
+/// The relay does not have the session that was named.
+const FORGOTTEN: u8 = 2;
+/// This, plus the index of the lane's new role.
+const ROLE: u8 = 3;
+const ROLES: [Role; 3] = [Role::Main, Role::Standby, Role::Spare];
+/// Short packets are read together, up to this much. An idle lane keeps no larger buffers.
+const SMALL_BUFFER: usize = 4096;
+
+/// What a client says first on each connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Join {
+    /// Names the session.
+    pub ticket: Digest,
+    /// The lane's number. 0 begins a session.
+    pub lane: LaneId,
+    /// The lanes below this number are to be closed.
+    pub retires: LaneId,
+    /// The index of its role.
+    pub role: u8,
+}
+
+impl Join {
+    const BYTES: usize = 32 + 4 + 4 + 1;
+
+    /// The ticket of the session whose first connection has this binding. Only its two ends know it.
+    pub fn ticket(binding: Binding) -> Digest {
+        Digest::of("tollgate/join/1", &binding)
+    }
+
+    /// Asks for a lane.
+    pub fn new(ticket: Digest, lane: LaneId, retires: LaneId, role: Role) -> Self {
+        Self { ticket, lane, retires, role: index_of(role) }
+    }
+
+    /// Reads it from a new connection.
+    pub async fn read(from: &mut impl Transport) -> Option<(Self, Role)> {
+        let mut bytes = [0; Self::BYTES];
+        from.read_exact(&mut bytes).await.ok()?;
+        let join: Self = codec::decode(&bytes, Self::BYTES).ok()?;
+        Some((join, *ROLES.get(usize::from(join.role))?))
+    }
+
+    /// Tells the client that its session is over.
+    pub async fn refuse(mut connection: impl Transport) -> io::Result<()> {
+        connection.write_all(&[FORGOTTEN, 0, 0, 0]).await?;
+        connection.shutdown().await?;
+        // Closing with bytes unread would reset the connection, and might lose the answer.
+        tokio::io::copy(&mut connection, &mut tokio::io::sink()).await.map(drop)
+    }
+}
+
+fn index_of(role: Role) -> u8 {
+    ROLES.iter().take_while(|&&other| other != role).count() as u8
+}
+
+/// A connection that is to become a lane.
+pub struct NewLane {
+    /// Its number.
+    pub id: LaneId,
+    /// What it is for.
+    pub role: Role,
+    /// It runs through no first hop.
+    pub is_direct: bool,
+    /// Its bytes.
+    pub connection: Box<dyn Transport>,
+    /// What a client has still to say on it.
+    pub join: Option<Join>,
+    /// The lane is closed when this is ready.
+    pub until: Option<BoxFuture<'static, ()>>,
+}
+
+/// Why a lane is over.
+pub(super) enum LaneEnd {
+    Broken,
+    /// So is its link.
+    Fatal(LinkError),
+}
+
+impl From<io::Error> for LaneEnd {
+    fn from(_: io::Error) -> Self {
+        Self::Broken
+    }
+}
+
+impl From<Violation> for LaneEnd {
+    fn from(violation: Violation) -> Self {
+        Self::Fatal(violation.into())
+    }
+}
+
+pub(super) struct OrderedLane {
+    pub id: LaneId,
+    connection: Box<dyn Transport>,
+    until: Option<BoxFuture<'static, ()>>,
+    input: BytesMut,
+    output: Vec<u8>,
+    written: usize,
+    is_flushed: bool,
+}
+
+impl OrderedLane {
+    pub fn new(NewLane { id, connection, join, until, .. }: NewLane) -> Self {
+        let output = join.map(|join| codec::encode(&join)).unwrap_or_default();
+        Self { id, connection, until, input: BytesMut::new(), output, written: 0, is_flushed: true }
+    }
+
+    pub fn announce(&mut self, role: Role) {
+        self.output.extend([ROLE + index_of(role), 0, 0, 0]);
+    }
+
+    pub fn say_last(&mut self) {
+        self.output.extend([LAST, 0, 0, 0]);
+    }
+
+    pub fn receive(&mut self, link: &Link, cx: &mut Context<'_>) -> Result<(), LaneEnd> {
+        if self.until.as_mut().is_some_and(|until| until.as_mut().poll(cx).is_ready()) {
+            return Err(LaneEnd::Broken);
+        }
+        loop {
+            // Stopping at the next header keeps a long packet in an allocation of its own.
+            let missing = self.take_records(link)?;
+            let most = if missing > SMALL_BUFFER { missing + HEADER_BYTES } else { SMALL_BUFFER };
+            self.input.reserve(most);
+            let space = &mut (&mut self.input).limit(most);
+            match poll_read_buf(Pin::new(&mut self.connection), cx, space)? {
+                Poll::Ready(0) => return Err(LaneEnd::Broken),
+                Poll::Ready(bytes) => link.handle_heard(bytes),
+                Poll::Pending => return Ok(()),
+            }
+        }
+    }
+
+    /// Handles the whole records, and returns how many bytes the next is known to lack.
+    fn take_records(&mut self, link: &Link) -> Result<usize, LaneEnd> {
+        while let Some(&[kind, high, middle, low]) = self.input.first_chunk() {
+            let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+            if length > if kind == PACKET { MAX_ORDERED_PACKET } else { 0 } {
+                return Err(Violation::Malformed.into());
+            }
+            if self.input.len() < HEADER_BYTES + length {
+                return Ok(HEADER_BYTES + length - self.input.len());
+            }
+            self.input.advance(HEADER_BYTES);
+            let body = self.input.split_to(length).freeze();
+            if length > SMALL_BUFFER {
+                self.input = BytesMut::from(&self.input[..]);
+            }
+            let state = &mut *link.0.state.lock();
+            match kind {
+                PACKET => {
+                    let number = state.mux.expected(self.id);
+                    state.mux.handle_packet(self.id, number, body, link.now())?;
+                }
+                LAST => state.is_ending = true,
+                FORGOTTEN => return Err(LaneEnd::Fatal(LinkError::Forgotten)),
+                _ => {
+                    let role = ROLES.get(usize::from(kind - ROLE)).ok_or(Violation::Malformed)?;
+                    state.set_role(self.id, *role);
+                }
+            }
+        }
+        Ok(0)
+    }
+
+    /// Sends one packet, if the connection has passed the last on. Returns whether there was one.
+    ///
+    /// TLS would go on taking writes while its socket is full, and nothing could overtake those.
+    pub fn send(&mut self, link: &Link, cx: &mut Context<'_>, now: Time) -> Result<bool, LaneEnd> {
+        if self.poll_flush(cx)?.is_pending() {
+            return Ok(false);
+        }
+        self.output.put_u32(0);
+        let packet = link.0.state.lock().mux.poll_packet(self.id, &mut self.output, now);
+        if packet.is_none() {
+            self.output.clear();
+            if self.output.capacity() > SMALL_BUFFER {
+                self.output = Vec::new();
+            }
+            return Ok(false);
+        }
+        let length = (self.output.len() - HEADER_BYTES) as u32;
+        self.output[..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        let _: Poll<()> = self.poll_flush(cx)?;
+        Ok(true)
+    }
+
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut connection = Pin::new(&mut self.connection);
+        while self.written < self.output.len() {
+            match ready!(connection.as_mut().poll_write(cx, &self.output[self.written..]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                bytes => self.written += bytes,
+            }
+            self.is_flushed = false;
+        }
+        self.output.clear();
+        self.written = 0;
+        if !self.is_flushed {
+            ready!(connection.poll_flush(cx))?;
+            self.is_flushed = true;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn poll_shutdown(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_flush(cx))?;
+        Pin::new(&mut self.connection).poll_shutdown(cx)
+    }
+}
