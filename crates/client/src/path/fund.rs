@@ -13,7 +13,7 @@ use tollgate_transport::{
     ChannelUse, Funding, Rejection, TunnelError, TunnelStatus, waking_timeout, wire,
 };
 use tollgate_uplink::CallError;
-use tollgate_wallet::{Lane, Wallet, WalletError};
+use tollgate_wallet::{ChannelSize, Lane, Wallet, WalletError};
 
 use super::Paths;
 use super::budget::{Means, TopUp, TopUpPolicy};
@@ -275,12 +275,8 @@ impl<'a> ChannelFunder<'a> {
         status: &TunnelStatus,
         is_credit_top_up: bool,
     ) -> Result<Funding, WalletError> {
-        let relay = self.session.relay();
         if status.channels.is_empty() || is_credit_top_up {
-            return self
-                .wallet
-                .open_channel_in(self.lane, relay, self.treasury.ready().await?)
-                .await;
+            return self.open_channel(self.treasury.ready().await?).await;
         }
         let means = self.means(status);
         let lasting = status.channels.iter().rfind(|channel| !self.is_passing(channel));
@@ -292,7 +288,16 @@ impl<'a> ChannelFunder<'a> {
                 renewed => return renewed,
             }
         }
-        self.wallet.open_channel_in(self.lane, relay, self.budget.next_size(means)).await
+        self.open_channel(self.budget.next_size(means)).await
+    }
+
+    async fn open_channel(&self, size: ChannelSize) -> Result<Funding, WalletError> {
+        let relay = self.session.relay();
+        if self.lane == Lane::Hidden {
+            let log = self.paths.roster.lock().dial_log.clone();
+            log.expect_exit_channel(relay).await;
+        }
+        self.wallet.open_channel_in(self.lane, relay, size).await
     }
 
     /// No channel can be added for now. The session ends only if it is stuck without one.

@@ -96,7 +96,7 @@ impl Supervisor {
     /// Logs the channels at relays that have not seen the address. With two hops, it gives one up once
     /// its relay has, by whatever dial.
     ///
-    /// A recovered channel that the log lacks shows that the log has a gap. Its relay may have seen the
+    /// A recovered channel that the log neither has nor expects shows a gap in it. Its relay may have seen the
     /// address or the destinations, so with two hops it is no exit, and is not shown that channel again.
     fn keep_channels_in_their_roles(&self) {
         let wallet = &self.treasury.wallet;
@@ -109,18 +109,27 @@ impl Supervisor {
         for relay in wallet.take_recovered_relays() {
             let found = wallet.channels().into_iter().filter(|channel| channel.relay == relay);
             let found: Vec<_> = found.map(|channel| channel.id).collect();
+            for &id in &found {
+                if log.expects_exit_channel(relay) && wallet.lane_of(id) == Some(Lane::Hidden) {
+                    is_changed |= log.add_exit_channel(relay, id);
+                }
+            }
             if found.is_empty() || !found.iter().all(|&id| log.is_exit_channel(id)) {
                 log.assume_dialled(relay);
                 is_changed = true;
                 spoilt.extend(found);
             }
         }
-        for channel in channels.iter().filter(|channel| channel.open) {
-            let Some(entry) = roster.known.relays.get(&channel.relay) else { continue };
-            if !roster.history(entry).is_dialled {
-                is_changed |= log.add_exit_channel(channel.id);
-            } else if log.is_exit_channel(channel.id)
-                || wallet.lane_of(channel.id) == Some(Lane::Hidden)
+        // A recovery finds closed channels too, and those of relays that the roster has dropped.
+        for channel in &channels {
+            let entry = roster.known.relays.get(&channel.relay);
+            let is_dialled =
+                log.contains(channel.relay) || entry.is_some_and(|entry| entry.history.is_dialled);
+            if !is_dialled {
+                is_changed |= log.add_exit_channel(channel.relay, channel.id);
+            } else if channel.open
+                && (log.is_exit_channel(channel.id)
+                    || wallet.lane_of(channel.id) == Some(Lane::Hidden))
             {
                 // An opening that the ledger held up may arrive after the dial, and is then in no log.
                 spoilt.push(channel.id);

@@ -42,7 +42,8 @@ struct Contents {
     /// Whether the client last ran with two hops.
     spares_exits: bool,
     dialled: Vec<RelayId>,
-    /// The channels that this device has held at relays which had not seen its address.
+    /// The channels that this device has held at relays which had not seen its address. One that has been
+    /// ordered, and not seen yet, stands here under its relay's key.
     exit_channels: Vec<ChannelId>,
 }
 
@@ -92,8 +93,8 @@ impl DialLog {
         self.current.lock().spares_exits = spares_exits;
     }
 
-    pub fn contains(&self, contact: &Contact) -> bool {
-        self.current.lock().dialled.contains(&contact.relay)
+    pub fn contains(&self, relay: RelayId) -> bool {
+        self.current.lock().dialled.contains(&relay)
     }
 
     /// Returns once all who will see a dial of this contact are on disk, and fails if one is a two-hop client's
@@ -137,9 +138,27 @@ impl DialLog {
         push_new(&mut self.current.lock().dialled, relay, Self::MAX_DIALLED);
     }
 
+    /// Writes down that a channel is about to be ordered at a hidden exit. The ledger may open it after this
+    /// process has ended, and a recovery must not take it for another device's.
+    pub async fn expect_exit_channel(&self, exit: RelayId) {
+        let order = exit.key().into();
+        push_new(&mut self.current.lock().exit_channels, order, Self::MAX_EXIT_CHANNELS);
+        // Without it, a recovery can only lose the exit.
+        self.save().await.ok();
+    }
+
+    pub fn expects_exit_channel(&self, exit: RelayId) -> bool {
+        self.is_exit_channel(exit.key().into())
+    }
+
     /// Notes a channel whose relay has not seen the address, and says whether that is news.
-    pub fn add_exit_channel(&self, channel: ChannelId) -> bool {
-        push_new(&mut self.current.lock().exit_channels, channel, Self::MAX_EXIT_CHANNELS)
+    pub fn add_exit_channel(&self, exit: RelayId, channel: ChannelId) -> bool {
+        let channels = &mut self.current.lock().exit_channels;
+        let is_new = push_new(channels, channel, Self::MAX_EXIT_CHANNELS);
+        if is_new {
+            channels.retain(|order| order.key() != exit.key());
+        }
+        is_new
     }
 
     pub fn is_exit_channel(&self, channel: ChannelId) -> bool {
@@ -240,7 +259,7 @@ mod tests {
         let device = Device::new();
         std::fs::write(device.path().join(DialLog::FILE), [0xff; 64]).unwrap();
         device.log().record(&contact(1)).await.unwrap();
-        assert!(device.log().contains(&contact(1)));
+        assert!(device.log().contains(contact(1).relay));
     }
 
     #[tokio::test]
@@ -249,7 +268,7 @@ mod tests {
         let Contact { relay, address, pin, bridge_secret, disguise, .. } = contact(1);
         let via = Some(Rendezvous { relay, address, pin, bridge_secret, disguise });
         device.log().record(&Contact { via, ..contact(2) }).await.unwrap();
-        assert!(device.log().contains(&Contact { relay, ..contact(3) }));
+        assert!(device.log().contains(relay));
     }
 
     #[tokio::test]
@@ -264,7 +283,7 @@ mod tests {
         client.record(&contact(1)).await.unwrap_err();
         client.record(&Contact { via, ..contact(2) }).await.unwrap_err();
         client.record(&contact(3)).await.unwrap();
-        assert!(!device.log().contains(&contact(1)));
+        assert!(!device.log().contains(contact(1).relay));
         drop(second);
         client.record(&contact(1)).await.unwrap();
     }
@@ -299,7 +318,7 @@ mod tests {
         for name in ["dialled", "wallet.dialled", "dialled"] {
             std::fs::write(device.path().join(name), [0xff; 64]).unwrap();
             let log = device.log();
-            assert!(log.contains(&contact(1)), "{name}");
+            assert!(log.contains(contact(1).relay), "{name}");
             log.save().await.unwrap();
         }
     }

@@ -104,7 +104,7 @@ impl LinkCache {
 
     /// Whether the log has a dial of this relay, from this run or an earlier one.
     pub fn has_dialled(&self, contact: &Contact) -> bool {
-        self.dial_log.contains(contact)
+        self.dial_log.contains(contact.relay)
     }
 
     pub fn is_any_up(&self) -> bool {

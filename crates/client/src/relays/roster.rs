@@ -174,7 +174,7 @@ impl RelayTable {
 
     /// What is known of a relay at first hand.
     pub fn history(&self, entry: &Entry) -> History {
-        let is_logged = self.dial_log.contains(&entry.contact);
+        let is_logged = self.dial_log.contains(entry.contact.relay);
         History { is_dialled: entry.history.is_dialled || is_logged, ..entry.history }
     }
 

@@ -3,12 +3,16 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::home::Home;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Network, RelayId};
-use tollgate_testkit::simulated;
+use tollgate_testkit::{Chain, simulated};
 use tollgate_transport::Target;
+use tollgate_uplink::Route;
 
 use crate::world::{World, until};
 
@@ -135,6 +139,55 @@ async fn a_lost_folder_does_not_cost_a_user_her_only_exit() {
                 .all(|channel| { channel.open || channel.relay == world.relays[0].id() })
         );
     }
+}
+
+/// A way to the ledger that brings no answer once a relay has a channel.
+struct DeafOnceOpened(Arc<dyn Route>, Arc<Chain>, RelayId);
+
+#[async_trait]
+impl Route for DeafOnceOpened {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let Self(route, chain, relay) = self;
+        let answer = route.exchange(request).await;
+        if chain.ledger(|ledger| ledger.channel_count(*relay)) > 0 {
+            std::future::pending::<()>().await;
+        }
+        answer
+    }
+}
+
+#[simulated]
+async fn a_channel_that_opened_as_the_client_was_killed_does_not_cost_a_recovery_its_only_exit() {
+    let world = World::new(&[false, true]).await;
+    files::write_key(&key_file(&world), &world.key).unwrap();
+    let exit = world.relays[1].id();
+    let chain = world.chain.clone();
+    let deafen =
+        move |route| Arc::new(DeafOnceOpened(route, chain.clone(), exit)) as Arc<dyn Route>;
+    let hooks = Hooks { route: Some(Arc::new(deafen)), ..Hooks::default() };
+    let config = invited_to(&world, &[0, 1], "lost", Hops::Two);
+    let client = Client::start_with(config, world.key.clone(), None, hooks).await.unwrap();
+    until("the exit's channel", || world.chain.ledger(|ledger| ledger.channel_count(exit)) > 0)
+        .await;
+    assert!(client.wallet().channels().iter().all(|channel| channel.relay != exit));
+    drop(client);
+
+    let client = world.client(invited_to(&world, &[0, 1], "new", Hops::Two), 0).await;
+    let is_recovered = || client.wallet().channels().iter().any(|channel| channel.relay == exit);
+    until("the recovery", || client.wallet().known_balance().is_some() && is_recovered()).await;
+    world.fetch(&client, 1000).await.unwrap();
+}
+
+#[simulated]
+async fn a_hidden_channel_that_an_old_log_does_not_expect_still_costs_its_exit() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(invited_to(&world, &[0, 1], "lost", Hops::Two), 1).await;
+    client.stop().await.unwrap();
+    drop(client);
+    let client = world.client(invited_to(&world, &[0, 1], "new", Hops::Two), 0).await;
+    until("the recovery", || client.wallet().known_balance().is_some()).await;
+    let error = world.fetch(&client, 1000).await.expect_err("a lost log may have had its dial");
+    assert!(error.starts_with("no private exit"), "{error}");
 }
 
 #[simulated]
