@@ -18,6 +18,8 @@ pub type LaneId = u32;
 
 /// A little under 256 KiB, so that a packet and its framing fill whole buffers of the kernel.
 pub const MAX_ORDERED_PACKET: usize = 254 << 10;
+/// TLS cuts a packet into records of this size, so a size that varies by as much leaves any remainder.
+const TLS_RECORD: usize = 16 << 10;
 /// A lane that has had nothing to send for less than this was only waiting for its host.
 const REFILL_TIME: Duration = Duration::from_millis(2);
 /// A TCP connection that has had this much in flight has left its first window well behind.
@@ -115,6 +117,8 @@ pub(crate) struct Lane {
     pub rtt: Rtt,
     /// Its packets show the time since then, since a host's own clock could identify it.
     pub began: Time,
+    /// Where an ordered lane's next packet falls in its range of sizes.
+    pub draw: u16,
     pub path: Path,
     pub protector: Protector,
     pub rebuilder: Rebuilder,
@@ -159,6 +163,7 @@ impl Lane {
             congestion: Congestion::new(&rtt, now),
             rtt,
             began: now,
+            draw: 1 << 15,
             path: Path::default(),
             protector: Protector::default(),
             rebuilder: Rebuilder::default(),
@@ -255,8 +260,10 @@ impl Lane {
         match self.carrier {
             Carrier::Datagram => self.path.packet_size() - PARITY_OVERHEAD,
             Carrier::Ordered => {
-                let size = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
-                size.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET)
+                let mean = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
+                let mean = mean.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET - TLS_RECORD / 2);
+                let spread = mean.min(TLS_RECORD);
+                mean - spread / 2 + ((spread * usize::from(self.draw)) >> u16::BITS)
             }
         }
     }

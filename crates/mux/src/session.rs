@@ -98,6 +98,13 @@ impl Session {
         self.lanes.get_mut(&id).map(Lane::handle_direct);
     }
 
+    /// Gives an ordered lane a random number for its next packet's size, which TLS's records would show.
+    pub fn handle_draw(&mut self, id: LaneId, draw: u16) {
+        if let Some(lane) = self.lanes.get_mut(&id) {
+            lane.draw = draw;
+        }
+    }
+
     /// Changes what this end uses a lane for.
     pub fn set_role(&mut self, id: LaneId, role: Role) {
         if let Some(lane) = self.lanes.get_mut(&id) {

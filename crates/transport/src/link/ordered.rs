@@ -199,7 +199,11 @@ impl OrderedLane {
             return Ok(false);
         }
         self.output.put_u32(0);
-        let packet = link.0.state.lock().mux.poll_packet(self.id, &mut self.output, now);
+        let packet = {
+            let mux = &mut link.0.state.lock().mux;
+            let packet = mux.poll_packet(self.id, &mut self.output, now);
+            packet.inspect(|_| mux.handle_draw(self.id, tollgate_runtime::random()))
+        };
         if packet.is_none() {
             self.output.clear();
             if self.output.capacity() > SMALL_BUFFER {
@@ -234,5 +238,56 @@ impl OrderedLane {
     pub fn poll_shutdown(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.poll_flush(cx))?;
         Pin::new(&mut self.connection).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::future::poll_fn;
+    use std::time::Duration;
+
+    use tollgate_session::wire::Request;
+
+    use super::super::Side;
+    use super::*;
+
+    fn link(side: Side, end: impl Transport) -> Link {
+        let (link, driver) = Link::new(side);
+        link.set_buffer(8 << 20, 4 << 20);
+        link.add_lane(NewLane {
+            id: 0,
+            role: Role::Main,
+            is_direct: true,
+            connection: Box::new(end),
+            join: None,
+            until: None,
+        });
+        tokio::spawn(driver);
+        link
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_size_of_packet_is_common_on_a_slow_lane() {
+        let (near, tap_near) = tokio::io::duplex(1 << 16);
+        let (tap_far, far) = tokio::io::duplex(1 << 16);
+        let client = link(Side::Client, near);
+        let _relay = link(Side::Relay, far);
+        let (mut from_client, mut to_client) = tokio::io::split(tap_near);
+        let (mut from_relay, mut to_relay) = tokio::io::split(tap_far);
+        tokio::spawn(async move { tokio::io::copy(&mut from_relay, &mut to_client).await });
+        let stream = poll_fn(|cx| client.poll_open(&Request::Ledger, cx)).await.unwrap();
+        stream.write(vec![0; 3 << 20].into());
+
+        let mut counts = BTreeMap::<u32, u32>::new();
+        for _ in 0..400 {
+            let size = from_client.read_u32().await.unwrap();
+            let mut packet = vec![0; size as usize];
+            from_client.read_exact(&mut packet).await.unwrap();
+            tokio::time::sleep(Duration::from_micros(20 * u64::from(size))).await;
+            to_relay.write_all(&[&size.to_be_bytes(), &packet[..]].concat()).await.unwrap();
+            *counts.entry(size).or_default() += u32::from(size > 512);
+        }
+        assert!(counts.len() > 200 && counts.values().all(|&count| count < 10), "{counts:?}");
     }
 }
