@@ -6,6 +6,9 @@
 //! is forgotten too, after lying untouched for that share of two weeks: otherwise single units
 //! would buy weeks of every validator's memory. One with a memo or an open channel is kept.
 //!
+//! A restart moves every nonce on, so nothing that was signed for the old log runs on the new one. A wallet may have
+//! signed twice for one payment, on the word of blocks that were lost.
+//!
 //! Those records are paid for by the fee on a transfer or a purchase. Each account may be emptied by one transfer
 //! for free, which whatever funded it has paid for; a free transfer does not pass that right on. So one fee
 //! never opens more than two accounts.
@@ -14,7 +17,7 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use tollgate_protocol::{
-    AccountId, AccountTx, Amount, Denomination, Digest, Epoch, Memo, Params, Refusal,
+    AccountId, AccountTx, Amount, Denomination, Digest, Epoch, EraNumber, Memo, Params, Refusal,
 };
 
 use crate::purses::Payer;
@@ -28,6 +31,8 @@ state! {
         /// Account transactions that ran and have not expired, so that a repeat is told from a rival.
         executed: Table<Digest>,
         total: Amount,
+        /// No account's next nonce is lower.
+        least_nonce: u64,
     }
 
     struct Account {
@@ -81,7 +86,12 @@ impl Accounts {
 
     /// The nonce that an account's next transaction must have.
     pub fn next_nonce(&self, id: AccountId) -> u64 {
-        self.accounts.get(&id).map_or(0, |account| account.next_nonce)
+        self.accounts.get(&id).map_or(0, |account| account.next_nonce).max(self.least_nonce)
+    }
+
+    /// Voids every transaction that has not run, as a new log begins with this era.
+    pub fn restart(&mut self, era: EraNumber) {
+        self.least_nonce = u64::from(era.0) << 32;
     }
 
     /// Whether an account is remembered.
@@ -192,7 +202,8 @@ impl Accounts {
 
     /// Notes that an account transaction has run.
     pub fn record_executed(&mut self, now: Now, id: AccountId, transaction: Digest) {
-        self.update(now, id, |account| account.next_nonce += 1);
+        let next_nonce = self.next_nonce(id) + 1;
+        self.update(now, id, |account| account.next_nonce = next_nonce);
         self.executed.insert(now.epoch.plus(AccountTx::LIFE_EPOCHS).into(), transaction);
     }
 
@@ -280,7 +291,7 @@ impl BorshDeserialize for Format1Accounts {
             }
         }
         let (executed, total) = BorshDeserialize::deserialize_reader(from)?;
-        Ok(Self(Accounts { accounts, executed, total }))
+        Ok(Self(Accounts { accounts, executed, total, least_nonce: 0 }))
     }
 }
 

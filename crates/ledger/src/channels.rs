@@ -26,6 +26,8 @@ state! {
         table: Table<Channel>,
         escrow: Amount,
         idle: Idle,
+        /// The epoch in which the log was last restarted.
+        restarted: Option<Epoch>,
     }
 
     pub(crate) struct Channel {
@@ -165,6 +167,17 @@ impl Channels {
         channel.fresh = channel.fresh_in(epoch);
         channel.touched = epoch.0 as u16;
         self.escrow += amount.price();
+    }
+
+    /// Notes that a new log begins in this epoch.
+    pub fn restart(&mut self, epoch: Epoch) {
+        self.restarted = Some(epoch);
+    }
+
+    /// Whether a channel is old enough for a restart to have undone a renewal of it.
+    pub fn may_have_lost_renewal(&self, params: &Params, id: ChannelId) -> bool {
+        let opened = |channel: &Channel| params.opening(channel.expires.into());
+        self.get(&id).is_some_and(|channel| Some(opened(channel)) <= self.restarted)
     }
 
     /// Saves a receipt whose signature is good, to count in `epoch`.
@@ -370,7 +383,7 @@ impl BorshDeserialize for Format1Channels {
         Ok(Self(Channels {
             table,
             escrow: Amount::deserialize_reader(from)?,
-            idle: Idle::default(),
+            ..Channels::default()
         }))
     }
 }

@@ -156,7 +156,14 @@ impl BlockRun<'_> {
 
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
         let State { channels, earnings, clock, .. } = self.state;
-        if let Some(rise) = channels.claim(self.params, earnings, clock.claiming(), receipt)? {
+        let claimed = channels.claim(self.params, earnings, clock.claiming(), receipt);
+        // Its relay served on the proof of a higher deposit, and has kept no lower receipt. It gets what there is.
+        if let Err(Refusal::OverDeposit { deposit }) = claimed
+            && channels.may_have_lost_renewal(self.params, receipt.channel)
+        {
+            self.save(&Receipt { total: deposit, ..*receipt })?;
+        }
+        if let Some(rise) = claimed? {
             self.charge(receipt.channel, rise);
         }
         Ok(())

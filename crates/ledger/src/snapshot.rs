@@ -104,6 +104,8 @@ impl Ledger {
             checkpoint.upgrade_at = None;
         }
         self.state.install_founders(&self.network);
+        self.state.accounts.restart(self.network.origin().number);
+        self.state.channels.restart(self.state.clock.running().epoch);
         self
     }
 }

@@ -7,7 +7,8 @@
 //! 3. Every new transaction takes the account's next nonce. Of it and those that have not run, at most one ever does.
 //! 4. A command that is killed takes its request's id with it. Its payment stays *unreported*, and answers the next
 //!    equal request that has no id of its user's choosing.
-//! 5. What was confirmed in a block that a restart has lost is pending again. So rule 2 holds across a loss.
+//! 5. What was confirmed in a block that a restart has lost is pending again, until the new log says that it never
+//!    ran. That log takes nothing that was signed for the old one, so rule 2 holds across a loss.
 
 pub(crate) mod list;
 
@@ -221,7 +222,7 @@ impl Entry {
     /// Whether its transaction expires too late for the ledger to have taken it yet, as after a loss of epochs.
     fn is_early(&self, epoch: Epoch) -> bool {
         let latest = epoch.plus(AccountTx::LIFE_EPOCHS);
-        self.is_lost && self.order.iter().any(|it| it.unverified().valid_through > latest)
+        self.order.iter().any(|it| it.unverified().valid_through > latest)
     }
 
     /// What to ask the user, if an equal request is as likely to mean a second payment as a repeat.

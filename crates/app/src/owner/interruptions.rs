@@ -448,7 +448,7 @@ async fn a_payment_with_an_id_is_made_once_whether_or_not_a_restart_loses_it() {
         }
         let history = world.look_at_history().await;
         let lost = Vec::from_iter(history.iter().filter(|it| it.is_lost).map(|it| it.outcome));
-        assert_eq!(lost, [if is_nonce_taken { Outcome::NotDone } else { Outcome::Pending }]);
+        assert_eq!(lost, [Outcome::NotDone]);
         for payee in [FRIEND, OTHER, FRIEND] {
             send(payee).await;
             world.replay();
@@ -469,7 +469,27 @@ async fn a_lost_payment_that_has_since_expired_is_neither_called_done_nor_made_a
     world.outlive_transactions();
     let told = world.command(Fate::Answered, send()).await.map(drop).unwrap_err();
     assert!(format!("{told:#}").contains("may have taken effect"), "{told:#}");
-    assert_eq!(world.balance(FRIEND), AMOUNT);
+    assert_eq!(world.balance(FRIEND), Amount::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_was_signed_twice_on_the_word_of_lost_blocks_is_made_once() {
+    let world = World::new();
+    let request = RequestId::named("rent");
+    let send = || Request::Send { request, to: FRIEND, amount: AMOUNT, origin: Origin::KeepsId };
+    let backup = world.chain.backup();
+    let first = world.command(Fate::RequestLost, send());
+    assert!(timeout(Duration::from_secs(5), first).await.is_err());
+    let kept = world.kept.lock().len();
+    world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+    world.kept.lock().truncate(kept);
+    world.command(Fate::Answered, send()).await.unwrap();
+    world.chain.restart_from(&backup);
+    for _ in 0..2 {
+        world.replay();
+        world.command(Fate::Answered, send()).await.unwrap();
+        assert_eq!(world.balance(FRIEND), AMOUNT);
+    }
 }
 
 #[tokio::test(start_paused = true)]

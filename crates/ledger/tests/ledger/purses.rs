@@ -124,6 +124,19 @@ fn a_refused_payment_spends_nothing() {
 }
 
 #[test]
+fn a_receipt_for_a_renewal_that_a_restart_has_lost_takes_the_deposit_and_no_more() {
+    let (mut world, key) = funded();
+    let deposit = world.ledger.channel(key.id()).unwrap().terms.deposit;
+    world.restart();
+    for _ in 0..2 {
+        assert_eq!(world.claim(&key, deposit.0 + MIB), Err(Refusal::OverDeposit { deposit }));
+        let channel = world.ledger.channel(key.id()).unwrap();
+        assert_eq!((channel.saved, channel.closed), (deposit, true));
+        assert_eq!(world.ledger.purse(purse(0).id()).escrow, Amount::ZERO);
+    }
+}
+
+#[test]
 fn a_renewal_raises_the_deposit_once_and_only_from_the_channels_own_purse() {
     let (mut world, key) = funded();
     let before = world.ledger.channel(key.id()).unwrap().terms;

@@ -310,6 +310,14 @@ impl World {
         }
     }
 
+    /// Goes on as a new log.
+    pub fn restart(&mut self) {
+        for ledger in [&mut self.ledger, &mut self.flusher].into_iter().chain(&mut self.twin) {
+            let empty = Ledger::new(self.authority.network());
+            *ledger = std::mem::replace(ledger, empty).into_new_log();
+        }
+    }
+
     pub fn withdrawal(&self, notes: Vec<NoteRequest>) -> Action {
         Action::Withdraw(Withdrawal::new(self.ledger.era(), notes))
     }

@@ -245,9 +245,15 @@ impl PendingClaims {
             let Some(entry) = self.entries.get_mut(&receipt.channel) else { continue };
             let Some(newest) = entry.unsaved.receipt else { continue };
             if let Some((_, refusal)) = refused.iter().find(|(at, _)| usize::from(*at) == place) {
-                // The ledger no longer knows what a channel that it has forgotten had saved.
-                let is_forgotten = *refusal == Refusal::UnknownChannel;
-                let unknown = if is_forgotten { entry.unsaved.bytes } else { entry.doubtful };
+                let unknown = match *refusal {
+                    // The ledger no longer knows what a channel that it has forgotten had saved.
+                    Refusal::UnknownChannel => entry.unsaved.bytes,
+                    // A restart has undone a renewal, and the ledger saves what the deposit covers.
+                    Refusal::OverDeposit { deposit } => {
+                        entry.unsaved.bytes.saturating_sub(newest.total.saturating_sub(deposit))
+                    }
+                    _ => entry.doubtful,
+                };
                 outcome.unknown += unknown;
                 outcome.refused += entry.unsaved.bytes - unknown;
                 outcome.dead.push(receipt.channel);
