@@ -79,3 +79,8 @@ code being compiled again in each user, but was not measured. HTTP/2 and the tra
 ## The whole set
 
 On 32 quiet cores, once built, `scripts/test` took 190 s for 1,835 tests (one run). `--all` took 522 s for 1,876, with 32 at once on 20 cores. CI runs one test for each core, since at a load of 200 a test of floods timed out.
+
+## A network for each test
+
+One run of CI failed a test of hole punching: no relay answered STUN. By our reading, another test's socket had the UDP port with the number of the relay's TCP port; it was not reproduced.
+Many tests also give a port up and take it again. So `scripts/own-network` now runs each test that may use real sockets in a network namespace of its own.
