@@ -108,6 +108,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and why is it off? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
+| [blocking](blocking.md) | Who notices that a relay is blocked, and what are mirrors trusted for? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |

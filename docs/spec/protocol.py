@@ -257,7 +257,9 @@ def read_link(text, link):
     check(H("tollgate/link/1", "Vec<u8>", body)[:4] == checksum and body[0] == LINK_VERSION, "the link")
     rest = io.BytesIO(body[1:])
     value = read(text, rest)
-    check(len(rest.read()) in ((0, 32) if text == "Invitation" else (0,)), "the link's end")
+    if text == "Invitation" and rest.tell() < len(body) - 1:
+        read("InvitationEnd", rest)
+    check(not rest.read(), "the link's end")
     return value
 
 

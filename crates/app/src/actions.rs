@@ -61,6 +61,7 @@ impl Cause {
             (.., Some(PaymentError::Short(_))) => Self::TooLittleCredit,
             (.., Some(PaymentError::ReusedId)) => Self::Conflict,
             _ if error.is::<BadLink>() || error.is::<BadPhrase>() => Self::BadInput,
+            _ if error.is::<tollgate_client::BadDetour>() => Self::BadInput,
             _ if error.is::<OtherWallet>() => Self::Conflict,
             _ if error.is::<ConnectError>() => Self::Unreachable,
             _ => Self::Other,

@@ -61,6 +61,9 @@ pub struct Arguments {
     /// With --tun, a domain or a range of addresses to reach directly. It may be repeated.
     #[arg(long, value_name = "DOMAIN|RANGE", value_delimiter = ',')]
     bypass: Vec<HostRule>,
+    /// A mirror (https://…) or another tool's proxy (socks5://…, http://…), for when no relay answers. It is kept.
+    #[arg(long, value_name = "ADDRESS")]
+    detour: Vec<tollgate_client::Detour>,
     /// Do not open the page in a browser.
     // Off by default, so that a newcomer is shown the page. Use it in a script or a service, where
     // nobody is there to look; it has no gain to measure. See journal/client-page.md.
@@ -96,7 +99,7 @@ async fn serve(
     cover: &mut Option<Cover>,
     output: Output,
 ) -> anyhow::Result<Ended> {
-    let Arguments { link, home, invite, socks, http, api, hops, tun, bypass, no_browser } =
+    let Arguments { link, home, invite, socks, http, api, hops, tun, bypass, detour, no_browser } =
         arguments;
     let mut stop = std::pin::pin!(process::stop_signal()?);
     let (folder, mut kept) = home.read()?;
@@ -134,6 +137,9 @@ async fn serve(
         *cover = Some(Cover::prepare(&config)?);
     }
     let ownership = &owner::take_over(&config.home()).await?;
+    for detour in detour {
+        detour.save_in(&config.data)?;
+    }
     let owner = Owner::start(ownership);
     let listen = |address| Server::listen(address, &config, owner.service());
     let mut server = config.api.map(listen).transpose()?;

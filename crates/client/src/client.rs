@@ -18,6 +18,7 @@ use tollgate_wallet::{Invitation, Wallet, WalletError};
 
 use crate::config::{Config, Hooks};
 use crate::connection::Connection;
+use crate::detour::Detour;
 use crate::dial::{Dialer, EarlyData};
 use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
@@ -224,6 +225,8 @@ impl Client {
         }
         // Saved relays are the sign that it has joined, after which its page asks for no invitation.
         tasks.serve(access.clone().keep_saved(paths.clone()));
+        tasks.serve(access.detours.clone().keep_listed(access.uplink().clone()));
+        tasks.serve(crate::relays::complaints::run(access.clone()));
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());
@@ -341,8 +344,21 @@ impl Client {
     /// Learns of an invitation's relays, as a start with that invitation would. It leaves any gift.
     pub fn introduce(&self, invitation: &Invitation) -> Result<(), StartError> {
         introduce(&mut self.access.roster.lock(), self.wallet().network(), invitation)?;
+        self.access.detours.introduce(invitation);
         self.dialer.paths.wake();
         Ok(())
+    }
+
+    /// Keeps a mirror or a proxy, for whenever no relay answers.
+    pub async fn add_detour(&self, detour: Detour) -> std::io::Result<()> {
+        self.access.detours.add(detour);
+        self.dialer.paths.wake();
+        self.access.try_save().await
+    }
+
+    /// Whether the client itself is dialling this mirror or proxy just now. A TUN must let that out directly.
+    pub fn is_dialling(&self, host: &str, port: u16) -> bool {
+        self.access.detours.is_dialling(&format!("{host}:{port}"))
     }
 
     /// Returns once the relays that it knows would survive a power cut.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::home::Home;
-use tollgate_protocol::{ByteCount, HostRule, RelayId};
+use tollgate_protocol::{ByteCount, HostRule, Mirror, RelayId};
 use tollgate_session::paths::Hops;
 use tollgate_transport::{ReceiptObserver, Target};
 use tollgate_uplink::Route;
 use tollgate_wallet::{ChannelSize, Invitation};
 
+use crate::detour::UpstreamProxy;
 use crate::proxy::password::ProxyPassword;
 use crate::relays::FailureReason;
 
@@ -27,6 +28,10 @@ pub struct Config {
     pub network: Option<PathBuf>,
     /// The way in for a client that can reach only relays.
     pub invite: Option<Invitation>,
+    /// Where to ask for new relays when none answers, besides the network's own mirrors.
+    pub mirrors: Vec<Mirror>,
+    /// Another tool's proxy, for the same. It carries no other traffic.
+    pub upstream_proxy: Option<UpstreamProxy>,
     /// Where the SOCKS5 proxy listens. Whoever can use it spends this wallet's credit.
     pub socks: Option<SocketAddr>,
     /// Where the HTTP proxy listens, likewise.
@@ -71,6 +76,8 @@ impl Default for Config {
             data: "data".into(),
             network: None,
             invite: None,
+            mirrors: Vec::new(),
+            upstream_proxy: None,
             socks: None,
             http: None,
             proxy_password: None,

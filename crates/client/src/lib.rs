@@ -24,6 +24,7 @@
 mod client;
 mod config;
 mod connection;
+mod detour;
 mod dial;
 mod error;
 mod path;
@@ -38,6 +39,7 @@ mod treasury;
 pub use client::{Addresses, Client};
 pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;
+pub use detour::{BadDetour, Detour, UpstreamProxy};
 pub use error::{ConnectError, StartError};
 pub use path::Route;
 pub use path::budget::{Means, TopUp, TopUpPolicy};

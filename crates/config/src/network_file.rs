@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{FileError, Problem};
-use tollgate_protocol::{Digest, Endpoint, Epoch, EraProof, Genesis, Network, Witnesses};
+use tollgate_protocol::{Digest, Endpoint, Epoch, EraProof, Genesis, Mirror, Network, Witnesses};
 
 /// What a network file holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Contents {
     /// validator does. Like Bitcoin's DNS seeds, they are asked only when no known validator has news.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seeds: Vec<String>,
+    /// Where users whose relays are all blocked can reach the ledger. Validators tell clients of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<Mirror>,
     /// The witnesses that the founders chose. Only validators read this, and only until the first appointment.
     #[serde(default, skip_serializing_if = "Witnesses::is_empty")]
     pub witnesses: Witnesses,
@@ -50,6 +53,8 @@ pub struct LocalNetwork {
     /// As in [`Contents`].
     pub seeds: Vec<String>,
     /// Likewise.
+    pub mirrors: Vec<Mirror>,
+    /// Likewise.
     pub witnesses: Witnesses,
     /// The saved lists that were ignored because they cannot be read.
     pub unreadable: Vec<PathBuf>,
@@ -78,7 +83,13 @@ impl LocalNetwork {
     ///
     /// `fallback` is a file of the node's own, for when it may not write beside the network file.
     pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
-        let Contents { seeds, witnesses, genesis, eras, endpoints } = crate::load(path)?;
+        let Contents { seeds, mirrors, witnesses, genesis, eras, endpoints } = crate::load(path)?;
+        if mirrors.len() > Mirror::MAX_LISTED {
+            return Err(crate::invalid(path)(format!(
+                "it has over {} mirrors",
+                Mirror::MAX_LISTED
+            )));
+        }
         check_addresses(path, seeds.iter().chain(endpoints.iter().map(|endpoint| &endpoint.api)))?;
         let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
         let network = Network::with_eras(genesis, &eras)
@@ -119,6 +130,7 @@ impl LocalNetwork {
             original,
             overruled,
             seeds,
+            mirrors,
             witnesses,
             unreadable,
             update_path,
@@ -193,6 +205,7 @@ mod tests {
         let genesis = Authority::default().network().genesis().clone();
         let mut contents = Contents {
             seeds: Vec::new(),
+            mirrors: Vec::new(),
             witnesses: Witnesses::default(),
             genesis,
             eras: Vec::new(),
@@ -223,6 +236,7 @@ mod tests {
         let genesis = Authority::default().network().genesis().clone();
         let contents = Contents {
             seeds: Vec::new(),
+            mirrors: Vec::new(),
             witnesses: Witnesses::default(),
             genesis,
             eras: Vec::new(),
@@ -244,6 +258,7 @@ mod tests {
         let genesis = Authority::default().network().genesis().clone();
         let mut contents = Contents {
             seeds: Vec::new(),
+            mirrors: Vec::new(),
             witnesses: Witnesses::default(),
             genesis,
             eras: Vec::new(),

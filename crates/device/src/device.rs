@@ -151,7 +151,7 @@ impl Device {
         let named = self.names.get(address)?;
         let name = named.name.clone();
         let asked = named.resolver;
-        if self.bypasses(&name) {
+        if self.bypasses(&name) || self.client.is_dialling(&name, port) {
             return Some(Way::Direct(Direct::Name {
                 name,
                 port,

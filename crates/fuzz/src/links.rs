@@ -30,7 +30,7 @@ pub fn texts() -> Vec<Vec<u8>> {
 fn links() -> Vec<String> {
     let gift = Gift::new(Amount(5));
     let relays = vec![Introduction { contact: contact(), exit: true }];
-    let invitation = Invitation { network: network().id(), relays, gift: Some(gift), era: None };
+    let invitation = Invitation { gift: Some(gift), ..Invitation::new(network().id(), relays) };
     vec![gift.to_string(), invitation.to_string()]
 }
 

@@ -91,7 +91,7 @@ impl Accounts {
 
     /// Voids every transaction that has not run, as a new log begins with this era.
     pub fn restart(&mut self, era: EraNumber) {
-        self.least_nonce = u64::from(era.0) << 32;
+        self.least_nonce = era.0 << 32;
     }
 
     /// Whether an account is remembered.

@@ -166,6 +166,7 @@ fn may_be_forwarded(request: &Request) -> bool {
                 | Request::Discover(_)
                 | Request::Inquire(_)
                 | Request::Head(_)
+                | Request::Mirrors
         ),
     }
 }

@@ -8,11 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
-    Attested, BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Digest,
-    Discover, Disowned, DrawChanges, DrawProof, Endpoint, Epoch, EpochSummary, EraNumber, EraProof,
-    Extension, FindRendezvous, GatewayKey, Head, Holdings, Inquiry, IpPrefix, Listing, Locate,
-    Measurement, NetworkFile, Payout, Piece, Proof, ProofOfWork, Refusal, RelayId, RoutedPrefix,
-    RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp, Transaction, ValidatorList,
+    Attested, BlindSignature, BlindedMessage, BlockingReport, Certified, Challenge, Checkpoint,
+    Descriptor, Digest, Discover, Disowned, DrawChanges, DrawProof, Endpoint, Epoch, EpochSummary,
+    EraNumber, EraProof, Extension, FindRendezvous, GatewayKey, Head, Holdings, Inquiry, IpPrefix,
+    Listing, Locate, Measurement, MirrorList, NetworkFile, Payout, Piece, Proof, ProofOfWork,
+    Refusal, RelayId, RoutedPrefix, RowAnswer, Sealed, Sighting, Signed, Testimony, Timestamp,
+    Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -92,6 +93,10 @@ message! {
         Heartbeat(Box<Signed<Descriptor>>),
         /// Like `Submit`, for a [`Withdrawal`](crate::Withdrawal). It waits for the notes' signatures too.
         Withdraw(Transaction),
+        /// The mirrors that this validator lists.
+        Mirrors,
+        /// Says whether a relay is blocked. It is answered like `Announce`.
+        ReportBlocking(Signed<BlockingReport>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -134,6 +139,7 @@ message! {
         Clock(Timestamp),
         /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
         Withdrawn(Proof, Vec<BlindSignature>),
+        Mirrors(Signed<MirrorList>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -216,6 +222,7 @@ impl Response {
             | Self::Nonce(_)
             | Self::Behind(_)
             | Self::Clock(_)
+            | Self::Mirrors(_)
             | Self::Eras(_) => EraNumber::GENESIS,
         }
     }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tollgate_protocol::{
-    Amount, ByteCount, Epoch, EraNumber, Rate, RelayId, Rivals, Role, UpgradeNotice, Urgency,
+    Amount, Blocked, ByteCount, Epoch, EraNumber, Rate, RelayId, Rivals, Role, UpgradeNotice,
+    Urgency,
 };
 use tollgate_runtime::net;
 use tollgate_uplink::{Uplink, WentBack};
 
+use crate::blocking::Blocking;
 use crate::carry::{Admission, Pipes};
 use crate::maintenance::Traffic;
 use crate::registration::Registration;
@@ -31,6 +33,8 @@ pub struct Overview {
     /// How they get to it, once that is known.
     #[serde(rename = "reach")]
     pub reachability: Option<Reachability>,
+    /// Whether its users say that they cannot.
+    pub blocked: Option<Blocked>,
     /// Whether it is an exit.
     pub exit: bool,
     /// Why it takes no new users, if it does not.
@@ -97,6 +101,7 @@ pub(crate) struct Sources {
     pub traffic: Traffic,
     pub admission: Arc<Admission>,
     pub pipes: Arc<Pipes>,
+    pub blocking: Arc<Blocking>,
 }
 
 impl Overview {
@@ -116,6 +121,7 @@ impl Overview {
             epoch: status.has_heard_ledger.then(|| ledger_time(&relay.uplink).epoch),
             listed: registration.is_listed,
             reachability: registration.reachability,
+            blocked: relay.blocking.verdict(),
             exit: relay.config.exit.enabled,
             resting: status.drain_reason,
             notices: Vec::new(),
@@ -179,6 +185,14 @@ impl Overview {
         {
             overview.add_notice(false, format!("Users reach the relay {reachability}."), advice);
         }
+        if let Some(Blocked { since, complaints }) = overview.blocked {
+            let what = format!(
+                "The relay has been blocked for some users since {}. Complaints in the last hour: {complaints}.",
+                since.utc()
+            );
+            let advice = "Get a new IP address if you can: restarting a home router often does it.";
+            overview.add_notice(false, what, advice);
+        }
         overview.add_score_notice();
         overview.add_settings_notices(relay);
         overview.notices.sort_by_key(|notice| !notice.is_fault);
@@ -190,6 +204,7 @@ impl Overview {
         match self.resting {
             Some(DrainReason::Stopping) => "stopping",
             Some(_) => "resting",
+            None if self.health().is_ok() && self.blocked.is_some() => "blocked",
             None if self.health().is_ok() => "relaying",
             None => "not earning yet",
         }

@@ -118,8 +118,10 @@ pub fn start_with(
     let claim = watch::Sender::new(config.claim_within_quota(params));
     let server = assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status);
     let Server { tasks, scheduler, identity, .. } = &*server;
+    tasks.spawn(server.services.blocking.clone().report(key.clone()));
     let sources = Arc::new(Sources {
         id,
+        blocking: server.services.blocking.clone(),
         config: config.clone(),
         uplink: uplink.clone(),
         registration: registration.subscribe(),
@@ -348,7 +350,9 @@ fn assemble_server(
     let dial = hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config, uplink)));
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let guard = Arc::new(AddressGuard::new(config));
+    let admission = Arc::new(Admission::new(&budget));
     let services = Services {
+        blocking: Arc::new(crate::blocking::Blocking::new(uplink.clone(), admission.clone())),
         udp: Arc::new(carry::UdpService::new(config.udp, scheduler.clone())),
         control,
         pipes: Arc::new(Pipes::new(dial, &budget, status.subscribe(), earnings.carried.clone())),
@@ -380,7 +384,7 @@ fn assemble_server(
         identity: Arc::new(RotatingIdentity::new(key, config, last_prefix(config))),
         cover: Arc::new(Cover::new(config)),
         padding: config.padding,
-        admission: Arc::new(Admission::new(&budget)),
+        admission,
         overhead: Arc::new(Overhead::new(
             config.limit(),
             status.subscribe(),

@@ -53,6 +53,8 @@ pub enum Request {
     Callback,
     /// Asks for a lane on UDP.
     Udp,
+    /// Says, through a first hop, that the client cannot reach the relay directly.
+    Complaint,
 }
 
 /// The newest protocol version that the relay knows, or why it will not do what was asked.

@@ -114,7 +114,10 @@ impl Launch {
                 let network = self.validators.network().id();
                 let config = tollgate_client::Config {
                     data: self.data.clone(),
-                    invite: Some(Invitation { network, relays, gift: Some(gift), era: None }),
+                    invite: Some(Invitation {
+                        gift: Some(gift),
+                        ..Invitation::new(network, relays)
+                    }),
                     socks: self.uses_proxies.then_some(ANY_PORT),
                     http: self.uses_proxies.then_some(ANY_PORT),
                     hops: plan.hops,

@@ -84,6 +84,9 @@ pub struct Plan {
     /// Where nodes look when every validator that they know has left.
     #[serde(default)]
     pub seeds: Vec<String>,
+    /// Copied to the network file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<tollgate_protocol::Mirror>,
     /// For a restart: the file from `tollgate validator export`, which fixes the rules and the money.
     pub restart_from: Option<PathBuf>,
 }
@@ -178,6 +181,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         &network_file,
         &Contents {
             seeds: plan.seeds,
+            mirrors: plan.mirrors,
             witnesses: plan.witnesses,
             genesis,
             eras,
@@ -272,6 +276,8 @@ impl Plan {
     /// for a bad one.
     fn draft(&self) -> anyhow::Result<(Genesis, Option<Restart>)> {
         let addresses = self.founders.iter().flat_map(|founder| [&founder.peers, &founder.api]);
+        let most = tollgate_protocol::Mirror::MAX_LISTED;
+        ensure!(self.mirrors.len() <= most, "it has over {most} mirrors");
         for address in addresses.chain(&self.seeds) {
             ensure!(
                 tollgate_config::split_port(address).is_some(),

@@ -4,6 +4,7 @@
 mod devnet;
 #[cfg(feature = "validator")]
 mod found;
+mod mirror;
 mod prober;
 mod relay;
 mod status;
@@ -58,6 +59,7 @@ enum Command {
     #[cfg(feature = "validator")]
     Validator(validator::Arguments),
     Witness(witness::Arguments),
+    Mirror(mirror::Arguments),
     #[cfg(feature = "validator")]
     Found(found::Arguments),
     Verify(verify::Arguments),
@@ -89,6 +91,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         #[cfg(feature = "validator")]
         Command::Found(arguments) => found::run(arguments, output),
         Command::Witness(arguments) => witness::run(arguments, output),
+        Command::Mirror(arguments) => mirror::run(arguments),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         #[cfg(feature = "validator")]
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),

@@ -18,6 +18,7 @@ mod eras;
 mod follow;
 mod homes;
 mod memory;
+mod mirrors;
 mod oblivious;
 mod pacing;
 mod remember;

@@ -25,6 +25,7 @@ use crate::head::service::Heads;
 use crate::inbox;
 use crate::mempool::dissemination::Mempool;
 use crate::metrics::Metrics;
+use crate::signing::blocking::Blocking;
 use crate::signing::checkpoints::Certifier;
 use crate::signing::directory::DirectoryService;
 use crate::signing::gateway::GatewayKeys;
@@ -63,6 +64,8 @@ pub struct Setup {
     pub versions: Versions,
     /// The witnesses that its files name.
     pub witnesses: WitnessChoice,
+    /// The mirrors that its network file names.
+    pub mirrors: Vec<tollgate_protocol::Mirror>,
     /// What it knows of the log from outside its disk.
     pub prior: Prior,
 }
@@ -89,6 +92,7 @@ impl Validator {
             history,
             versions,
             witnesses,
+            mirrors,
             prior,
         } = setup;
         let id = key.id();
@@ -164,6 +168,7 @@ impl Validator {
             list_signer: ListSigner::start(context.clone()),
             mint: Mint::start(context.clone(), nullifiers.clone()),
             barrier: ReadBarrier::start(context.clone(), admission.clone()),
+            blocking: Blocking::new(context.clone(), mirrors),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),
             endpoints,

@@ -258,7 +258,7 @@ pub fn remembered(config: &Config) -> Result<(Remembered, u64), StartError> {
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let file = config.local_network()?;
     let is_list_damaged = has_lost_height(&file);
-    let LocalNetwork { network, endpoints, height, unreadable, witnesses, .. } = file;
+    let LocalNetwork { network, endpoints, height, unreadable, witnesses, mirrors, .. } = file;
     for path in unreadable {
         tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
     }
@@ -291,6 +291,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             wanted: config.signal_at_most.unwrap_or(Version::NEWEST),
             ..Versions::default()
         },
+        mirrors,
         witnesses: WitnessChoice { founding: witnesses, configured: config.witnesses.clone() },
         prior: Prior {
             awaits_bonded: config.awaits_log || founding.base().is_some(),

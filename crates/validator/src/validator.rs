@@ -18,6 +18,7 @@ use crate::execution::beacon::Draws;
 use crate::head::chain::Chain;
 use crate::head::service::Heads;
 use crate::mempool::dissemination::Mempool;
+use crate::signing::blocking::Blocking;
 use crate::signing::checkpoints::Certifier;
 use crate::signing::directory::DirectoryService;
 use crate::signing::gateway::GatewayKeys;
@@ -46,6 +47,7 @@ pub struct Validator {
     pub(crate) heads: Arc<Heads>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
+    pub(crate) blocking: Blocking,
     pub(crate) gateway: Arc<GatewayKeys>,
     pub(crate) list_signer: Arc<ListSigner>,
     pub(crate) mint: Arc<Mint>,

@@ -9,13 +9,13 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tollgate_protocol::{Contact, Digest, NetworkId};
+use tollgate_protocol::{Contact, Digest, Mirror, NetworkId};
 
 use crate::gift::Gift;
 use crate::link::{self, BadLink};
 
 /// A network, a few ways into it, and perhaps some credit. Whoever holds one can block its relays.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Invitation {
     /// Which network.
     pub network: NetworkId,
@@ -25,19 +25,35 @@ pub struct Invitation {
     pub gift: Option<Gift>,
     /// The digest of the newest era that its author knew, after era 0. It proves nothing, and only decides
     /// between rivals.
-    #[borsh(serialize_with = "write_era", deserialize_with = "read_era")]
     pub era: Option<Digest>,
+    /// For when all of its relays are blocked. At most [`Self::MAX_MIRRORS`].
+    pub mirrors: Vec<Mirror>,
 }
 
-/// A link from before there were eras ends with its gift.
-fn write_era(era: &Option<Digest>, to: &mut impl Write) -> io::Result<()> {
-    era.map_or(Ok(()), |era| to.write_all(&era.0))
+/// A link with no era and no mirrors ends with its gift, as in format 1.
+impl BorshSerialize for Invitation {
+    fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
+        let Self { network, relays, gift, era, mirrors } = self;
+        borsh::to_writer(&mut *to, &(network, relays, gift))?;
+        if era.is_some() || !mirrors.is_empty() {
+            borsh::to_writer(to, &(era, mirrors))?;
+        }
+        Ok(())
+    }
 }
 
-fn read_era(from: &mut impl Read) -> io::Result<Option<Digest>> {
-    let mut rest = Vec::new();
-    from.read_to_end(&mut rest)?;
-    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
+impl BorshDeserialize for Invitation {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        let (network, relays, gift) = BorshDeserialize::deserialize_reader(from)?;
+        let mut rest = Vec::new();
+        from.read_to_end(&mut rest)?;
+        let (era, mirrors): (Option<_>, Vec<_>) =
+            if rest.is_empty() { Default::default() } else { borsh::from_slice(&rest)? };
+        if !rest.is_empty() && era.is_none() && mirrors.is_empty() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(Self { network, relays, gift, era, mirrors })
+    }
 }
 
 /// A relay on someone's word.
@@ -53,6 +69,13 @@ impl Invitation {
     const PREFIX: &str = "tollgate:";
     /// More would let one link fill a client's table with its author's friends.
     const MAX_RELAYS: usize = 8;
+    /// More would make a link too long for a QR code.
+    pub const MAX_MIRRORS: usize = 2;
+
+    /// One that names only relays.
+    pub fn new(network: NetworkId, relays: Vec<Introduction>) -> Self {
+        Self { network, relays, gift: None, era: None, mirrors: Vec::new() }
+    }
 }
 
 /// Either kind of link.
@@ -113,7 +136,8 @@ impl FromStr for Invitation {
 
     fn from_str(text: &str) -> Result<Self, BadLink> {
         let invitation: Self = link::decode(Self::PREFIX, text)?;
-        let is_sound = (1..=Self::MAX_RELAYS).contains(&invitation.relays.len());
+        let is_sound = (1..=Self::MAX_RELAYS).contains(&invitation.relays.len())
+            && invitation.mirrors.len() <= Self::MAX_MIRRORS;
         if is_sound { Ok(invitation) } else { Err(BadLink::Damaged) }
     }
 }
@@ -155,6 +179,7 @@ mod tests {
             relays,
             gift: Some(Gift::new(Amount(1 << 30))),
             era: Some(Digest([8; 32])),
+            mirrors: Vec::new(),
         }
     }
 

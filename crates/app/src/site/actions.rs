@@ -53,6 +53,7 @@ pub fn join_page(visitor: &Visitor, link: &str, error: Option<&anyhow::Error>) -
         @if let Some(error) = error { (failure::notice(visitor, error)) }
         @if visitor.is_owner() {
             (section(&visitor.text("join-title"), &visitor.text("join-hint"), form))
+            a href=(visitor.link("/detour")) { (visitor.text("detour-title")) }
         } @else {
             (page::notice(Tone::Warning, visitor.text("locked"), visitor.text("locked-advice")))
         }

@@ -46,6 +46,7 @@ fn message(error: &anyhow::Error) -> &'static str {
             "error-gift-unconfirmed"
         }
         _ if matches!(error.downcast_ref(), Some(ConnectError::Restarted)) => "restarted-advice",
+        _ if error.is::<tollgate_client::BadDetour>() => "error-detour",
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",
         _ => "error-other",

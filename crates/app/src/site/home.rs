@@ -149,8 +149,12 @@ fn actions(visitor: &Visitor) -> Markup {
     if !visitor.is_owner() {
         return page::notice(Tone::Warning, visitor.text("locked"), visitor.text("locked-advice"));
     }
-    let actions =
-        [("/redeem", "redeem-title"), ("/invite", "invite-title"), ("/backup", "backup-title")];
+    let actions = [
+        ("/redeem", "redeem-title"),
+        ("/invite", "invite-title"),
+        ("/backup", "backup-title"),
+        ("/detour", "detour-title"),
+    ];
     html! {
         nav {
             @for (path, title) in actions {

@@ -58,6 +58,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/v1/join", post(join))
         .route("/v1/redeem", post(redeem))
         .route("/v1/invite", post(invite))
+        .route("/v1/detour", post(detour))
         .route("/v1/backup", post(backup))
         .route_layer(from_fn_with_state(site.clone(), require_key))
         .with_state(site)
@@ -91,6 +92,11 @@ async fn invite(State(site): State<Arc<Site>>, body: Body<Invite>) -> Outcome {
     let invitation =
         finish(async move { actions::invite(&site.service, &client, gift).await }).await?;
     Ok(Json(json!({ "link": invitation.to_string() })))
+}
+
+async fn detour(State(site): State<Arc<Site>>, body: Body<super::detour::Fields>) -> Outcome {
+    super::detour::add(&site, &body?.0).await?;
+    Ok(Json(json!({})))
 }
 
 async fn backup(State(site): State<Arc<Site>>) -> Outcome {

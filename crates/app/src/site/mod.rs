@@ -2,6 +2,7 @@
 
 mod actions;
 mod api;
+mod detour;
 mod failure;
 mod home;
 mod json_actions;
@@ -50,6 +51,7 @@ impl Server {
             owners_address: owners_listener.local_addr()?,
             key: page_key(config),
             wallet_key: config.key.clone(),
+            data: config.data.clone(),
             service,
             client: OnceLock::new(),
             joins: sender,
@@ -107,6 +109,7 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/", get(home).post(actions::join))
         .route("/redeem", get(actions::redeem_form).post(actions::redeem))
         .route("/invite", get(actions::invite_form).post(actions::invite))
+        .route("/detour", get(detour::form).post(detour::submit))
         .route("/backup", get(actions::backup_form).post(actions::backup))
         .with_state(site.clone())
         .merge(api::routes(site.clone()))

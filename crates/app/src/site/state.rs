@@ -25,6 +25,8 @@ pub struct Site {
     pub key: String,
     /// The file of the wallet's key.
     pub wallet_key: PathBuf,
+    /// The client's data folder.
+    pub data: PathBuf,
     /// Takes the same requests from the page as from commands.
     pub service: Arc<Service>,
     /// Set once the client has started.

@@ -1,7 +1,7 @@
 //! A user's way to the ledger, and to the network's identity, when only relays can be reached.
 //!
 //! Requests go first through the relays already connected, then straight to any validators that are
-//! known, and last through some other relay, in case all of those lie. The [`Uplink`] checks every
+//! known, then through some other relay, in case all of those lie, and last by a [detour](crate::detour). The [`Uplink`] checks every
 //! answer, so the order cannot change what is believed.
 //!
 //! It does change who learns what, since a relay sees when it forwards, though not what. What names the wallet's
@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,13 +22,14 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use tollgate_config::eras;
+use tollgate_config::network_file::Contents;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
     AccountId, Contact, Endpoint, EraNumber, Genesis, Network, NetworkId, RelayId,
 };
-use tollgate_session::paths::{EndCause, Hops};
+use tollgate_session::paths::Hops;
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
@@ -38,6 +40,7 @@ use super::links::LinkCache;
 use super::membership;
 use super::roster::{Entry, Known, RelayTable, Standing};
 use crate::config::{Config, RouteHook};
+use crate::detour::{DetourRoute, Detours};
 use crate::error::StartError;
 use crate::path::Paths;
 
@@ -47,9 +50,11 @@ pub struct Access {
     account_uplink: Uplink,
     pub(crate) roster: Arc<Mutex<RelayTable>>,
     pub(crate) links: LinkCache,
-    session_routes: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
+    session_routes: Mutex<Vec<(Tunnel, Arc<dyn Route>)>>,
     validators: Vec<Arc<dyn Route>>,
     fallback: Arc<dyn Route>,
+    pub(crate) detours: Arc<Detours>,
+    detour: Arc<dyn Route>,
     gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
     folder: PathBuf,
@@ -120,6 +125,10 @@ impl Access {
             (given, _) => given,
         };
         let links = LinkCache::new(config.source, dial_log.clone());
+        let detours = Detours::load(config, links.clone());
+        if let Some(Ok(file)) = config.network.as_deref().map(tollgate_config::load::<Contents>) {
+            detours.list(file.mirrors);
+        }
         let mut greeting = None;
         let mut endpoints = Vec::new();
         let network = match (given, &saved, &config.invite) {
@@ -135,7 +144,10 @@ impl Access {
                 network.clone()
             }
             (None, None, Some(invitation)) => {
-                let greeted = greet(invitation, &links, spares_exits).await?;
+                let usable = invitation.relays.iter().filter(|relay| !(spares_exits && relay.exit));
+                let contacts = Vec::from_iter(usable.map(|relay| relay.contact.clone()));
+                let detour = DetourRoute::new(detours.clone(), Box::new(move || contacts.clone()));
+                let greeted = greet(invitation, &links, spares_exits, &detour).await?;
                 membership::check(&config.data, account, &greeted.network)?;
                 greeting.insert(greeted).network.clone()
             }
@@ -162,6 +174,15 @@ impl Access {
         }
 
         let roster = Arc::new(Mutex::new(roster));
+        let table = roster.clone();
+        let contacts = move || {
+            table.lock().dialable(spares_exits).into_iter().map(|relay| relay.contact).collect()
+        };
+        let mut detour = DetourRoute::new(detours.clone(), Box::new(contacts));
+        if greeting.is_some() && !links.is_any_up() {
+            detour = detour.without_waiting();
+        }
+        let detour = hooked(hook.as_ref(), Arc::new(gateway_keys.through(detour)));
         let uplink = Uplink::new(network, Vec::new());
         let tip = greeting.as_ref().and_then(|greeting| greeting.tip.as_ref());
         tip.and_then(|tip| tip.verify(uplink.network()).ok()).inspect(|tip| uplink.observe(**tip));
@@ -193,6 +214,8 @@ impl Access {
             session_routes: Mutex::default(),
             validators,
             fallback,
+            detours,
+            detour,
             gateway_keys,
             hook,
             folder: config.data.clone(),
@@ -259,11 +282,17 @@ impl Access {
         let network = self.uplink.network();
         let era = Some(network.era()).filter(|era| *era != EraNumber::GENESIS);
         let era = era.and_then(|era| network.digest_of(era));
-        Some(Invitation { network: network.genesis_hash(), relays, gift: None, era })
+        let mirrors = self.detours.for_invitation();
+        Some(Invitation { era, mirrors, ..Invitation::new(network.genesis_hash(), relays) })
     }
 
     pub(crate) fn bank(&self) -> &Uplink {
         &self.account_uplink
+    }
+
+    /// A session with a relay that the client has dialled, and that answers.
+    pub(crate) fn first_hop(&self) -> Option<Tunnel> {
+        self.session_routes.lock().first().map(|(tunnel, _)| tunnel.clone())
     }
 
     /// The newest comes first, as the one most lately known to be there.
@@ -271,15 +300,15 @@ impl Access {
         let route = self.gateway_keys.through(SessionRoute(tunnel.clone()));
         let route = hooked(self.hook.as_ref(), Arc::new(route));
         self.change_session_routes(|session_routes| {
-            session_routes.retain(|(relay, _)| *relay != tunnel.relay());
-            session_routes.insert(0, (tunnel.relay(), route));
+            session_routes.retain(|(other, _)| other.relay() != tunnel.relay());
+            session_routes.insert(0, (tunnel.clone(), route));
         });
     }
 
     pub(crate) fn remove_session_route(&self, relay: RelayId) {
-        if self.session_routes.lock().iter().any(|(other, _)| *other == relay) {
+        if self.session_routes.lock().iter().any(|(other, _)| other.relay() == relay) {
             self.change_session_routes(|session_routes| {
-                session_routes.retain(|(other, _)| *other != relay)
+                session_routes.retain(|(other, _)| other.relay() != relay)
             });
         }
     }
@@ -315,8 +344,10 @@ impl Access {
         let folder = self.folder.clone();
         let network = self.uplink.network().clone();
         let log = self.log;
+        let detours = self.detours.clone();
         let write = tollgate_runtime::spawn_blocking(move || {
             let _turn = turn;
+            detours.save()?;
             files::save(&path, Self::FORMAT, &saved)?;
             if Self::log_of(&folder, &network) == log {
                 return Ok(());
@@ -347,16 +378,23 @@ impl Access {
         log.unwrap_or(saved.genesis_hash())
     }
 
-    fn change_session_routes(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {
+    fn change_session_routes(&self, change: impl FnOnce(&mut Vec<(Tunnel, Arc<dyn Route>)>)) {
         let mut session_routes = self.session_routes.lock();
         change(&mut session_routes);
+        self.detours.has_session.store(!session_routes.is_empty(), Relaxed);
+        let detour = session_routes.is_empty().then_some(&self.detour);
         let session_routes = session_routes.iter().map(|(_, route)| route);
         let validators = self.validators.iter();
         let routes = session_routes.clone().chain(validators.clone()).chain([&self.fallback]);
-        self.uplink.set_ranked_routes(routes.cloned().collect());
+        // Where one validator is blocked they all are, so a detour does not wait for the rest.
+        let mut routes = Vec::from_iter(routes.cloned());
+        let place = routes.len().min(4);
+        routes.splice(place..place, detour.cloned());
+        self.uplink.set_ranked_routes(routes);
         // Only one validator comes first, since where one is blocked they all are.
         let routes = validators.clone().take(1).chain([&self.fallback]).chain(session_routes);
-        self.account_uplink.set_ranked_routes(routes.chain(validators.skip(1)).cloned().collect());
+        self.account_uplink
+            .set_ranked_routes(routes.chain(detour).chain(validators.skip(1)).cloned().collect());
     }
 }
 
@@ -412,14 +450,8 @@ impl FallbackRoute {
     async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
         const FIRST_FEW: usize = 3;
-        let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
-        let spares_exits = self.spares_exits && relays.len() > 1;
-        relays.retain(|relay| {
-            let may_be_exit = self.roster.lock().shows_address_to_an_exit(relay);
-            let is_banned =
-                relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
-            !(relay.is_in_use || is_banned || spares_exits && may_be_exit)
-        });
+        let mut relays = self.roster.lock().dialable(self.spares_exits);
+        relays.retain(|relay| !relay.is_in_use);
         relays.shuffle(&mut tollgate_runtime::rng());
         self.unanswered
             .lock()

@@ -2,20 +2,18 @@
 
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{Certified, Checkpoint, Contact, EraNumber, EraProof, GatewayKey, Network};
 use tollgate_session::Liveness;
-use tollgate_transport::RelayConnection;
 use tollgate_uplink::{Backoff, RIVALS_WITHIN, Route, read_eras};
 use tollgate_wallet::{Introduction, Invitation};
 
-use super::links::LinkCache;
+use super::links::{LinkCache, LinkRoute};
 use super::membership;
+use crate::detour::{DetourRoute, RELAYS_FIRST};
 use crate::error::StartError;
 use crate::timers;
 
@@ -36,6 +34,7 @@ pub(super) async fn greet(
     invitation: &Invitation,
     links: &LinkCache,
     spares_exits: bool,
+    detour: &DetourRoute,
 ) -> Result<Greeting, StartError> {
     const RETRIES: usize = 4;
     let persist = async |contact: &Contact, delay: Duration| {
@@ -45,7 +44,10 @@ pub(super) async fn greet(
         let mut backoff = Backoff::default();
         let mut retries = 0..RETRIES;
         loop {
-            let answer = ask(contact, invitation, links).await;
+            let answer = match links.share(contact).await {
+                Ok(link) => ask(&LinkRoute(link), invitation).await,
+                Err(error) => Err(unanswered(error)),
+            };
             if answer.is_err() {
                 links.forget(contact.relay);
             }
@@ -62,7 +64,12 @@ pub(super) async fn greet(
     };
     let last_turn = turns.last().map(|(_, delay)| *delay).unwrap_or_default();
     let mut asked: FuturesUnordered<_> =
-        turns.into_iter().map(|(contact, delay)| persist(contact, delay)).collect();
+        turns.into_iter().map(|(contact, delay)| persist(contact, delay).left_future()).collect();
+    let mut limit = timers::GREETING.max(last_turn + Liveness::MAX_TIMEOUT);
+    if detour.has_ways() {
+        asked.push(ask(detour, invitation).right_future());
+        limit = limit.max(RELAYS_FIRST + timers::GREETING);
+    }
     let mut failure = StartError::Unanswered("no answer in time".into());
     let first = async {
         while let Some(answer) = asked.next().await {
@@ -78,7 +85,7 @@ pub(super) async fn greet(
         }
         None
     };
-    let first = timeout(timers::GREETING.max(last_turn + Liveness::MAX_TIMEOUT), first).await;
+    let first = timeout(limit, first).await;
     let mut greeting = first.ok().flatten().ok_or(failure)?;
     // Only the other relays can show that an era beyond the invitation's has a rival.
     if greeting.eras.last().is_some_and(|last| Some(last.era.digest()) != invitation.era) {
@@ -129,15 +136,10 @@ fn turns_that_spare_exits(
     (0..).zip(order).map(|(rank, relay)| (&relay.contact, turn(rank, relay))).collect()
 }
 
-async fn ask(
-    contact: &Contact,
-    invitation: &Invitation,
-    links: &LinkCache,
-) -> Result<Greeting, StartError> {
+async fn ask(link: &impl Route, invitation: &Invitation) -> Result<Greeting, StartError> {
     let id = invitation.network;
-    let link = Unsealed(links.share(contact).await.map_err(unanswered)?);
     let ask = async |request| {
-        let reply = link.0.rpc(rpc::encode(&request).into()).await.map_err(unanswered)?;
+        let reply = link.exchange(rpc::encode(&request).into()).await.map_err(unanswered)?;
         rpc::decode_reply(&reply).map_err(unanswered)?.map_err(unanswered)
     };
     // A relay may learn of an era only as it fetches the tip, and its first page would then lack that.
@@ -162,7 +164,7 @@ async fn ask(
         return Err(StartError::ForeignRelays);
     }
     let Response::Eras(first_page) = eras? else { return Err(StartError::ForeignRelays) };
-    let eras = read_eras(&network, &link, first_page).await;
+    let eras = read_eras(&network, link, first_page).await;
     let trial = network.detached();
     trial.follow(&eras);
     if membership::has_unproven_restart(&trial, &eras) {
@@ -180,16 +182,6 @@ async fn ask(
         _ => None,
     };
     Ok(Greeting { network, eras, tip, gateway_key })
-}
-
-/// For the public facts that a relay answers itself.
-struct Unsealed(RelayConnection);
-
-#[async_trait]
-impl Route for Unsealed {
-    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        self.0.rpc(request).await.or(Err(RpcError::Unreachable))
-    }
 }
 
 fn unanswered(why: impl ToString) -> StartError {

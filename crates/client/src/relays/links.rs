@@ -155,6 +155,16 @@ impl LinkCache {
     }
 }
 
+/// To the ledger through the relay at the other end of a connection.
+pub(crate) struct LinkRoute(pub RelayConnection);
+
+#[async_trait::async_trait]
+impl tollgate_uplink::Route for LinkRoute {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.0.rpc(request).await.or(Err(RpcError::Unreachable))
+    }
+}
+
 fn unrecorded(error: std::io::Error) -> TunnelError {
     TunnelError::Unreachable(error.to_string())
 }

@@ -1,6 +1,7 @@
 //! The relays that a client knows: learning of them, and using them to reach the ledger.
 
 pub(crate) mod access;
+pub(crate) mod complaints;
 pub(crate) mod dial_log;
 pub(crate) mod directory;
 mod greeting;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Contact, Descriptor, Discover, Epoch, ExitPolicy, Rate, RelayId, Timestamp, is_public,
 };
-use tollgate_session::paths::History;
+use tollgate_session::paths::{EndCause, History};
 use tollgate_wallet::{Introduction, Pass};
 
 use super::dial_log::DialLog;
@@ -187,6 +187,17 @@ impl RelayTable {
     pub fn shows_address_to_an_exit(&self, entry: &Entry) -> bool {
         let mut witnesses = [entry].into_iter().chain(self.rendezvous_of(entry));
         witnesses.any(|relay| relay.exit.is_some() && !self.history(relay).is_dialled)
+    }
+
+    /// The relays that may be dialled only to reach the ledger.
+    pub fn dialable(&self, spares_exits: bool) -> Vec<Entry> {
+        let spares_exits = spares_exits && self.known.relays.len() > 1;
+        let is_dialable = |relay: &&Entry| {
+            let is_banned =
+                relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
+            !(is_banned || spares_exits && self.shows_address_to_an_exit(relay))
+        };
+        self.known.relays.values().filter(is_dialable).cloned().collect()
     }
 
     /// Takes someone's word for a relay, beside what is known of it.

@@ -146,7 +146,7 @@ impl<'a> UserSession<'a> {
             known.swap(0, first);
         }
         known.truncate(3);
-        Invitation { network: setup.network.id(), relays: known, gift: None, era: None }
+        Invitation::new(setup.network.id(), known)
     }
 
     fn hooks(&self) -> Hooks {

@@ -77,6 +77,7 @@ pub(crate) struct Services {
     pub rendezvous: RendezvousService,
     pub census: Arc<Census>,
     pub udp: Arc<UdpService>,
+    pub blocking: Arc<crate::blocking::Blocking>,
 }
 
 /// The other end of one session, as its requests see it.
@@ -253,7 +254,7 @@ impl Server {
         stream: RawStream,
         request: Option<Request>,
     ) -> Option<BoxFuture<'a, bool>> {
-        let Services { control, pipes, ledger, rendezvous, census, udp } = &self.services;
+        let Services { control, pipes, ledger, rendezvous, census, udp, blocking } = &self.services;
         let is_control = stream.id() == RawStream::CONTROL;
         let is_first = || !peer.has_control.swap(true, Relaxed);
         Some(match (request, is_control) {
@@ -273,6 +274,10 @@ impl Server {
                 reply(stream.clone(), rendezvous.call_back(peer, stream)).boxed()
             }
             (Some(Request::Udp), false) => reply(stream, ready(udp.offer(peer))).boxed(),
+            (Some(Request::Complaint), false) if is_first() => {
+                blocking.handle_complaint();
+                reply(stream, ready(Ok(Vec::new()))).boxed()
+            }
             (Some(Request::Census), false) if is_first() => {
                 super::sink::serve(census, peer, stream).map(|_| true).boxed()
             }

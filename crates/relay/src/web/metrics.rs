@@ -41,6 +41,11 @@ impl Collector for Metrics {
                 "1 if the relay is listed and hears the ledger",
                 overview.health().is_ok().into(),
             ),
+            (
+                "blocked",
+                "Whether users say that they cannot reach it",
+                overview.blocked.is_some().into(),
+            ),
             ("clients", "Connections with a channel", overview.clients as u64),
             ("unpaid_connections", "Connections without one", overview.unpaid_connections as u64),
             ("streams", "Open streams", overview.streams as u64),

@@ -183,6 +183,16 @@ impl Examples {
         self.sign(&Authority::validator_key(), sighting)
     }
 
+    pub fn mirror_list(&self) -> Signed<MirrorList> {
+        let mirrors = vec!["https://example.org/path".parse().unwrap()];
+        self.sign(&Authority::validator_key(), MirrorList { epoch: Epoch(3), mirrors })
+    }
+
+    pub fn blocking_report(&self) -> Signed<BlockingReport> {
+        let blocked = Some(Blocked { since: Timestamp(1), complaints: 2 });
+        self.sign(&self.relay, BlockingReport { time: Timestamp(3), blocked })
+    }
+
     pub fn address(&self) -> IpAddr {
         self.contact().address.ip()
     }
@@ -220,7 +230,7 @@ impl Examples {
             Introduction { contact: self.contact(), exit: true },
             Introduction { contact: behind_nat, exit: false },
         ];
-        Invitation { network: self.network(), relays, gift: Some(self.gift()), era: None }
+        Invitation { gift: Some(self.gift()), ..Invitation::new(self.network(), relays) }
     }
 
     pub fn draw(&self) -> DrawProof {

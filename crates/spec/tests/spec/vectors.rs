@@ -66,7 +66,7 @@ fn derived(examples: &Examples) -> Value {
         "inherited_summary": encoded(&inherited_summary(examples)),
         "gift_link": examples.gift().to_string(),
         "gift_account": examples.gift().account(),
-        "invitation_link": Invitation { era: Some(first_era(examples).era.digest()), ..examples.invitation() }.to_string(),
+        "invitation_link": Invitation { era: Some(first_era(examples).era.digest()), mirrors: examples.mirror_list().unverified().mirrors.clone(), ..examples.invitation() }.to_string(),
         "hello_bridge_secret": examples.contact().bridge_secret,
         "hello": hex::encode(proved_hello(examples)),
         "rpc_tip_request_with_least_nonce": hex::encode(rpc::with_proof(&request, work)),
@@ -281,6 +281,8 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Clock,
         Request::Heartbeat(examples.descriptor().into()),
         Request::Withdraw(examples.withdrawal()),
+        Request::Mirrors,
+        Request::ReportBlocking(examples.blocking_report()),
     ]
 }
 
@@ -402,6 +404,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
             examples.channel_proof(),
             vec![authority.mint(examples.note_request(0))],
         ),
+        Response::Mirrors(examples.mirror_list()),
     ]
 }
 

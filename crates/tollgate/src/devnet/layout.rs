@@ -50,6 +50,7 @@ impl Layout {
                 witnesses: Default::default(),
                 accounts: Vec::new(),
                 seeds: Vec::new(),
+                mirrors: Vec::new(),
                 restart_from: None,
             },
         };

@@ -27,6 +27,7 @@ pub fn routes() -> Router<ApiState> {
         .route("/v1/epochs/{epoch}/probes", get(table::<Measurement>))
         .route("/v1/channels/{id}", get(channel))
         .route("/v1/relays/{id}", get(relay))
+        .route("/v1/blocked", get(blocked))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
         .route("/v1/eras", get(eras))
@@ -46,6 +47,15 @@ async fn endpoints(
         rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
         _ => Err(RpcError::NotFound.into()),
     }
+}
+
+async fn blocked(
+    api: State<ApiState>,
+    Extension(from): Extension<IpPrefix>,
+) -> Result<Response, Failure> {
+    api.validator.charge_rows(from, api.validator.blocking.reports().max(1))?;
+    let rows = serde_json::to_vec(&api.validator.blocking.table()).expect("rows are JSON");
+    Ok(([(header::CONTENT_TYPE, "application/json")], api.charge(from, rows)?).into_response())
 }
 
 async fn epoch(api: State<ApiState>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {

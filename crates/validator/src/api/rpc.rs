@@ -176,6 +176,18 @@ impl Validator {
                 Response::Announced
             }
             Request::Heartbeat(descriptor) => Box::pin(self.heartbeat(*descriptor, from)).await?,
+            Request::Mirrors => {
+                self.charge_lookup(from)?;
+                Response::Mirrors(self.blocking.mirrors())
+            }
+            Request::ReportBlocking(report) => {
+                self.charge_lookup(from)?;
+                if !self.check_bond(report.signer()).await? {
+                    return Err(RpcError::Forbidden);
+                }
+                self.blocking.hear(&report)?;
+                Response::Announced
+            }
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.directory.discover(request)).await?)

@@ -1,5 +1,6 @@
 //! What the committee signs with its threshold keys, and when this validator adds its share.
 
+pub mod blocking;
 pub mod checkpoints;
 pub mod deals;
 pub mod directory;

@@ -1,9 +1,11 @@
 //! Homes that pass heartbeats on, and deals that several validators sign.
 
 use futures::future::join_all;
+use serde_json::json;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
-    Action, AddressTag, BridgeSecret, Contact, Descriptor, Digest, Discover, Rate, Signed,
+    Action, AddressTag, Blocked, BlockingReport, BridgeSecret, Contact, Descriptor, Digest,
+    Discover, Rate, SecretKey, Signed,
 };
 
 use crate::rig::{Rig, eventually};
@@ -116,5 +118,41 @@ async fn every_validator_gets_a_deal_signed_though_each_heard_of_the_relays_in_a
             assert_eq!(dealt.len(), Discover::RELAYS);
         }
     }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn users_are_told_only_of_mirrors_that_more_validators_list_than_can_lie() {
+    let mut rig = Rig::new(600_000, 0);
+    let file = std::fs::read_to_string(rig.file("network.toml")).unwrap();
+    for (validator, host) in ["liar", "shared", "shared", "shared"].into_iter().enumerate() {
+        let file = format!("mirrors = ['https://{host}.example/']\n{file}");
+        std::fs::write(rig.file("network.toml"), file).unwrap();
+        rig.start(validator);
+    }
+    let listed = async || rig.uplink.mirrors(&[].into()).await.ok().filter(|it| !it.is_empty());
+    let shared = "https://shared.example/".parse().unwrap();
+    assert_eq!(eventually("mirrors", listed).await, [shared].into());
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_table_of_blocked_relays_has_the_last_word_of_each_bonded_one() {
+    let rig = Rig::started(600_000).await;
+    rig.bond_relay().await;
+    let since = tollgate_platform::clock::now();
+    let report = async |key: &SecretKey, later_ms, is_blocked: bool| {
+        let blocked = is_blocked.then_some(Blocked { since, complaints: 3 });
+        let report = BlockingReport { time: since.plus_ms(later_ms), blocked };
+        let request = Request::ReportBlocking(Signed::new(rig.network.id(), key, report));
+        rig.through(0).ask_all(&request).await
+    };
+    eventually("the bond", async || report(&rig.relay, 0, true).await.ok()).await;
+    assert_eq!(report(&SecretKey::generate(), 0, true).await, Err(RpcError::Forbidden.into()));
+    let row = json!({ "relay": rig.relay.public(), "since_ms": since, "complaints": 3 });
+    assert_eq!(rig.get(0, "/v1/blocked").await, Some(json!([row])));
+    report(&rig.relay, 1, false).await.unwrap();
+    report(&rig.relay, 0, true).await.unwrap();
+    assert_eq!(rig.get(0, "/v1/blocked").await, Some(json!([])));
     rig.finish().await;
 }

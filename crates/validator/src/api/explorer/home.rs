@@ -38,7 +38,8 @@ pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
         }
     };
     if let Ok(body) = validator.read_ledger(figures).await {
-        return (StatusCode::OK, frame(validator, body));
+        let blocked = super::blocked::show(&validator.blocking.table());
+        return (StatusCode::OK, frame(validator, html! { (body) (blocked) }));
     }
     let status = validator.status();
     let notice = page::notice(

@@ -3,6 +3,7 @@
 //! No page grows with the network. Tables are shown a page at a time, and searched by the start of
 //! a relay's id, which their order makes a binary search.
 
+mod blocked;
 mod epoch;
 mod home;
 

@@ -1,0 +1,56 @@
+//! Telling a relay that it is blocked.
+//!
+//! A relay that fails a direct dial and then answers through a first hop is alive, and the client's own link works.
+//! The complaint goes that way too, so the relay does not see whose it is.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::Contact;
+use tollgate_transport::wire::Request;
+use tollgate_transport::{RelayConnection, Target};
+
+use super::FailureReason;
+use super::access::Access;
+use super::roster::Entry;
+use crate::timers;
+
+const PAUSE: Duration = Duration::from_secs(30);
+/// A relay counts a complaint for an hour, so it counts each user once.
+const AGAIN_AFTER: Duration = Duration::from_secs(3600);
+
+/// Looks into each relay that has stopped answering, while another works.
+pub(crate) async fn run(access: Arc<Access>) {
+    let mut checked = BTreeMap::new();
+    loop {
+        sleep(PAUSE).await;
+        checked.retain(|_, at: &mut Instant| at.elapsed() < AGAIN_AFTER);
+        for contact in suspects(&access) {
+            if !checked.contains_key(&contact.relay) && access.first_hop().is_some() {
+                checked.insert(contact.relay, Instant::now());
+                timeout(timers::CONNECT, complain_if_blocked(&access, &contact)).await.ok();
+            }
+        }
+    }
+}
+
+/// A relay behind NAT is left out, since a hole may fail to open with no censor's help.
+fn suspects(access: &Access) -> Vec<Contact> {
+    let is_suspect = |entry: &&Entry| {
+        entry.avoided.as_ref().is_some_and(FailureReason::may_have_moved)
+            && entry.contact.via.is_none()
+            && access.links.has_dialled(&entry.contact)
+    };
+    let roster = access.roster.lock();
+    roster.known.relays.values().filter(is_suspect).map(|entry| entry.contact.clone()).collect()
+}
+
+async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<()> {
+    access.links.share(contact).await.err()?;
+    let stream = access.first_hop()?.open_early(&Target::Relay(contact.clone())).await.ok()?;
+    let link = RelayConnection::over(stream, contact).await.ok()?;
+    link.exchange(Request::Complaint, Bytes::new()).await.ok().map(drop)
+}

@@ -1,0 +1,181 @@
+//! Users whose every relay is blocked.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use base64::prelude::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::time::{Instant, sleep};
+use tollgate_client::{Client, Config};
+use tollgate_protocol::Mirror;
+use tollgate_protocol::rpc::Request;
+use tollgate_relay::{MirrorCertificate, serve_mirror};
+use tollgate_runtime::net::TcpStream;
+use tollgate_testkit::loopback::listen;
+use tollgate_testkit::{Fate, simulated};
+use tollgate_wallet::Invitation;
+
+use crate::world::{World, until};
+
+const USER: [u8; 4] = [127, 0, 0, 8];
+
+/// A mirror, and how many requests it has been sent. One that is not honest drops the sealed ones.
+fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
+    let made = rcgen::generate_simple_self_signed(["mirror.example".into()]).unwrap();
+    let pem = |kind, der: &[u8]| {
+        format!("-----BEGIN {kind}-----\n{}\n-----END {kind}-----\n", BASE64_STANDARD.encode(der))
+    };
+    let chain = pem("CERTIFICATE", made.cert.der());
+    let key = pem("PRIVATE KEY", made.signing_key.serialized_der());
+    let certificate = MirrorCertificate::from_pem(chain.as_bytes(), key.as_bytes()).unwrap();
+    let listener = listen();
+    let mirror = format!("https://{}/a/path#{}", listener.local_addr().unwrap(), certificate.pin);
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counted = requests.clone();
+    let uplink = world.chain.uplink_with(move |request: &Request| {
+        counted.fetch_add(1, Relaxed);
+        let is_dropped = !is_honest && matches!(request, Request::Sealed(_));
+        if is_dropped { Fate::LoseRequest } else { Fate::Answer }
+    });
+    tokio::spawn(serve_mirror(listener, Some(certificate), uplink));
+    (mirror.parse().unwrap(), requests)
+}
+
+/// A proxy beyond the firewall, which speaks SOCKS5 and HTTP, and wants the password `p@ss`.
+fn start_proxy() -> SocketAddr {
+    async fn bytes(user: &mut TcpStream, count: usize) -> Vec<u8> {
+        let mut bytes = vec![0; count];
+        user.read_exact(&mut bytes).await.unwrap();
+        bytes
+    }
+    let serve = async |mut user: TcpStream| {
+        let mut head = bytes(&mut user, 3).await;
+        let (to, granted): (SocketAddr, &[u8]) = if head == [5, 1, 2] {
+            user.write_all(&[5, 2]).await.unwrap();
+            assert_eq!(bytes(&mut user, 9).await, b"\x01\x02me\x04p@ss");
+            user.write_all(&[1, 0]).await.unwrap();
+            let [5, 1, 0, 1, a, b, c, d, high, low] = bytes(&mut user, 10).await[..] else {
+                panic!()
+            };
+            (
+                ([a, b, c, d], u16::from_be_bytes([high, low])).into(),
+                &[5, 0, 0, 1, 0, 0, 0, 0, 0, 0],
+            )
+        } else {
+            while !head.ends_with(b"\r\n\r\n") {
+                head.extend(bytes(&mut user, 1).await);
+            }
+            let head = String::from_utf8(head).unwrap();
+            assert!(head.contains("Basic bWU6cEBzcw=="), "{head}");
+            (head.split(' ').nth(1).unwrap().parse().unwrap(), b"HTTP/1.1 200 OK\r\n\r\n")
+        };
+        let mut far = TcpStream::connect(to, Some([127, 0, 0, 9].into())).await?;
+        user.write_all(granted).await?;
+        copy_bidirectional(&mut user, &mut far).await
+    };
+    let listener = listen();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((user, _)) = listener.accept().await {
+            tokio::spawn(serve(user));
+        }
+    });
+    address
+}
+
+async fn assert_online_within_a_minute(world: &World, client: &Client, since: Instant) {
+    while world.fetch(client, 100_000).await.is_err() {
+        assert!(since.elapsed() < Duration::from_secs(60), "{:?}", client.status().trouble);
+        sleep(Duration::from_secs(1)).await;
+    }
+    println!("online after {:?}", since.elapsed());
+    assert!(since.elapsed() < Duration::from_secs(60));
+}
+
+#[simulated]
+async fn a_mirror_is_used_only_once_every_relay_is_blocked_and_those_relays_are_then_told() {
+    let mut world = World::new(&[true, true]).await;
+    let (honest, requests) = start_mirror(&world, true);
+    let silent = listen();
+    let blocked = format!("https://{}", silent.local_addr().unwrap()).parse().unwrap();
+    let mirrors = vec![blocked, start_mirror(&world, false).0, honest];
+    let client =
+        world.client(Config { mirrors, source: Some(USER.into()), ..world.config() }, 1).await;
+    world.fetch(&client, 100_000).await.unwrap();
+    world.ledger_up.send_replace(false);
+    sleep(Duration::from_secs(90)).await;
+    world.ledger_up.send_replace(true);
+    assert_eq!(requests.load(Relaxed), 0);
+    assert!(world.relays.iter().all(|member| member.relay.overview().blocked.is_none()));
+
+    for member in &world.relays {
+        member.reachable.send_replace(false);
+        *member.wire.blackholed.lock() = Some(USER.into());
+    }
+    let since = Instant::now();
+    world.add_wired(2, true).await;
+    assert_online_within_a_minute(&world, &client, since).await;
+    assert!(requests.load(Relaxed) > 0);
+
+    // Other relays can reach the first again. The second stays dead, which is not blocked.
+    world.relays[0].reachable.send_replace(true);
+    until("the complaint", || world.relays[0].relay.overview().blocked.is_some()).await;
+    let asked = requests.load(Relaxed);
+    sleep(Duration::from_secs(300)).await;
+    let complaints =
+        world.relays.iter().map(|it| it.relay.overview().blocked.map(|it| it.complaints));
+    assert_eq!(Vec::from_iter(complaints), [Some(1), None, None]);
+    assert_eq!(world.relays[0].relay.overview().state(), "blocked");
+    assert_eq!(requests.load(Relaxed), asked);
+}
+
+#[simulated]
+async fn a_newcomer_whose_invitations_relays_are_blocked_joins_by_its_mirror_and_no_impostors() {
+    let mut world = World::new(&[true]).await;
+    let (mirror, _) = start_mirror(&world, true);
+    let (impostor, impostors_requests) = start_mirror(&world, true);
+    let mut wrongly_pinned = impostor.url();
+    wrongly_pinned.set_fragment(mirror.url().fragment());
+    let mut unsigned = impostor.url();
+    unsigned.set_fragment(None);
+    let invite = Invitation { mirrors: vec![mirror], ..world.config().invite.unwrap() };
+    let config = Config {
+        invite: Some(invite.to_string().parse().unwrap()),
+        mirrors: [wrongly_pinned, unsigned].map(|url| url.as_str().parse().unwrap()).into(),
+        ..world.config()
+    };
+    world.relays[0].reachable.send_replace(false);
+    world.add_wired(1, true).await;
+    let since = Instant::now();
+    let client = world.try_client(config).await.unwrap();
+    assert_online_within_a_minute(&world, &client, since).await;
+    assert_eq!(impostors_requests.load(Relaxed), 0);
+
+    client.stop().await.unwrap();
+    drop(client);
+    world.relays[1].reachable.send_replace(false);
+    world.add_wired(2, true).await;
+    let since = Instant::now();
+    let client = world.client(Config { invite: None, ..world.config() }, 0).await;
+    assert_online_within_a_minute(&world, &client, since).await;
+}
+
+#[simulated]
+async fn with_no_mirror_another_tools_proxy_brings_new_relays_through_a_blocked_one() {
+    for scheme in ["socks5", "http"] {
+        let mut world = World::new(&[true]).await;
+        let config = Config { source: Some(USER.into()), ..world.config() };
+        world.client(config.clone(), 1).await.stop().await.unwrap();
+        *world.relays[0].wire.blackholed.lock() = Some(USER.into());
+        world.add_wired(1, true).await;
+        let client = world.client(Config { invite: None, ..config }, 0).await;
+        for _ in 0..10 {
+            world.fetch(&client, 1000).await.unwrap_err();
+        }
+        let proxy = format!("{scheme}://me:p%40ss@{}", start_proxy());
+        client.add_detour(proxy.parse().unwrap()).await.unwrap();
+        assert_online_within_a_minute(&world, &client, Instant::now()).await;
+    }
+}

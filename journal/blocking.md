@@ -1,0 +1,30 @@
+# Seeing blocking, and coming back from it
+
+## The problem
+
+A relay that was cut off from all its users for 14 minutes said "relaying", since probers and validators are outside the firewall. And a user whose relays were all blocked needed a friend.
+
+## Who notices
+
+These were reasoned about, and only the last was built.
+
+| Design | For | Against |
+| --- | --- | --- |
+| The relay counts users by country, as Tor does | No new message | It needs a table of addresses, and probes and first hops pass for users. A quiet night looks like blocking. |
+| Validators watch a scored relay's traffic fall to nothing | No new message | An exit that is blocked still carries traffic through first hops. It takes epochs. |
+| Clients report failed dials to validators | Direct evidence | Each report reaches 1 of 31, so they must gossip. A dead relay looks the same. It shows validators which relays one user knows. |
+| **The client complains to the relay, through another** | Arriving proves that the relay lives and that her link works. Only those with its secret can complain. | Her first hop learns of that relay. A user who never comes back never complains. |
+
+The verdict is a request of its own, and not a field of the descriptor, since descriptors are handed to users and saved by validators.
+It steers nothing. If it did, one pass would let a censor or a rival take 4 relays out of the directory.
+
+## Mirrors
+
+A mirror could hand out relays, as Tor's Moat does. It would then be trusted, and be the cheapest way to list them. Ours calls the function with which relays forward sealed requests, so everything that holds against a lying relay holds against it.
+
+The list is the one thing that needs trust: a two-hop user's exit could otherwise name a mirror of its own, and wait for her address. So it takes `f + 1` validators' signatures.
+Asking that many daily would be about 500 requests a second at 2 million users. She asks one, and the rest only if its list differs from hers.
+
+A mirror that answers the first question and drops the sealed ones cannot be told from a slow ledger. So each gets a turn of 10 s, and no record is kept of who failed.
+
+On the simulated network, in one run each, a user was online 23 s after her relays were blocked in use, with one mirror silent and one lying. A newcomer took 13 s, and a restarted client 11 s, by a mirror or a proxy. Of each, 10 s is the wait for relays.
